@@ -1,13 +1,18 @@
 package io.cellfleet.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
 import io.cellfleet.store.FaultSettings;
 import io.cellfleet.store.LatencyDistribution;
 import io.cellfleet.store.LocalStore;
 import io.cellfleet.store.LocalStoreConfig;
+import io.cellfleet.store.Partitions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +92,20 @@ final class StoreCommand implements Callable<Integer> {
       description = "Inject the faults in front of this S3 server, which must have the bucket.")
   private @Nullable URI upstream;
 
+  @Option(
+      names = "--partitions",
+      paramLabel = "URL",
+      split = ",",
+      converter = AdminUrlConverter.class,
+      description = "All store processes that together hold the bucket, this one included.")
+  private @Nullable List<URI> partitionUrls;
+
+  @Option(
+      names = "--partition-index",
+      paramLabel = "INDEX",
+      description = "This process's index in --partitions, from 0.")
+  private @Nullable Integer partitionIndex;
+
   @Override
   public Integer call() throws IOException {
     FaultSettings faults =
@@ -100,8 +119,15 @@ final class StoreCommand implements Callable<Integer> {
             faults,
             latencyDistribution,
             connectionBytesPerSecond);
+    checkArgument(
+        (partitionUrls == null) == (partitionIndex == null),
+        "--partitions and --partition-index need each other");
+    Partitions partitions =
+        partitionUrls == null
+            ? null
+            : new Partitions(partitionUrls, requireNonNull(partitionIndex));
     CompletableFuture<Void> signal = Termination.interceptSignals();
-    try (LocalStore store = LocalStore.start(config)) {
+    try (LocalStore store = LocalStore.start(config, partitions)) {
       Logger logger = LoggerFactory.getLogger(StoreCommand.class);
       logger.info("Serving s3://{} at {}", bucket, store.getEndpoint());
       if (!listenAddress.getAddress().isLoopbackAddress()) {

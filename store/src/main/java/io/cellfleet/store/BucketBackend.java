@@ -59,8 +59,7 @@ final class BucketBackend implements Backend {
           yield Responses.createEmptyResponse(HttpResponseStatus.NO_CONTENT);
         }
         case S3Operation.DeleteObjects batch -> deleteObjects(batch, request);
-        case S3Operation.ListObjectsV2 list ->
-            new ObjectListing(bucket.getIndex(), list).buildResponse(bucketName);
+        case S3Operation.ListObjectsV2 list -> listObjects(list, request);
         case S3Operation.HeadBucket _, S3Operation.CreateBucket _ ->
             Responses.createEmptyResponse(HttpResponseStatus.OK);
         case S3Operation.Unsupported unsupported -> unsupported.error().createResponse();
@@ -157,7 +156,16 @@ final class BucketBackend implements Backend {
     return xml.buildResponse(HttpResponseStatus.OK);
   }
 
-  private static void checkContentMd5(ReceivedRequest request) {
+  private FullHttpResponse listObjects(S3Operation.ListObjectsV2 list, ReceivedRequest request) {
+    var listing = new ObjectListing(bucket.getIndex(), list);
+    Integer entryLimit = request.head().headers().getInt(ObjectListing.ENTRY_LIMIT_HEADER);
+    return entryLimit == null
+        ? listing.buildResponse(bucketName)
+        : ControlApi.createJsonResponse(
+            listing.findEntries(Math.min(entryLimit, list.maxKeys() + 1)));
+  }
+
+  static void checkContentMd5(ReceivedRequest request) {
     String expected = request.getHeader(HttpHeaderNames.CONTENT_MD5);
     String actual = Base64.getEncoder().encodeToString(request.bodyMd5().asBytes());
     if (expected != null && !expected.equals(actual)) {

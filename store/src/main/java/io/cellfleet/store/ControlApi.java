@@ -1,6 +1,7 @@
 package io.cellfleet.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import io.netty.buffer.ByteBuf;
@@ -9,14 +10,19 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.InputStream;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Serves the routes under {@code /_control/}, which no injected fault affects. Thread-safe. */
 final class ControlApi {
   static final String PATH_PREFIX = "/_control/";
+  static final String TOKENS_PATH = PATH_PREFIX + "tokens";
 
   private static final JsonMapper JSON =
       JsonMapper.builder().enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
@@ -41,6 +47,12 @@ final class ControlApi {
       case "GET /_control/faults" -> createJsonResponse(faultInjector.getGlobalSettings());
       case "PUT /_control/faults" -> updateFaults(request.body());
       case "DELETE /_control/faults" -> createJsonResponse(faultInjector.resetSettings());
+      case "POST " + TOKENS_PATH ->
+          createJsonResponse(
+              faultInjector.applyConsumption(
+                  List.of(
+                      JSON.readValue(
+                          request.body().toString(UTF_8), FaultInjector.Tokens[].class))));
       default ->
           createProblemResponse(
               HttpResponseStatus.NOT_FOUND,
@@ -50,10 +62,42 @@ final class ControlApi {
     };
   }
 
+  /**
+   * Handles a request for all partitions. An update is idempotent, so this one may get it twice.
+   */
+  CompletableFuture<FullHttpResponse> broadcastRequest(
+      ReceivedRequest request, PartitionClient client) {
+    FullHttpResponse localResponse = handleRequest(request);
+    if (localResponse.status().code() != 200) {
+      return CompletableFuture.completedFuture(localResponse);
+    }
+    localResponse.release();
+    return client
+        .broadcastRequest(request, 0)
+        .thenApply(bodies -> {
+          if (!request.head().uri().startsWith(PATH_PREFIX + "stats")) {
+            return createJsonResponse(JSON.readTree(bodies.getFirst()));
+          }
+          ObjectNode total = JSON.createObjectNode();
+          bodies.forEach(body -> addCounters(total, JSON.readTree(body)));
+          return createJsonResponse(total);
+        });
+  }
+
+  private static void addCounters(ObjectNode total, JsonNode counters) {
+    counters.forEachEntry((name, value) -> {
+      if (value.isObject()) {
+        addCounters(total.withObjectProperty(name), value);
+      } else {
+        total.put(name, total.path(name).asLong(0) + value.asLong());
+      }
+    });
+  }
+
   private FullHttpResponse updateFaults(ByteBuf body) {
     String detail;
     try {
-      InputStream input = new ByteBufInputStream(body);
+      InputStream input = new ByteBufInputStream(body.duplicate());
       FaultUpdate update = JSON.readValue(input, FaultUpdate.class);
       checkArgument(update != null, "expected a JSON object");
       return createJsonResponse(faultInjector.updateSettings(update));
@@ -68,7 +112,7 @@ final class ControlApi {
         HttpResponseStatus.BAD_REQUEST, "Invalid fault settings: " + detail);
   }
 
-  private static FullHttpResponse createJsonResponse(Object value) {
+  static FullHttpResponse createJsonResponse(Object value) {
     return Responses.createTextResponse(
         HttpResponseStatus.OK, "application/json", JSON.writeValueAsString(value));
   }

@@ -2,7 +2,9 @@ package io.cellfleet.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.random.RandomGenerator;
@@ -24,7 +26,10 @@ final class FaultInjector {
   record Decision(Fault fault, long effectDelayNanos, long latencyNanos) {}
 
   /** The access key is null for the throttle that all keys without their own rate share. */
-  private record ThrottleKey(@Nullable String accessKeyId, boolean write) {}
+  record ThrottleKey(@Nullable String accessKeyId, boolean write) {}
+
+  /** A consumption or a balance, as {@link ThrottleSynchronizer} exchanges them. */
+  record Tokens(ThrottleKey throttle, double count) {}
 
   private final FaultSettings initialSettings;
   private final RandomGenerator random = new Random();
@@ -42,12 +47,10 @@ final class FaultInjector {
   synchronized Decision decideFault(String accessKeyId, boolean write) {
     long nowNanos = System.nanoTime();
     FaultUpdate override = overridesByAccessKey.get(accessKeyId);
-    FaultSettings settings = override == null ? globalSettings : override.applyTo(globalSettings);
+    FaultSettings settings = applyOverride(override);
     boolean ownRate =
         override != null && (write ? override.writeRate() : override.readRate()) != null;
-    TokenBucket throttle =
-        throttles.computeIfAbsent(
-            new ThrottleKey(ownRate ? accessKeyId : null, write), _ -> new TokenBucket());
+    TokenBucket throttle = getThrottle(new ThrottleKey(ownRate ? accessKeyId : null, write));
 
     Fault fault = Fault.NONE;
     if (settings.unavailable()) {
@@ -63,6 +66,41 @@ final class FaultInjector {
     double latencyNanos =
         1e6 * (settings.minLatencyMs() + rangeMs * latencySampler.sampleFraction(nowNanos));
     return new Decision(fault, (long) (latencyNanos * random.nextDouble()), (long) latencyNanos);
+  }
+
+  synchronized List<Tokens> takeConsumption() {
+    return throttles.entrySet().stream()
+        .map(entry -> new Tokens(entry.getKey(), entry.getValue().takeConsumedCount()))
+        .toList();
+  }
+
+  /** Subtracts another partition's consumption, and returns the resulting balances. */
+  synchronized List<Tokens> applyConsumption(List<Tokens> consumption) {
+    var balances = new ArrayList<Tokens>();
+    for (Tokens consumed : consumption) {
+      ThrottleKey key = consumed.throttle();
+      FaultSettings settings = applyOverride(overridesByAccessKey.get(key.accessKeyId()));
+      TokenBucket throttle = getThrottle(key);
+      double balance =
+          throttle.refillTokens(
+              key.write() ? settings.writeRate() : settings.readRate(), System.nanoTime());
+      throttle.removeTokens(consumed.count());
+      balances.add(new Tokens(key, balance - consumed.count()));
+    }
+    return balances;
+  }
+
+  synchronized void setBalances(List<Tokens> balances) {
+    balances.forEach(
+        balance -> getThrottle(balance.throttle()).setBalance(balance.count(), System.nanoTime()));
+  }
+
+  private TokenBucket getThrottle(ThrottleKey key) {
+    return throttles.computeIfAbsent(key, _ -> new TokenBucket());
+  }
+
+  private FaultSettings applyOverride(@Nullable FaultUpdate override) {
+    return override == null ? globalSettings : override.applyTo(globalSettings);
   }
 
   /** Returns the resulting settings. An invalid update throws and changes nothing. */

@@ -1,5 +1,7 @@
 package io.cellfleet.store;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.netty.bootstrap.ServerBootstrap;
@@ -26,6 +28,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A running S3-compatible server with one bucket and path-style addressing. Thread-safe. */
 public final class LocalStore implements Closeable {
@@ -49,6 +52,18 @@ public final class LocalStore implements Closeable {
 
   /** Returns once the store accepts connections. */
   public static LocalStore start(LocalStoreConfig config) throws IOException {
+    return start(config, null);
+  }
+
+  /**
+   * Starts one of {@code partitions}, or the whole store if that is null. They may start in any
+   * order.
+   */
+  public static LocalStore start(LocalStoreConfig config, @Nullable Partitions partitions)
+      throws IOException {
+    checkArgument(
+        partitions == null || config.upstream() == null,
+        "A store has either partitions or an upstream, not both");
     EventLoopGroup eventLoops =
         new MultiThreadIoEventLoopGroup(
             Math.min(MAX_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors()),
@@ -56,12 +71,21 @@ public final class LocalStore implements Closeable {
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     try {
       StoreStatistics statistics = new StoreStatistics();
+      var faultInjector = new FaultInjector(config.faults(), config.latencyDistribution());
+      PartitionRouter router = null;
+      if (partitions != null) {
+        router = new PartitionRouter(config.bucket(), new PartitionClient(partitions, eventLoops));
+        if (partitions.index() > 0) {
+          new ThrottleSynchronizer(router.client(), faultInjector, eventLoops.next())
+              .scheduleExchange();
+        }
+      }
       Backend backend = openBackend(config, eventLoops, statistics);
       ChannelFuture bind =
           bindListener(
               config.listenAddress(),
               eventLoops,
-              new RequestProcessor(config, backend, statistics));
+              new RequestProcessor(config, backend, statistics, faultInjector, router));
       if (!bind.awaitUninterruptibly().isSuccess()) {
         backend.close();
         throw new IOException(
@@ -84,7 +108,7 @@ public final class LocalStore implements Closeable {
       LocalStoreConfig config, EventLoopGroup eventLoops, StoreStatistics statistics)
       throws IOException {
     if (config.upstream() != null) {
-      return new UpstreamBackend(config.upstream(), eventLoops);
+      return new UpstreamBackend(config.upstream(), eventLoops, /* closesAfter412= */ true);
     }
     if (config.dataDirectory() == null) {
       return new BucketBackend(

@@ -57,6 +57,17 @@ public record LocalStoreConfig(
         0);
   }
 
+  public LocalStoreConfig withPort(int port) {
+    return new LocalStoreConfig(
+        new InetSocketAddress(listenAddress.getAddress(), port),
+        bucket,
+        dataDirectory,
+        upstream,
+        faults,
+        latencyDistribution,
+        connectionBytesPerSecond);
+  }
+
   public LocalStoreConfig withDataDirectory(Path directory) {
     return copyWith(directory, upstream, faults);
   }

@@ -6,7 +6,9 @@ import com.google.common.net.PercentEscaper;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * began, and is not a snapshot of concurrent ones.
  */
 final class ObjectListing {
+  /** Asks a partition for this many entries as JSON, instead of a page. */
+  static final String ENTRY_LIMIT_HEADER = "x-store-entry-limit";
+
   private static final PercentEscaper KEY_ESCAPER = new PercentEscaper("-._*/", true);
 
   /** Appended to a prefix, it sorts after every key of at most 1,024 bytes with that prefix. */
@@ -23,11 +28,27 @@ final class ObjectListing {
 
   private final NavigableMap<String, ObjectMetadata> index;
   private final S3Operation.ListObjectsV2 request;
+  private final String startKey;
   private final XmlBuilder xml = new XmlBuilder("ListBucketResult");
 
   ObjectListing(NavigableMap<String, ObjectMetadata> index, S3Operation.ListObjectsV2 request) {
     this.index = index;
     this.request = request;
+    startKey =
+        request.continuationToken().isEmpty()
+            ? request.startAfter()
+            : skipCommonPrefix(decodeToken());
+  }
+
+  /** Returns the first objects of the listing; one object represents each common prefix. */
+  List<ObjectMetadata> findEntries(int limit) {
+    var entries = new ArrayList<ObjectMetadata>();
+    ObjectMetadata next = findObjectAfter(startKey);
+    while (next != null && entries.size() < limit) {
+      entries.add(next);
+      next = findObjectAfter(skipCommonPrefix(next.key()));
+    }
+    return entries;
   }
 
   FullHttpResponse buildResponse(String bucketName) {
@@ -39,21 +60,12 @@ final class ObjectListing {
     addUnlessEmpty("ContinuationToken", request.continuationToken());
     addUnlessEmpty("EncodingType", request.urlEncoded() ? "url" : "");
 
-    int keyCount = 0;
-    String lastKey = "";
-    ObjectMetadata next =
-        findObjectAfter(
-            request.continuationToken().isEmpty()
-                ? request.startAfter()
-                : skipCommonPrefix(decodeToken()));
-    while (next != null && keyCount < request.maxKeys()) {
-      addEntry(next);
-      keyCount++;
-      lastKey = next.key();
-      next = findObjectAfter(skipCommonPrefix(lastKey));
-    }
-    boolean truncated = next != null && keyCount > 0;
+    List<ObjectMetadata> entries = findEntries(request.maxKeys() + 1);
+    int keyCount = Math.min(entries.size(), request.maxKeys());
+    entries.subList(0, keyCount).forEach(this::addEntry);
+    boolean truncated = entries.size() > keyCount && keyCount > 0;
     if (truncated) {
+      String lastKey = entries.get(keyCount - 1).key();
       xml.addElement("NextContinuationToken", HexFormat.of().formatHex(lastKey.getBytes(UTF_8)));
     }
     return xml.addElement("KeyCount", keyCount)

@@ -1,12 +1,16 @@
 package io.cellfleet.store;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,11 +34,20 @@ final class RequestProcessor {
   private final ControlApi controlApi;
   private final double transferNanosPerByte;
 
-  RequestProcessor(LocalStoreConfig config, Backend backend, StoreStatistics statistics) {
+  private final @Nullable PartitionRouter router;
+
+  /** {@code router} is null unless the bucket is partitioned. */
+  RequestProcessor(
+      LocalStoreConfig config,
+      Backend backend,
+      StoreStatistics statistics,
+      FaultInjector faultInjector,
+      @Nullable PartitionRouter router) {
+    this.router = router;
     this.backend = backend;
     this.statistics = statistics;
     parser = new OperationParser(config.bucket());
-    faultInjector = new FaultInjector(config.faults(), config.latencyDistribution());
+    this.faultInjector = faultInjector;
     controlApi = new ControlApi(faultInjector, statistics);
     transferNanosPerByte =
         config.connectionBytesPerSecond() == 0 ? 0 : 1e9 / config.connectionBytesPerSecond();
@@ -42,8 +55,11 @@ final class RequestProcessor {
 
   /** The result completes normally, on any thread. Timers run on {@code eventLoop}. */
   CompletableFuture<Reply> processRequest(ReceivedRequest request, EventLoop eventLoop) {
-    if (request.head().uri().startsWith(ControlApi.PATH_PREFIX)) {
-      return CompletableFuture.completedFuture(new Reply(controlApi.handleRequest(request), false));
+    if (PartitionClient.isForwarded(request) || isControlRequest(request)) {
+      return CompletableFuture.completedFuture(request)
+          .thenCompose(_ -> processWithoutFaults(request, eventLoop))
+          .exceptionally(failure -> reportFailure(request, failure))
+          .thenApply(response -> new Reply(response, false));
     }
     long uploadEndNanos = System.nanoTime() + computeTransferNanos(request.body());
     S3Operation operation = parser.parseOperation(request);
@@ -53,7 +69,7 @@ final class RequestProcessor {
       statistics.recordFault(operation.key(), decision.fault());
     }
     Supplier<CompletableFuture<FullHttpResponse>> effect =
-        prepareEffect(operation, request, decision.fault());
+        prepareEffect(operation, request, decision);
     return waitUntil(uploadEndNanos + decision.effectDelayNanos(), eventLoop)
         .thenCompose(_ -> effect.get())
         .exceptionally(failure -> reportFailure(request, failure))
@@ -74,13 +90,49 @@ final class RequestProcessor {
         });
   }
 
+  private static boolean isControlRequest(ReceivedRequest request) {
+    return request.head().uri().startsWith(ControlApi.PATH_PREFIX);
+  }
+
+  private CompletableFuture<FullHttpResponse> processWithoutFaults(
+      ReceivedRequest request, EventLoop eventLoop) {
+    if (PartitionClient.isForwarded(request)) {
+      requireNonNull(router, "This store was started without --partitions")
+          .client()
+          .checkTarget(request);
+    } else if (router != null) {
+      return controlApi.broadcastRequest(request, router.client());
+    }
+    if (isControlRequest(request)) {
+      return CompletableFuture.completedFuture(controlApi.handleRequest(request));
+    }
+    var effect = backend.prepareOperation(parser.parseOperation(request), request);
+    return waitUntil(System.nanoTime() + PartitionClient.getEffectDelayNanos(request), eventLoop)
+        .thenCompose(_ -> effect.get());
+  }
+
+  private Supplier<CompletableFuture<FullHttpResponse>> prepareOperation(
+      S3Operation operation, ReceivedRequest request, long effectDelayNanos) {
+    try {
+      // Half the delay leaves the rest of the latency for the transfer between partitions.
+      Optional<CompletableFuture<FullHttpResponse>> routed =
+          router == null
+              ? Optional.empty()
+              : router.routeOperation(operation, request, effectDelayNanos / 2);
+      return routed.isPresent() ? routed::get : backend.prepareOperation(operation, request);
+    } catch (S3Exception e) {
+      return () -> CompletableFuture.completedFuture(e.createResponse());
+    }
+  }
+
   private Supplier<CompletableFuture<FullHttpResponse>> prepareEffect(
-      S3Operation operation, ReceivedRequest request, FaultInjector.Fault fault) {
+      S3Operation operation, ReceivedRequest request, FaultInjector.Decision decision) {
+    FaultInjector.Fault fault = decision.fault();
     if (fault != FaultInjector.Fault.UNAVAILABLE && fault != FaultInjector.Fault.THROTTLED) {
       statistics.recordAdmission(operation, request.body().readableBytes());
     }
     return switch (fault) {
-      case NONE, LOST_RESPONSE -> backend.prepareOperation(operation, request);
+      case NONE, LOST_RESPONSE -> prepareOperation(operation, request, decision.effectDelayNanos());
       case UNAVAILABLE -> prepareError(S3Error.SERVICE_UNAVAILABLE, "Injected outage");
       case THROTTLED -> prepareError(S3Error.SLOW_DOWN, "The request rate exceeds the limit");
       case INTERNAL_ERROR -> prepareError(S3Error.INTERNAL_ERROR, "Injected error");

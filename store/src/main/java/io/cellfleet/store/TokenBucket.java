@@ -5,14 +5,39 @@ final class TokenBucket {
   private double tokenCount = Double.POSITIVE_INFINITY;
   private long refillTimeNanos;
 
+  private int consumedCount;
+
   boolean tryAcquire(double ratePerSecond, long nowNanos) {
-    double refill = ratePerSecond * ((nowNanos - refillTimeNanos) / 1e9);
-    tokenCount = Math.min(Math.ceil(ratePerSecond), tokenCount + refill);
-    refillTimeNanos = nowNanos;
-    if (tokenCount < 1) {
+    if (refillTokens(ratePerSecond, nowNanos) < 1) {
       return false;
     }
     tokenCount--;
+    consumedCount++;
     return true;
+  }
+
+  /** Returns the balance, which is negative after partitions have spent the same tokens. */
+  double refillTokens(double ratePerSecond, long nowNanos) {
+    double refill = ratePerSecond * ((nowNanos - refillTimeNanos) / 1e9);
+    tokenCount = Math.min(Math.ceil(ratePerSecond), tokenCount + refill);
+    refillTimeNanos = nowNanos;
+    return tokenCount;
+  }
+
+  void removeTokens(double count) {
+    tokenCount -= count;
+  }
+
+  /** Returns the number of tokens that were acquired since the previous call. */
+  int takeConsumedCount() {
+    int count = consumedCount;
+    consumedCount = 0;
+    return count;
+  }
+
+  /** Adopts a balance that includes the consumption up to {@link #takeConsumedCount}. */
+  void setBalance(double balance, long nowNanos) {
+    tokenCount = balance - consumedCount;
+    refillTimeNanos = nowNanos;
   }
 }

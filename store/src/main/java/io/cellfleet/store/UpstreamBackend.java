@@ -43,7 +43,11 @@ final class UpstreamBackend extends AbstractChannelPoolHandler implements Backen
   private final @Nullable SslContext sslContext;
   private final SimpleChannelPool pool;
 
-  UpstreamBackend(URI url, EventLoopGroup eventLoops) throws IOException {
+  private final boolean closesAfter412;
+
+  /** {@code closesAfter412} is for MinIO, which does so without sending "Connection: close". */
+  UpstreamBackend(URI url, EventLoopGroup eventLoops, boolean closesAfter412) throws IOException {
+    this.closesAfter412 = closesAfter412;
     boolean tls = "https".equals(url.getScheme());
     int defaultPort = tls ? 443 : 80;
     host = url.getHost();
@@ -76,19 +80,21 @@ final class UpstreamBackend extends AbstractChannelPoolHandler implements Backen
   @Override
   public Supplier<CompletableFuture<FullHttpResponse>> prepareOperation(
       S3Operation operation, ReceivedRequest request) {
-    return () -> {
-      CompletableFuture<FullHttpResponse> response = new CompletableFuture<>();
-      Future<Channel> acquisition = pool.acquire();
-      acquisition.addListener(_ -> {
-        if (acquisition.isSuccess()) {
-          Channel channel = acquisition.getNow();
-          channel.eventLoop().execute(() -> forwardRequest(channel, request, response));
-        } else {
-          response.completeExceptionally(acquisition.cause());
-        }
-      });
-      return response;
-    };
+    return () -> sendRequest(request);
+  }
+
+  CompletableFuture<FullHttpResponse> sendRequest(ReceivedRequest request) {
+    CompletableFuture<FullHttpResponse> response = new CompletableFuture<>();
+    Future<Channel> acquisition = pool.acquire();
+    acquisition.addListener(_ -> {
+      if (acquisition.isSuccess()) {
+        Channel channel = acquisition.getNow();
+        channel.eventLoop().execute(() -> forwardRequest(channel, request, response));
+      } else {
+        response.completeExceptionally(acquisition.cause());
+      }
+    });
+    return response;
   }
 
   private static void forwardRequest(
@@ -98,6 +104,7 @@ final class UpstreamBackend extends AbstractChannelPoolHandler implements Backen
       return;
     }
     channel.pipeline().get(ResponseHandler.class).pendingResponse = response;
+    channel.pipeline().get(ReadTimeoutHandler.class).resetReadTimeout();
     FullHttpRequest forwarded =
         new DefaultFullHttpRequest(
             HttpVersion.HTTP_1_1,
@@ -127,8 +134,7 @@ final class UpstreamBackend extends AbstractChannelPoolHandler implements Backen
       if (response.decoderResult().isFailure() || pendingResponse.isDone()) {
         throw new IOException("Invalid upstream response", response.decoderResult().cause());
       }
-      // MinIO closes the connection after a 412 without sending "Connection: close".
-      if (!HttpUtil.isKeepAlive(response) || response.status().code() == 412) {
+      if (!HttpUtil.isKeepAlive(response) || (closesAfter412 && response.status().code() == 412)) {
         context.close();
       }
       response.headers().remove(HttpHeaderNames.CONNECTION);

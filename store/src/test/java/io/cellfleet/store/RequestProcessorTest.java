@@ -20,7 +20,11 @@ final class RequestProcessorTest {
     StoreStatistics statistics = new StoreStatistics();
     RequestProcessor processor =
         new RequestProcessor(
-            LocalStoreConfig.createDefault(), new SlowFailingBackend(), statistics);
+            LocalStoreConfig.createDefault(),
+            new SlowFailingBackend(),
+            statistics,
+            new FaultInjector(FaultSettings.NONE, LatencyDistribution.UNIFORM),
+            null);
     HttpRequest head =
         new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/cellfleet/key");
 

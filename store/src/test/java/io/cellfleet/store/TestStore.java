@@ -22,7 +22,11 @@ final class TestStore implements AutoCloseable {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   TestStore(LocalStoreConfig config) throws IOException {
-    store = LocalStore.start(config);
+    this(LocalStore.start(config));
+  }
+
+  TestStore(LocalStore store) {
+    this.store = store;
   }
 
   /** {@code headers} alternates names and values. */
