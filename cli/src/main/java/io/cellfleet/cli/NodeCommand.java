@@ -282,6 +282,7 @@ final class NodeCommand implements Callable<Integer> {
                 nodeId,
                 host,
                 port,
+                /* cellUrl= */ "",
                 machine,
                 appVersion,
                 zone,

@@ -1,7 +1,11 @@
 package io.cellfleet.core;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.activity.ActivityMonitor;
+import io.cellfleet.core.activity.MoveHistory;
 import io.cellfleet.core.async.Counters;
+import io.cellfleet.core.async.EventLoopMonitor;
+import io.cellfleet.core.async.LoadShedder;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.DeletionQueue;
@@ -27,6 +31,7 @@ import io.cellfleet.core.log.LogHost;
 import io.cellfleet.core.log.LogSelector;
 import io.cellfleet.core.log.RollUpWriter;
 import io.cellfleet.core.log.WriterElection;
+import io.cellfleet.core.membership.FleetDiscovery;
 import io.cellfleet.core.membership.IsolationDetector;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
@@ -49,12 +54,18 @@ import io.cellfleet.core.recovery.FailureDetector;
 import io.cellfleet.core.recovery.IncarnationSweeper;
 import io.cellfleet.core.recovery.LogRecovery;
 import io.cellfleet.core.recovery.OrphanScanner;
+import io.cellfleet.core.recovery.PeerProber;
+import io.cellfleet.core.recovery.RecoveryFailures;
 import io.cellfleet.core.recovery.ShardClaimer;
 import io.cellfleet.core.routing.RouteTable;
 import io.cellfleet.core.routing.Router;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerAddress;
+import io.cellfleet.core.state.CellClock;
 import io.cellfleet.core.state.ExpiryHorizon;
+import io.cellfleet.core.wakeup.WakeupRunner;
+import io.cellfleet.core.wakeup.WakeupScanner;
+import io.cellfleet.core.wakeup.WakeupScheduler;
 import io.cellfleet.core.witness.OwnershipCheck;
 import io.cellfleet.core.witness.ReadRevocation;
 import io.cellfleet.core.witness.WitnessSelector;
@@ -81,10 +92,13 @@ final class Components {
   final LeaseKeeper lease;
   final Membership membership;
   final PeerClient peers;
+  final FleetDiscovery discovery;
   final RouteTable routes;
   final StatusExchange statuses;
   final IsolationDetector isolation;
   final OwnedShards shards;
+  final MoveHistory moves;
+  final ActivityMonitor activity;
   final LogHost logHost;
   final LogSelector logSelector;
   final CommitLog commitLog;
@@ -92,6 +106,8 @@ final class Components {
   final CellEvictor evictor;
   final CellLoader loader;
   final LogRecovery recovery;
+  final PeerProber prober;
+  final RecoveryFailures recoveryFailures;
   final FailureDetector detector;
   final ShardClaimer claimer;
   final WitnessService witnessService;
@@ -123,21 +139,32 @@ final class Components {
     var layers = new LayerStore(scope, bucket, config.tuning().blockBytes());
     leases = new LeaseStore(scope, bucket);
     var ownership = new OwnershipStore(scope, bucket);
-    deletions = new DeletionQueue(scope, bucket);
+
     lease = new LeaseKeeper(scope, leases, initialLease, lifecycle::endIncarnation);
 
     membership = new Membership(scope, leases, incarnation);
+    deletions = new DeletionQueue(scope, bucket, membership::scaleInterval);
     peers = new PeerClient(scope, environment.transport(), membership);
+    discovery = new FleetDiscovery(scope, membership, peers);
     routes = new RouteTable();
     statuses =
-        new StatusExchange(scope, membership, peers, lifecycle::buildStatus, routes::updateRoute);
+        new StatusExchange(
+            scope, membership, peers, lease, lifecycle::buildStatus, routes::updateRoute);
     isolation = new IsolationDetector(scope, clock, membership, lease);
 
     shards = new OwnedShards(incarnation, ownership, lifecycle::endIncarnation);
     shards.addListener(routes::updateRoute);
-    shards.addListener(_ -> statuses.announceChange());
+    // The source announces a handoff, because its target has often just started.
+    shards.addListener(route -> {
+      if (!route.getOwner().equals(incarnation)) {
+        statuses.announceChange();
+      }
+    });
+    moves = new MoveHistory(config.nodeId(), clock, counters);
+    activity = new ActivityMonitor(scope);
     var rollUps =
-        new RollUpWriter(scope, layers, lease, deletions, shards::getFirstUncheckpointedSequence);
+        new RollUpWriter(
+            scope, layers, lease, deletions, membership, shards::getFirstUncheckpointedSequence);
     var election = new WriterElection(config, clock, membership);
     logHost =
         new LogHost(
@@ -146,6 +173,7 @@ final class Components {
             leases,
             lease,
             deletions,
+            membership,
             counters,
             election::getSegmentInterval,
             lifecycle::endIncarnation);
@@ -155,7 +183,7 @@ final class Components {
 
     var horizon = new ExpiryHorizon(scope, clock);
     memory = new MemoryBudget(config.memoryLimitBytes(), shards);
-    evictor = new CellEvictor(scope, shards, memory, horizon, counters);
+
     loader = new CellLoader(scope, layers, shards, horizon, memory, counters);
     var checkpointer =
         new Checkpointer(scope, layers, shards, commitLog, deletions, horizon, memory, counters);
@@ -170,12 +198,15 @@ final class Components {
             logClient,
             new ReadRevocation(scope, clock, membership, peers),
             counters);
+    prober = new PeerProber(scope, membership, peers, statuses);
+    recoveryFailures = new RecoveryFailures(membership, statuses);
     detector =
         new FailureDetector(
-            scope, clock, bucket, leases, lease, membership, peers, statuses, recovery, counters);
+            scope, clock, bucket, lease, membership, prober, recovery, recoveryFailures);
     claimer =
-        new ShardClaimer(scope, ownership, layers, shards, routes, membership, isReady, counters);
-    var orphans = new OrphanScanner(scope, routes, membership, shards, claimer, detector);
+        new ShardClaimer(
+            scope, ownership, layers, shards, routes, membership, isReady, statuses, moves);
+    var orphans = new OrphanScanner(scope, routes, membership, shards, claimer, detector, prober);
 
     witnessService = new WitnessService(scope, membership);
     witnessSelector = new WitnessSelector(scope, clock, lease, membership, peers);
@@ -185,7 +216,12 @@ final class Components {
             scope, commitLog, new OwnershipCheck(scope, lease, witnessSelector, barrier, counters));
     var access =
         new CellAccess(scope, horizon, lease, shards, loader, responseGate, orphans::findRedirect);
-    admission = new AdmissionControl(scope, config, shards, commitLog);
+    var eventLoop = new EventLoopMonitor(scope);
+    // A refusal by the owner has already cost a forward, so it allows twice what an entry node
+    // does.
+    admission =
+        new AdmissionControl(
+            scope, config, shards, commitLog, new LoadShedder(scope, eventLoop, 2), activity);
     runner =
         new CellRunner(
             scope,
@@ -197,12 +233,24 @@ final class Components {
             commitLog,
             rollUps,
             horizon);
-    router = new Router(scope, clock, routes, membership, peers, runner, orphans);
+    evictor = new CellEvictor(scope, shards, memory, horizon, runner::isBusy, counters);
+    var cellClock = new CellClock(scope, clock);
+    router =
+        new Router(
+            scope,
+            clock,
+            routes,
+            membership,
+            peers,
+            runner,
+            orphans,
+            cellClock,
+            new LoadShedder(scope, eventLoop, 1));
 
     receiver = new HandoffReceiver(scope, clock, shards, memory, isReady, claimer::resolveShard);
     var sender =
         new HandoffSender(
-            scope, config.tuning(), clock, shards, checkpointer, memory, peers, counters);
+            scope, config.tuning(), clock, shards, checkpointer, memory, peers, moves);
     var mover = new ShardMover(scope, clock, membership, routes, sender);
     drainer =
         new Drainer(
@@ -216,7 +264,7 @@ final class Components {
                 lifecycle.getState() == NodeState.DRAINING
                     || lifecycle.getState() == NodeState.ISOLATED);
     objections = new GateObjections(scope, config, shards, detector, orphans, loader, commitLog);
-    gate = new RolloutGate(config.nodeId(), membership, statuses);
+    gate = new RolloutGate(config.nodeId(), membership, statuses, objections);
 
     startBackgroundWork =
         () -> {
@@ -232,7 +280,16 @@ final class Components {
                   mover,
                   () -> isReady.getAsBoolean() && orphans.countOrphans() == 0)
               .startBalancing();
-          new LayerSweeper(bucket, shards, deletions).startSweeping(scope);
+          new LayerSweeper(bucket, shards, deletions).startSweeping(scope, membership);
+          new WakeupScheduler(
+                  scope,
+                  cellClock,
+                  shards,
+                  new WakeupRunner(cellClock, access, router, counters),
+                  isReady,
+                  counters)
+              .startScheduling();
+          new WakeupScanner(scope, cellClock, shards, layers, horizon, memory).startScanning();
           new IncarnationSweeper(bucket, leases, layers, ownership, membership, routes)
               .startSweeping(scope);
         };
@@ -252,6 +309,7 @@ final class Components {
         .setAppVersion(config.appVersion())
         .setMachineId(config.machineId())
         .setZone(config.zone())
+        .setCellUrl(config.cellUrl())
         .setStartDateSeconds(clock.getDateSeconds())
         .addLogs(ownLog)
         .addWrittenLogs(WrittenLog.newBuilder().setLog(ownLog))

@@ -12,11 +12,11 @@ import io.cellfleet.core.bucket.StoreClock;
 import io.cellfleet.core.cell.CellErrors;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.lease.LeaseStore;
-import io.cellfleet.core.membership.PeerClient;
 import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerAddress;
 import java.time.Duration;
@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FleetNode implements Node {
   private static final Duration REJOIN_DELAY = Duration.ofMillis(100);
+  private static final Duration FLEET_QUERY_TIMEOUT = Duration.ofSeconds(4);
   private static final CellResponse NOT_JOINED =
       CellErrors.buildResponse(
           ErrorKind.UNAVAILABLE,
@@ -105,7 +106,7 @@ public final class FleetNode implements Node {
   @Override
   public NodeReport getReport() {
     if (incarnation != null) {
-      return incarnation.buildReport(counters);
+      return incarnation.reporter.buildReport();
     }
     NodeState state =
         stopRequested ? NodeState.STOPPED : drainRequested ? NodeState.DRAINED : NodeState.STARTING;
@@ -123,14 +124,24 @@ public final class FleetNode implements Node {
   }
 
   @Override
-  public CompletableFuture<List<String>> checkRolloutGate() {
+  public CompletableFuture<List<NodeDescription>> describeFleet() {
+    return incarnation == null
+        ? completedFuture(List.of())
+        : scope.limitWait(incarnation.reporter.describeFleet(), FLEET_QUERY_TIMEOUT, List.of());
+  }
+
+  @Override
+  public List<OwnerRoutes> listRoutes() {
+    return incarnation == null ? List.of() : incarnation.reporter.listRoutes();
+  }
+
+  @Override
+  public CompletableFuture<List<String>> checkRolloutGate(int maxUnavailable) {
     List<String> notReady = List.of("Node " + config.nodeId() + " is not ready");
     return incarnation == null || !isReady()
         ? completedFuture(notReady)
         : scope.limitWait(
-            incarnation.components.gate.checkGate(),
-            PeerClient.CONTROL_TIMEOUT.multipliedBy(2),
-            notReady);
+            incarnation.components.gate.checkGate(maxUnavailable), FLEET_QUERY_TIMEOUT, notReady);
   }
 
   @Override

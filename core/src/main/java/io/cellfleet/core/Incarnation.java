@@ -3,19 +3,14 @@ package io.cellfleet.core;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.async.Counters;
-import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.bucket.StoreClock;
 import io.cellfleet.core.config.NodeConfig;
-import io.cellfleet.core.ownership.OwnedShards;
-import io.cellfleet.core.ownership.Shard;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.NodeStatus;
 import io.cellfleet.core.spi.NodeEnvironment;
 import java.time.Duration;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +27,7 @@ final class Incarnation implements Components.Lifecycle {
   private static final Duration ROLE_HANDOVER_TIMEOUT = Duration.ofSeconds(2);
 
   final Components components;
+  final Reporter reporter;
   final PeerRequestDispatcher dispatcher;
   private final NodeConfig config;
   private final TaskScope scope;
@@ -60,7 +56,8 @@ final class Incarnation implements Components.Lifecycle {
               endIncarnation("of an unexpected " + failure);
             });
     this.components = new Components(config, environment, scope, clock, counters, this);
-    this.dispatcher = new PeerRequestDispatcher(scope, components);
+    this.reporter = new Reporter(scope, config, components, counters, this::getState);
+    this.dispatcher = new PeerRequestDispatcher(scope, components, reporter);
   }
 
   /**
@@ -84,8 +81,7 @@ final class Incarnation implements Components.Lifecycle {
         .lease
         .acquireLease()
         .thenCompose(_ -> components.leases.listIncarnations(Priority.OWNERSHIP))
-        .thenCompose(incarnations ->
-            Futures.runAll(incarnations, components.membership::discoverIncarnation))
+        .thenCompose(components.discovery::discoverIncarnations)
         .thenCompose(_ -> components.statuses.exchangeWithAll())
         .thenCompose(_ ->
             components.routes.getOwners().contains("")
@@ -132,8 +128,11 @@ final class Incarnation implements Components.Lifecycle {
     retiring = true;
     scope.spawn(
         drainShards()
-            .thenCompose(
-                _ -> CompletableFuture.allOf(components.deletions.flush(), awaitRoleHandover()))
+            .thenCompose(_ ->
+                CompletableFuture.allOf(
+                    components.deletions.flush(),
+                    components.statuses.exchangeWithAll(),
+                    awaitRoleHandover()))
             .thenCompose(_ -> scope.waitUntil(this::isIdle))
             .thenCompose(_ -> {
               components.shards.close();
@@ -191,7 +190,7 @@ final class Incarnation implements Components.Lifecycle {
             .setDraining(draining)
             .setIsolationDateSeconds(components.isolation.getIsolationDateSeconds())
             .setLogBytesPerSecond(components.logSelector.getBytesPerSecond())
-            .addAllRecoveryFailures(components.detector.listFailures())
+            .addAllRecoveryFailures(components.recoveryFailures.listOwnFailures())
             .setLeaseWriteId(components.lease.getPublishedLease().getWriteId())
             .setReachablePeerCount(components.lease.getPublishedLease().getReachablePeerCount())
             .addAllShards(components.shards.listAnnouncedRoutes())
@@ -214,28 +213,5 @@ final class Incarnation implements Components.Lifecycle {
       scope.close();
       endHandler.run();
     }
-  }
-
-  NodeReport buildReport(Counters counters) {
-    OwnedShards shards = components.shards;
-    Map<String, Long> gauges = new TreeMap<>();
-    gauges.put("peers", (long) components.membership.getMembers().size());
-    gauges.put("pending_requests", (long) components.router.getPendingRequestCount());
-    gauges.put("pending_loads", (long) components.loader.getPendingLoadCount());
-    gauges.put("uncommitted_bytes", components.commitLog.getPendingBytes());
-    gauges.put("commit_lag_milliseconds", components.commitLog.getCommitLag().toMillis());
-    gauges.put("uncheckpointed_bytes", shards.sumOverShards(Shard::getUncheckpointedBytes));
-    gauges.put("working_set_bytes", components.evictor.getWorkingSetBytes());
-    return new NodeReport(
-        config.nodeId(),
-        getState().toString(),
-        config.appVersion(),
-        components.address.incarnation(),
-        shards.listShards().stream().map(shard -> shard.getId().toString()).toList(),
-        shards.sumOverShards(shard -> shard.getCache().getCells().size()),
-        components.memory.getResidentBytes(),
-        config.memoryLimitBytes(),
-        gauges,
-        counters.toMap());
   }
 }

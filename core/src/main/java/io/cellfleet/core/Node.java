@@ -3,6 +3,7 @@ package io.cellfleet.core;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.spi.PeerAddress;
 import java.util.List;
 import java.util.Optional;
@@ -34,8 +35,21 @@ public interface Node {
 
   NodeReport getReport();
 
-  /** Returns the reasons why no node may be drained now. The gate is open if there is none. */
-  CompletableFuture<List<String>> checkRolloutGate();
+  /**
+   * Describes this node and asks every peer to do so. The result is at most about two seconds old.
+   */
+  CompletableFuture<List<NodeDescription>> describeFleet();
+
+  /** Returns the owners that this node knows, as hints for clients. */
+  List<OwnerRoutes> listRoutes();
+
+  /**
+   * Returns the reasons why no further node may be drained now. The gate is open if there is none.
+   *
+   * @param maxUnavailable how many nodes may be draining, starting or catching up at once, the next
+   *     one included
+   */
+  CompletableFuture<List<String>> checkRolloutGate(int maxUnavailable);
 
   /**
    * Gives up every shard, and completes when the node owns none. It goes on forwarding. Idempotent.

@@ -20,10 +20,12 @@ final class PeerRequestDispatcher {
   private final TaskScope scope;
 
   private final Components components;
+  private final Reporter reporter;
   private final Map<Long, CompletableFuture<ByteString>> pendingResponses = new LinkedHashMap<>();
   private long requestCount;
 
-  PeerRequestDispatcher(TaskScope scope, Components components) {
+  PeerRequestDispatcher(TaskScope scope, Components components, Reporter reporter) {
+    this.reporter = reporter;
     this.scope = scope;
 
     this.components = components;
@@ -58,6 +60,9 @@ final class PeerRequestDispatcher {
       return completedFuture(response);
     }
 
+    if (request.hasSenderLease()) {
+      components.membership.addUnknownLease(request.getSenderLease());
+    }
     return switch (request.getBodyCase()) {
       case FORWARD ->
           components.runner.handleAttempt(request.getForward()).thenApply(response::setForward);
@@ -71,14 +76,16 @@ final class PeerRequestDispatcher {
       }
       case PROBE_INCARNATION ->
           components
-              .detector
+              .prober
               .checkProcessGone(request.getProbeIncarnation())
               .thenApply(response::setConfirmed);
       case HANDOFF_OFFER -> {
         components
             .receiver
             .handleOffer(request.getHandoffOffer())
-            .ifPresent(response::setReservedBytes);
+            .ifPresentOrElse(
+                response::setReservedBytes,
+                () -> response.setProjectedShare(components.receiver.getProjectedShare()));
         yield completedFuture(response);
       }
       case HANDOFF_CHUNK ->
@@ -105,6 +112,10 @@ final class PeerRequestDispatcher {
       case CONFIRM_OWNER ->
           completedFuture(
               response.setConfirmed(components.witnessService.confirmOwner(request.getSender())));
+      case LEASE_QUERY ->
+          completedFuture(
+              response.setLeases(components.discovery.findLeases(request.getLeaseQuery())));
+      case DESCRIBE_NODE -> completedFuture(response.setDescription(reporter.describeNode()));
       case BODY_NOT_SET -> completedFuture(response);
     };
   }

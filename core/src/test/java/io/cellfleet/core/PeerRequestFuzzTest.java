@@ -51,6 +51,7 @@ public class PeerRequestFuzzTest {
           "node",
           "localhost",
           1,
+          /* cellUrl= */ "",
           "",
           "v1",
           "",

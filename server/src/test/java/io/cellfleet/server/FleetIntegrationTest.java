@@ -138,6 +138,7 @@ final class FleetIntegrationTest {
                     nodeId,
                     "127.0.0.1",
                     port,
+                    /* cellUrl= */ "",
                     "",
                     appVersion,
                     "a",

@@ -121,6 +121,7 @@ final class Fleet {
             nodeId,
             host.name(),
             port,
+            /* cellUrl= */ "",
             host.name(),
             getAppVersion(),
             "zone",

@@ -39,7 +39,7 @@ final class OperationGenerator {
             .mapToObj(
                 index -> new CellName(index % 2 == 0 ? "a" : "b", "c" + (idOffset + index / 2)))
             .toList();
-    keys = Stream.generate(() -> drawBytes(random.nextInt(1, 9))).limit(load.keyCount()).toList();
+    keys = Stream.generate(this::drawKey).limit(load.keyCount()).toList();
   }
 
   List<CellName> getCells() {
@@ -94,6 +94,12 @@ final class OperationGenerator {
           random.nextBoolean(0.25) ? Optional.empty() : Optional.of(drawBytes(valueBytes)));
     }
     return mutations;
+  }
+
+  /** The runtime reserves the keys that start with a control character. */
+  private ByteString drawKey() {
+    ByteString key = drawBytes(random.nextInt(1, 9));
+    return ByteString.copyFrom(new byte[] {(byte) (key.byteAt(0) | 0x20)}).concat(key.substring(1));
   }
 
   private ByteString drawBytes(int length) {

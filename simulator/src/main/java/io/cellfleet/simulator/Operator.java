@@ -81,7 +81,7 @@ final class Operator {
       fleet.addNode();
     } else if (fleet.getProcesses().stream().allMatch(NodeProcess::isReady)) {
       NodeProcess process = world.random().pickElement(fleet.getProcesses());
-      callNode(process, Node::checkRolloutGate, this::handleGateReasons);
+      callNode(process, node -> node.checkRolloutGate(1), this::handleGateReasons);
     }
   }
 

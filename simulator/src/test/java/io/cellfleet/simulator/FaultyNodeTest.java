@@ -161,7 +161,7 @@ class FaultyNodeTest {
         (config, environment) ->
             new ForwardingNode(config, environment) {
               @Override
-              public CompletableFuture<List<String>> checkRolloutGate() {
+              public CompletableFuture<List<String>> checkRolloutGate(int maxUnavailable) {
                 return CompletableFuture.completedFuture(List.of("closed"));
               }
             });

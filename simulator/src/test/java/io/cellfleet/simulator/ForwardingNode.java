@@ -3,9 +3,11 @@ package io.cellfleet.simulator;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.Node;
 import io.cellfleet.core.NodeReport;
+import io.cellfleet.core.OwnerRoutes;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerAddress;
 import java.util.List;
@@ -51,8 +53,18 @@ class ForwardingNode implements Node {
   }
 
   @Override
-  public CompletableFuture<List<String>> checkRolloutGate() {
-    return delegate.checkRolloutGate();
+  public CompletableFuture<List<String>> checkRolloutGate(int maxUnavailable) {
+    return delegate.checkRolloutGate(maxUnavailable);
+  }
+
+  @Override
+  public CompletableFuture<List<NodeDescription>> describeFleet() {
+    return delegate.describeFleet();
+  }
+
+  @Override
+  public List<OwnerRoutes> listRoutes() {
+    return delegate.listRoutes();
   }
 
   @Override

@@ -1,61 +1,77 @@
 package io.cellfleet.core.async;
 
 import java.time.Duration;
+import java.util.Arrays;
 
 /**
  * Limits the requests in progress to what an overloaded node can finish soon.
  *
  * <p>A fixed limit is either too low for a node that waits for the store, or many seconds of work
- * for one that is out of CPU. So this limit applies only while the event loop keeps running late,
- * and is then the number of requests that completed in the last period.
+ * for one that is out of CPU. So this limit applies only in the second case, and is then the number
+ * of requests that completed in the last period. Old requests do not count against it: they wait
+ * for a load or a failed owner, and use no CPU.
  */
 public final class LoadShedder {
-  private static final Duration PROBE_INTERVAL = Duration.ofMillis(40);
-  private static final Duration MAX_PROBE_DELAY = PROBE_INTERVAL.plusMillis(20);
-
-  /** One late probe is a pause, after which nothing needs to be refused. */
-  private static final int MAX_LATE_PROBES = 3;
-
-  private static final Duration OVERLOAD_LIFETIME = Duration.ofSeconds(2);
-  private static final Duration PERIOD = Duration.ofMillis(300);
+  private static final long PERIOD_NANOS = Duration.ofMillis(300).toNanos();
+  private static final int COUNTED_PERIODS = 4;
 
   /** Far above the requests in progress of a node that is merely cold. */
   private static final int MIN_LIMIT = 512;
 
   private final TaskScope scope;
-  private long overloadNanos;
-  private int lateProbeCount;
+  private final EventLoopMonitor eventLoop;
+  private final int limitFactor;
 
-  /** An exponential moving sum whose time constant is {@link #PERIOD}. */
-  private double recentCompletionCount;
+  /** A ring, indexed by the period in which the requests arrived. */
+  private final int[] inProgressCounts = new int[COUNTED_PERIODS];
 
-  public LoadShedder(TaskScope scope) {
+  private long currentPeriod;
+  private int completionCount;
+  private int previousCompletionCount;
+
+  public LoadShedder(TaskScope scope, EventLoopMonitor eventLoop, int limitFactor) {
     this.scope = scope;
-    probeEventLoop();
+    this.eventLoop = eventLoop;
+    this.limitFactor = limitFactor;
   }
 
-  public void countCompletion() {
-    recentCompletionCount++;
+  public boolean isOverloaded() {
+    return eventLoop.isOverloaded();
   }
 
-  public boolean isOverLimit(int inProgressCount) {
-    return inProgressCount >= Math.max(MIN_LIMIT, recentCompletionCount)
-        && !scope.hasElapsed(overloadNanos, OVERLOAD_LIFETIME);
+  public boolean isOverLimit() {
+    if (!isOverloaded()) {
+      return false;
+    }
+    advancePeriod(scope.readNanos());
+    return Arrays.stream(inProgressCounts).sum()
+        >= limitFactor * Math.max(MIN_LIMIT, previousCompletionCount);
   }
 
-  private void probeEventLoop() {
-    long startNanos = scope.readNanos();
-    scope.schedule(
-        PROBE_INTERVAL,
-        () -> {
-          recentCompletionCount *=
-              StrictMath.exp(
-                  Math.min(0, (double) (startNanos - scope.readNanos()) / PERIOD.toNanos()));
-          lateProbeCount = scope.hasElapsed(startNanos, MAX_PROBE_DELAY) ? lateProbeCount + 1 : 0;
-          if (lateProbeCount >= MAX_LATE_PROBES) {
-            overloadNanos = scope.readNanos();
-          }
-          probeEventLoop();
-        });
+  public void startRequest(long arrivalNanos) {
+    advancePeriod(arrivalNanos);
+    addInProgress(arrivalNanos, 1);
+  }
+
+  public void finishRequest(long arrivalNanos) {
+    completionCount++;
+    addInProgress(arrivalNanos, -1);
+  }
+
+  private void addInProgress(long arrivalNanos, int count) {
+    long period = arrivalNanos / PERIOD_NANOS;
+    if (period > currentPeriod - COUNTED_PERIODS) {
+      inProgressCounts[Math.floorMod(period, COUNTED_PERIODS)] += count;
+    }
+  }
+
+  private void advancePeriod(long nowNanos) {
+    long period = nowNanos / PERIOD_NANOS;
+    currentPeriod = Math.max(currentPeriod, period - COUNTED_PERIODS);
+    while (currentPeriod < period) {
+      inProgressCounts[Math.floorMod(++currentPeriod, COUNTED_PERIODS)] = 0;
+      previousCompletionCount = completionCount;
+      completionCount = 0;
+    }
   }
 }

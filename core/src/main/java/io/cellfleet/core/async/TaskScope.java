@@ -112,8 +112,13 @@ public final class TaskScope {
    * Runs {@code task} repeatedly, with a jittered interval from each completion to the next start.
    */
   public void repeatSequentially(Duration interval, Supplier<CompletableFuture<Void>> task) {
+    repeatSequentially(() -> interval, task);
+  }
+
+  public void repeatSequentially(
+      Supplier<Duration> interval, Supplier<CompletableFuture<Void>> task) {
     schedule(
-        addJitter(interval),
+        addJitter(interval.get()),
         () -> spawn(task.get().thenRun(() -> repeatSequentially(interval, task))));
   }
 

@@ -12,65 +12,42 @@ import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The bucket as the protocol uses it: framed messages, and operations that retry until their
  * outcome is definite. A future fails only with {@link CorruptObjectException}.
  */
 public final class Bucket {
-  private static final Logger logger = LoggerFactory.getLogger(Bucket.class);
-
-  private static final Duration BASE_TIMEOUT = Duration.ofSeconds(1);
-  private static final int MAX_TIMEOUT_DOUBLINGS = 4;
-  private static final long MIN_BYTES_PER_MILLISECOND = 4_000;
-  private static final Duration MIN_BACKOFF = Duration.ofMillis(10);
-  private static final int MAX_BACKOFF_DOUBLINGS = 6;
-  private static final Duration LEASE_RETRY_INTERVAL = Duration.ofMillis(50);
-  private static final Duration WARNING_INTERVAL = Duration.ofSeconds(5);
   private static final int MAX_DELETE_KEYS = 1_000;
 
-  private record Operation(
-      StoreRequest request, long bytes, Priority priority, Predicate<StoreResult> retryable) {}
-
-  private final TaskScope scope;
-  private final ObjectStore store;
-  private final StoreClock clock;
-  private final Counters counters;
-  private final RequestScheduler reads;
-  private final RequestScheduler writes;
-  private long lastWarningNanos;
+  private final RequestSender sender;
 
   public Bucket(TaskScope scope, ObjectStore store, StoreClock clock, Counters counters) {
-    this.scope = scope;
-    this.store = store;
-    this.clock = clock;
-    this.counters = counters;
-    this.reads = new RequestScheduler(scope);
-    this.writes = new RequestScheduler(scope);
+    this.sender = new RequestSender(scope, store, clock, counters);
+  }
+
+  /** Returns the layer below, for a caller that decides itself which results to retry. */
+  public RequestSender getSender() {
+    return sender;
   }
 
   /** Returns whether the store has recently throttled a write of this node. */
   public boolean isThrottled() {
-    return writes.isThrottled();
+    return sender.writes.isThrottled();
   }
 
   public boolean isReadThrottled() {
-    return reads.isThrottled();
+    return sender.reads.isThrottled();
   }
 
   /** Returns whether requests have recently been slow, as when the store is short of bandwidth. */
   public boolean isCongested() {
-    return writes.isCongested() || reads.isCongested();
+    return sender.writes.isCongested() || sender.reads.isCongested();
   }
 
   /** Reads an object that may be absent. */
@@ -82,8 +59,10 @@ public final class Bucket {
   /** Reads an object of about {@code expectedBytes} that may be absent. */
   public <T> CompletableFuture<Optional<Versioned<T>>> find(
       String key, Parser<T> parser, long expectedBytes, Priority priority) {
-    return sendWithRetries(
-            new Operation(new StoreRequest.Get(key), expectedBytes, priority, Bucket::isIndefinite))
+    return sender
+        .sendWithRetries(
+            new RequestSender.Operation(
+                new StoreRequest.Get(key), expectedBytes, priority, RequestSender::isIndefinite))
         .thenApply(result ->
             result instanceof StoreResult.Found found
                 ? Optional.of(
@@ -100,7 +79,8 @@ public final class Bucket {
   /** Reads a byte range that must exist. */
   public CompletableFuture<ByteString> readRange(
       String key, long offset, int length, Priority priority) {
-    return sendUntilDefinite(new StoreRequest.GetRange(key, offset, length), priority)
+    return sender
+        .sendUntilDefinite(new StoreRequest.GetRange(key, offset, length), priority)
         .thenApply(result -> {
           if (!(result instanceof StoreResult.Found found)) {
             throw new CorruptObjectException(key, "is missing");
@@ -125,7 +105,8 @@ public final class Bucket {
 
   /** Returns false if the key was taken, possibly by an earlier attempt of this write. */
   public CompletableFuture<Boolean> createIfAbsent(String key, ByteString body, Priority priority) {
-    return sendWithRetries(
+    return sender
+        .sendWithRetries(
             new StoreRequest.Create(key, body),
             priority,
             result ->
@@ -147,7 +128,8 @@ public final class Bucket {
         expectedEtag == null
             ? new StoreRequest.Create(key, body)
             : new StoreRequest.Replace(key, body, expectedEtag);
-    return sendUntilDefinite(request, priority)
+    return sender
+        .sendUntilDefinite(request, priority)
         .thenCompose(result -> {
           if (result instanceof StoreResult.Stored stored) {
             return completedFuture(new CasResult.Applied<>(new Versioned<>(value, stored.etag())));
@@ -191,125 +173,15 @@ public final class Bucket {
 
   private CompletableFuture<StoreResult.Listed> listPage(
       String prefix, String startAfter, Priority priority) {
-    return sendUntilDefinite(new StoreRequest.ListKeys(prefix, startAfter), priority)
+    return sender
+        .sendUntilDefinite(new StoreRequest.ListKeys(prefix, startAfter), priority)
         .thenApply(StoreResult.Listed.class::cast);
   }
 
   public CompletableFuture<Void> deleteKeys(List<String> keys) {
     return Futures.runAll(
         Lists.partition(keys, MAX_DELETE_KEYS),
-        batch -> sendUntilDefinite(new StoreRequest.Delete(batch), Priority.GARBAGE_COLLECTION));
-  }
-
-  /** Makes one attempt of a write that is built only when the rate limit admits it. */
-  public CompletableFuture<StoreResult> attemptWrite(
-      Supplier<StoreRequest> request, long expectedBytes, int failureCount, Priority priority) {
-    return writes.submit(
-        priority,
-        expectedBytes,
-        () -> sendAttempt(request.get(), expectedBytes, priority, failureCount));
-  }
-
-  private CompletableFuture<StoreResult> sendUntilDefinite(
-      StoreRequest request, Priority priority) {
-    return sendWithRetries(request, priority, Bucket::isIndefinite);
-  }
-
-  private static boolean isIndefinite(StoreResult result) {
-    return isTransient(result) || result instanceof StoreResult.Refused;
-  }
-
-  static boolean isTransient(StoreResult result) {
-    return result instanceof StoreResult.Throttled || result instanceof StoreResult.Indeterminate;
-  }
-
-  CompletableFuture<StoreResult> sendWithRetries(
-      StoreRequest request, Priority priority, Predicate<StoreResult> retryable) {
-    return sendWithRetries(new Operation(request, estimateBytes(request), priority, retryable));
-  }
-
-  private CompletableFuture<StoreResult> sendWithRetries(Operation operation) {
-    var outcome = new CompletableFuture<StoreResult>();
-    continueAttempts(operation, 0, outcome);
-    return outcome;
-  }
-
-  private void continueAttempts(
-      Operation operation, int failureCount, CompletableFuture<StoreResult> outcome) {
-    StoreRequest request = operation.request();
-    Priority priority = operation.priority();
-    long startNanos = scope.readNanos();
-    RequestScheduler scheduler = isRead(request) ? reads : writes;
-    scope.spawn(
-        scheduler
-            .submit(
-                priority,
-                operation.bytes(),
-                () -> sendAttempt(request, operation.bytes(), priority, failureCount))
-            .thenAccept(result -> {
-              Runnable retry = () -> continueAttempts(operation, failureCount + 1, outcome);
-              if (!operation.retryable().test(result)) {
-                outcome.complete(result);
-              } else if (priority == Priority.LEASE) {
-                scope.scheduleAfter(startNanos, LEASE_RETRY_INTERVAL, retry);
-              } else {
-                scope.schedule(
-                    scope.addJitter(
-                        MIN_BACKOFF.multipliedBy(
-                            1L << Math.min(failureCount, MAX_BACKOFF_DOUBLINGS))),
-                    retry);
-              }
-            }));
-  }
-
-  private CompletableFuture<StoreResult> sendAttempt(
-      StoreRequest request, long bytes, Priority priority, int failureCount) {
-    counters.increment(isRead(request) ? Counters.Event.STORE_READS : Counters.Event.STORE_WRITES);
-    ObjectStore.Pool pool =
-        priority == Priority.LEASE ? ObjectStore.Pool.LEASE : ObjectStore.Pool.GENERAL;
-    Duration timeout = computeTimeout(bytes, priority, failureCount);
-    return scope
-        .bind(() -> store.send(request, pool, timeout))
-        .thenApply(response -> {
-          clock.observeHeader(response.dateSeconds());
-          switch (response.result()) {
-            case StoreResult.Throttled _ -> counters.increment(Counters.Event.STORE_THROTTLES);
-            case StoreResult.Indeterminate(String reason) -> recordFailure(reason, failureCount);
-            case StoreResult.Refused(String reason) -> recordFailure(reason, failureCount);
-            default -> {}
-          }
-          return response.result();
-        });
-  }
-
-  private void recordFailure(String reason, int earlierFailureCount) {
-    counters.increment(Counters.Event.STORE_FAILURES);
-    if (earlierFailureCount >= 2 && scope.hasElapsed(lastWarningNanos, WARNING_INTERVAL)) {
-      lastWarningNanos = scope.readNanos();
-      logger.warn(
-          "Retrying a store request that failed {} times: {}", earlierFailureCount + 1, reason);
-    }
-  }
-
-  private static boolean isRead(StoreRequest request) {
-    return request instanceof StoreRequest.Get || request instanceof StoreRequest.GetRange;
-  }
-
-  private static Duration computeTimeout(long bytes, Priority priority, int failureCount) {
-    if (priority == Priority.LEASE) {
-      return BASE_TIMEOUT.multipliedBy(Math.min(failureCount + 1, 2));
-    }
-    // The size may be unknown or underestimated, so the allowance for it doubles with each failure.
-    long allowedBytes = Math.max(bytes, 1 << 20) << Math.min(failureCount, MAX_TIMEOUT_DOUBLINGS);
-    return BASE_TIMEOUT.plusMillis(allowedBytes / MIN_BYTES_PER_MILLISECOND);
-  }
-
-  private static long estimateBytes(StoreRequest request) {
-    return switch (request) {
-      case StoreRequest.Create create -> create.body().size();
-      case StoreRequest.Replace replace -> replace.body().size();
-      case StoreRequest.GetRange range -> range.length();
-      case StoreRequest.Get _, StoreRequest.ListKeys _, StoreRequest.Delete _ -> 0;
-    };
+        batch ->
+            sender.sendUntilDefinite(new StoreRequest.Delete(batch), Priority.GARBAGE_COLLECTION));
   }
 }

@@ -71,7 +71,8 @@ public final class BucketProbe {
 
   private CompletableFuture<StoreResult> sendRequest(StoreRequest request, String operation) {
     return bucket
-        .sendWithRetries(request, Priority.OWNERSHIP, Bucket::isTransient)
+        .getSender()
+        .sendWithRetries(request, Priority.OWNERSHIP, RequestSender::isTransient)
         .thenApply(result -> {
           if (result instanceof StoreResult.Refused(String reason)) {
             throw new UnusableBucketException("a %s was refused: %s".formatted(operation, reason));

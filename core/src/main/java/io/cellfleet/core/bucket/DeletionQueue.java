@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /** Collects keys that nothing references or can come to reference, and deletes them in batches. */
 public final class DeletionQueue {
@@ -13,9 +14,9 @@ public final class DeletionQueue {
   private final Bucket bucket;
   private final List<String> keys = new ArrayList<>();
 
-  public DeletionQueue(TaskScope scope, Bucket bucket) {
+  public DeletionQueue(TaskScope scope, Bucket bucket, UnaryOperator<Duration> scaleInterval) {
     this.bucket = bucket;
-    scope.repeatSequentially(FLUSH_INTERVAL, this::flush);
+    scope.repeatSequentially(() -> scaleInterval.apply(FLUSH_INTERVAL), this::flush);
   }
 
   public void add(String key) {

@@ -1,5 +1,6 @@
 package io.cellfleet.core.cell;
 
+import io.cellfleet.core.activity.ActivityMonitor;
 import io.cellfleet.core.async.LoadShedder;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.config.NodeConfig;
@@ -22,6 +23,7 @@ public final class AdmissionControl {
   private final OwnedShards shards;
   private final CommitLog commitLog;
   private final LoadShedder shedder;
+  private final ActivityMonitor activity;
   private final long maxUncheckpointedBytes;
   private int invocationCount;
   private long argumentBytes;
@@ -29,11 +31,17 @@ public final class AdmissionControl {
   private long backlogSampleNanos;
 
   public AdmissionControl(
-      TaskScope scope, NodeConfig config, OwnedShards shards, CommitLog commitLog) {
+      TaskScope scope,
+      NodeConfig config,
+      OwnedShards shards,
+      CommitLog commitLog,
+      LoadShedder shedder,
+      ActivityMonitor activity) {
+    this.activity = activity;
     this.scope = scope;
     this.shards = shards;
     this.commitLog = commitLog;
-    this.shedder = new LoadShedder(scope);
+    this.shedder = shedder;
     this.maxUncheckpointedBytes = config.getMaxUncheckpointedBytes();
   }
 
@@ -50,21 +58,26 @@ public final class AdmissionControl {
     }
     int bytes = invocation.request().getArgument().size();
     invocationCount++;
+    shedder.startRequest(invocation.arrivalNanos());
     argumentBytes += bytes;
     var _ =
         invocation
             .response()
             .thenRun(() -> {
               invocationCount--;
-              shedder.countCompletion();
+              shedder.finishRequest(invocation.arrivalNanos());
+              activity.recordRequest(
+                  invocation.cellId(),
+                  invocation.request().getCommand(),
+                  invocation.arrivalNanos());
               argumentBytes -= bytes;
             });
     return true;
   }
 
   private @Nullable String findExhaustedResource(CellRequest request, int queuedCommandCount) {
-    // A refusal here has already cost a forward, so the owner allows twice what an entry node does.
-    if (invocationCount >= MAX_INVOCATIONS || shedder.isOverLimit(invocationCount / 2)) {
+
+    if (invocationCount >= MAX_INVOCATIONS || shedder.isOverLimit()) {
       return "requests in progress";
     } else if (!request.getCommand()) {
       return null;

@@ -9,12 +9,16 @@ import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.ResidentCell;
 import io.cellfleet.core.ownership.Shard;
+import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.ForwardRequest;
 import io.cellfleet.core.proto.ForwardResponse;
 import io.cellfleet.core.proto.Route;
+import io.cellfleet.core.state.CellId;
+import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.state.ExpiryHorizon;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -23,8 +27,10 @@ import java.util.function.Function;
  * shard is not frozen, the request has not expired, the lease is live, and the cell is resident.
  */
 public final class CellAccess {
-  /** No entry node waits longer than this, so a request that is older has nobody to answer to. */
-  private static final Duration MAX_WAIT = Duration.ofMillis(8_500);
+  /**
+   * How long a request may wait. It leaves slack within the 10 seconds in which each is answered.
+   */
+  public static final Duration REQUEST_TIMEOUT = Duration.ofMillis(8_500);
 
   /** A step that runs on a cell, in the same event loop task as the check. */
   interface Step {
@@ -57,6 +63,33 @@ public final class CellAccess {
   }
 
   /**
+   * Returns a cell's state once it is committed and ownership is confirmed, or nothing if the cell
+   * cannot be read now.
+   */
+  public CompletableFuture<Optional<CellState>> readConfirmedState(
+      CellId cellId, long generation, long deadlineDateSeconds) {
+    ForwardRequest attempt =
+        ForwardRequest.newBuilder()
+            .setCellHash(cellId.hash())
+            .setGeneration(generation)
+            .setDeadlineDateSeconds(deadlineDateSeconds)
+            .build();
+    var invocation = new Invocation(cellId, attempt, scope.readNanos(), new CompletableFuture<>());
+    var observed = new CompletableFuture<Optional<CellState>>();
+    scope.spawn(
+        accessCell(
+            invocation,
+            (shard, cell) -> {
+              shard.getCache().getWakeups().setWakeup(cell);
+              observed.complete(Optional.of(cell.getAppliedState()));
+              gate.releaseObservation(
+                  invocation, cell.getAppliedSequence(), CellResponse.getDefaultInstance());
+              return completedFuture(null);
+            }));
+    return invocation.response().thenApply(_ -> observed.getNow(Optional.empty()));
+  }
+
+  /**
    * Runs {@code step} as soon as the check passes, or answers {@code invocation} if it never can.
    */
   CompletableFuture<Void> accessCell(Invocation invocation, Step step) {
@@ -69,7 +102,7 @@ public final class CellAccess {
       return completedFuture(null);
     }
     // While the lease has lapsed, this node's store date is too old to judge the deadline.
-    if (scope.hasElapsed(invocation.arrivalNanos(), MAX_WAIT)
+    if (scope.hasElapsed(invocation.arrivalNanos(), REQUEST_TIMEOUT)
         || (lease.isLive() && horizon.isDeadlineInvalid(attempt.getDeadlineDateSeconds()))) {
       invocation.refuse(
           CellErrors.buildResponse(

@@ -106,6 +106,11 @@ public final class CellRunner {
                     : response);
   }
 
+  /** Returns whether the cell has a command running or waiting. */
+  public boolean isBusy(CellId cellId) {
+    return commandQueues.containsKey(cellId);
+  }
+
   private CompletableFuture<Void> runQuery(Invocation invocation, Shard shard, ResidentCell cell) {
     CellState state = cell.advanceCommittedState(commitLog.getCommittedSequence());
     shard.getRequestRate().countRequest();
@@ -140,7 +145,7 @@ public final class CellRunner {
     CellState state = cell.getAppliedState().expireReplies(horizon.getDateSeconds());
     long observedSequence = cell.getAppliedSequence();
     Optional<StoredReply> earlierReply = IdempotencyRecords.findReply(state, invocation.request());
-    if (earlierReply.isPresent()) {
+    if (earlierReply.isPresent() && !SystemCommands.isSystemCommand(invocation.request())) {
       answerRepeat(invocation, observedSequence, earlierReply.get());
       return completedFuture(null);
     }

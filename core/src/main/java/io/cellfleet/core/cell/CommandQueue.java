@@ -56,11 +56,15 @@ final class CommandQueue {
       return completedFuture(speculative.result());
     }
     speculativeResults.clear();
+    if (SystemCommands.isSystemCommand(getFirst().request())) {
+      return SystemCommands.execute(getFirst().request(), state, scope, executor);
+    }
     long generation = getFirst().attempt().getGeneration();
     List<CellRequest> commands = new ArrayList<>();
     for (Invocation invocation : invocations) {
       if (commands.size() == MAX_BATCH_COMMANDS
-          || invocation.attempt().getGeneration() != generation) {
+          || invocation.attempt().getGeneration() != generation
+          || SystemCommands.isSystemCommand(invocation.request())) {
         break;
       }
       commands.add(invocation.request());

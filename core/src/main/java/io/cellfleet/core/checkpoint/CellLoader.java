@@ -159,7 +159,7 @@ public final class CellLoader {
         new ShardContent(shard.getLayers(), shard.listUncheckpointedChanges(Long.MAX_VALUE));
     CompletableFuture<Void> load =
         content
-            .readMerged(scope, layers, range, horizon, priority)
+            .readMerged(scope, layers, range.getHashRange(), horizon, priority)
             .thenCompose(changes -> scope.compute(() -> CellState.buildStates(changes)))
             .thenAccept(states -> {
               shard.getCache().addLoadedRange(range.getHashRange(), states);

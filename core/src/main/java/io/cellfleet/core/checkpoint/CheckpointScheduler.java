@@ -115,13 +115,16 @@ public final class CheckpointScheduler {
   }
 
   private boolean isCheckpointDue(Shard shard) {
-    if (shard.getUncheckpointedBytes() == 0) {
+    if (shard.getUncheckpointedBytes() == 0 && !checkpointer.isPurgeDue(shard)) {
       return false;
     }
     DirtyPeriod period =
         dirtyPeriods.computeIfAbsent(
             shard,
-            _ -> new DirtyPeriod(scope.readNanos(), scope.addJitter(tuning.checkpointInterval())));
+            _ ->
+                new DirtyPeriod(
+                    scope.readNanos(),
+                    scope.addJitter(membership.scaleInterval(tuning.checkpointInterval()))));
     return shard.getUncheckpointedBytes() >= tuning.checkpointBytes()
         || commitLog.countBytesFrom(shard.getFirstUncheckpointedSequence()) >= logTargetBytes
         || scope.hasElapsed(period.startNanos(), period.length());

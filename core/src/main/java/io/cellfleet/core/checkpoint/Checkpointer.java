@@ -72,7 +72,12 @@ public final class Checkpointer {
 
   /** Checkpoints the shard, and merges its newest layers so that at most three remain. */
   CompletableFuture<Void> checkpointAndCompact(Shard shard) {
-    return markIfDamaged(shard, writeCheckpoint(shard, countRetainedLayers(shard)));
+    return markIfDamaged(
+        shard, writeCheckpoint(shard, isPurgeDue(shard) ? 0 : countRetainedLayers(shard)));
+  }
+
+  boolean isPurgeDue(Shard shard) {
+    return !shard.isDamaged() && PurgeSchedule.isDue(shard.getRecord().value(), horizon);
   }
 
   /** Checkpoints the shard without reading any layer, for a caller that is short of time. */
@@ -83,7 +88,7 @@ public final class Checkpointer {
   /** Splits the shard. Each child gets a layer of its own, so no layer is ever shared. */
   CompletableFuture<Void> splitShard(Shard shard) {
     long sequence = commitLog.getCommittedSequence();
-    OwnershipRecord parent = shard.getRecord().value();
+    OwnershipRecord parent = PurgeSchedule.updateDates(shard, true, horizon);
     CompletableFuture<Void> split =
         mergeChanges(
                 shard,
@@ -115,6 +120,7 @@ public final class Checkpointer {
 
   private CompletableFuture<Void> writeCheckpoint(Shard shard, int retainedCount) {
     long sequence = commitLog.getCommittedSequence();
+    OwnershipRecord current = PurgeSchedule.updateDates(shard, retainedCount == 0, horizon);
     List<Layer> retained = shard.getLayers().subList(0, retainedCount);
     List<Layer> replaced = shard.getLayers().subList(retainedCount, shard.getLayers().size());
     return mergeChanges(
@@ -124,9 +130,7 @@ public final class Checkpointer {
             changes -> writeLayer(shard.getId(), shard.getGeneration(), changes))
         .thenCompose(written ->
             shards.updateRecord(
-                shard,
-                buildCheckpoint(shard.getRecord().value(), retained, sequence)
-                    .addAllLayers(written)))
+                shard, buildCheckpoint(current, retained, sequence).addAllLayers(written)))
         .thenAccept(record -> {
           shard.adoptCheckpoint(record);
           deleteLayers(replaced);
@@ -169,7 +173,8 @@ public final class Checkpointer {
     Supplier<CompletableFuture<T>> merge =
         () ->
             new ShardContent(sources, shard.listUncheckpointedChanges(sequence))
-                .readMerged(scope, layers, shard.getId(), horizon, Priority.CHECKPOINT)
+                .readMerged(
+                    scope, layers, shard.getId().getHashRange(), horizon, Priority.CHECKPOINT)
                 .thenCompose(writer);
     long sourceBytes = sources.stream().mapToLong(LayerStore::countBytes).sum();
     return sources.isEmpty()

@@ -7,6 +7,7 @@ import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.DeletionQueue;
 import io.cellfleet.core.bucket.Priority;
+import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.Shard;
 import io.cellfleet.core.proto.Layer;
@@ -35,8 +36,8 @@ public final class LayerSweeper {
     this.deletions = deletions;
   }
 
-  public void startSweeping(TaskScope scope) {
-    scope.repeatSequentially(SWEEP_INTERVAL, this::sweepNextShard);
+  public void startSweeping(TaskScope scope, Membership membership) {
+    scope.repeatSequentially(() -> membership.scaleInterval(SWEEP_INTERVAL), this::sweepNextShard);
   }
 
   private CompletableFuture<Void> sweepNextShard() {

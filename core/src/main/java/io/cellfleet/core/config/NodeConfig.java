@@ -6,6 +6,7 @@ import java.time.Duration;
  * The settings of one node.
  *
  * @param peerHost the host that peers connect to
+ * @param cellUrl the base URL at which clients reach this node
  * @param machineId equal for nodes that share a clock; empty if no other machine can join the fleet
  * @param witnessReads whether a peer may confirm reads; otherwise only the bucket does
  * @param memoryLimitBytes the bound on resident cell state
@@ -16,6 +17,7 @@ public record NodeConfig(
     String nodeId,
     String peerHost,
     int peerPort,
+    String cellUrl,
     String machineId,
     String appVersion,
     String zone,

@@ -80,6 +80,14 @@ public final class HandoffReceiver {
     return newTargetShare <= 0.7 * sourceShare;
   }
 
+  /** Returns this node's share of all hashes once the accepted handoffs are complete. */
+  public double getProjectedShare() {
+    return shards.getShare()
+        + reservations.values().stream()
+            .mapToDouble(reservation -> reservation.shard.getShare())
+            .sum();
+  }
+
   public boolean hasReservations() {
     return !reservations.isEmpty();
   }
@@ -91,7 +99,7 @@ public final class HandoffReceiver {
     boolean isDrain = offer.getSourceShare() == 0;
     if (!acceptingShards.getAsBoolean()
         || reservations.size() >= MAX_RESERVATIONS
-        || !(isDrain || improvesBalance(offer))) {
+        || !(isDrain ? fitsShareLimit(offer) : improvesBalance(offer))) {
       return OptionalLong.empty();
     }
     long bytes = Math.clamp(memory.getFreeBytes(), 0, offer.getResidentBytes());
@@ -138,15 +146,17 @@ public final class HandoffReceiver {
     shards.activateShard(record, cache);
   }
 
+  private boolean fitsShareLimit(HandoffOffer offer) {
+    return offer.getMaxTargetShare() == 0
+        || getProjectedShare() + new ShardId(offer.getShard()).getShare()
+            <= offer.getMaxTargetShare();
+  }
+
   /**
    * A move must leave the target with less than the source had, so no sequence of moves can cycle.
    */
   private boolean improvesBalance(HandoffOffer offer) {
-    double reservedShare =
-        reservations.values().stream()
-            .mapToDouble(reservation -> reservation.shard.getShare())
-            .sum();
-    double newShare = shards.getShare() + reservedShare + new ShardId(offer.getShard()).getShare();
+    double newShare = getProjectedShare() + new ShardId(offer.getShard()).getShare();
     return newShare < offer.getSourceShare()
         && (offer.getResidentBytes() <= memory.getSpareBytes()
             || justifiesEviction(newShare, offer.getSourceShare()));

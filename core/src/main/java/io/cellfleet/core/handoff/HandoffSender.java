@@ -2,7 +2,7 @@ package io.cellfleet.core.handoff;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.cellfleet.core.async.Counters;
+import io.cellfleet.core.activity.MoveHistory;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.CasResult;
 import io.cellfleet.core.bucket.Priority;
@@ -22,8 +22,6 @@ import io.cellfleet.core.proto.Move;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.PeerRequest;
 import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The source's side of a handoff.
@@ -41,7 +39,14 @@ import org.slf4j.LoggerFactory;
  * owners.
  */
 public final class HandoffSender {
-  private static final Logger logger = LoggerFactory.getLogger(HandoffSender.class);
+  /** How a handoff ended. */
+  public sealed interface Outcome {
+    /** The shard has left this node. */
+    record Moved() implements Outcome {}
+
+    /** The shard stays here. {@code targetShare} is the share that the target reported, or 0. */
+    record Refused(double targetShare) implements Outcome {}
+  }
 
   private static final int MAX_RECORDED_MOVES = 4;
 
@@ -51,7 +56,7 @@ public final class HandoffSender {
   private final Checkpointer checkpointer;
   private final MemoryBudget memory;
   private final PeerClient peers;
-  private final Counters counters;
+  private final MoveHistory moves;
   private final long maxInlineBytes;
 
   public HandoffSender(
@@ -62,32 +67,31 @@ public final class HandoffSender {
       Checkpointer checkpointer,
       MemoryBudget memory,
       PeerClient peers,
-      Counters counters) {
+      MoveHistory moves) {
     this.scope = scope;
     this.clock = clock;
     this.shards = shards;
     this.checkpointer = checkpointer;
     this.memory = memory;
     this.peers = peers;
-    this.counters = counters;
+    this.moves = moves;
     this.maxInlineBytes = tuning.checkpointBytes();
   }
 
   /**
-   * Hands {@code shard} to {@code target}. Returns false if the shard stays here.
+   * Hands {@code shard} to {@code target}.
    *
-   * @param sourceShare this node's share of all hashes for a balancing move, or 0 for a drain
+   * @param terms the shares by which the target decides whether to accept
    * @param stateDeadlineNanos when to stop sending resident cells; if it has passed, none is sent
    *     and the target loads them on demand
    */
-  public CompletableFuture<Boolean> moveShard(
-      Shard shard, Member target, double sourceShare, long stateDeadlineNanos) {
+  public CompletableFuture<Outcome> moveShard(
+      Shard shard, Member target, HandoffOffer.Builder terms, long stateDeadlineNanos) {
     HandoffOffer offer =
-        HandoffOffer.newBuilder()
+        terms
             .setHandoffId(scope.getRandom().nextLong())
             .setShard(shard.getId().bits())
             .setResidentBytes(scope.readNanos() < stateDeadlineNanos ? shard.getHeapBytes() : 0)
-            .setSourceShare(sourceShare)
             .build();
     return shard.runExclusively(() ->
         checkpointIfLarge(shard)
@@ -97,7 +101,7 @@ public final class HandoffSender {
                 response.hasReservedBytes()
                     ? transferShard(
                         shard, target, offer, response.getReservedBytes(), stateDeadlineNanos)
-                    : completedFuture(false)));
+                    : completedFuture(new Outcome.Refused(response.getProjectedShare()))));
   }
 
   /** Gives {@code shard} up without a successor. Any node can then claim it. */
@@ -105,8 +109,7 @@ public final class HandoffSender {
     return shard.runExclusively(() ->
         freezeAndWriteOwner(shard, "")
             .thenAccept(result -> {
-              logger.info("Released shard {}", shard.getId());
-              counters.increment(Counters.Event.SHARDS_RELEASED);
+              moves.recordRelease(shard.getId());
               shards.removeShard(shard, OwnershipStore.toRoute(result.current().value()));
             }));
   }
@@ -117,7 +120,7 @@ public final class HandoffSender {
         : completedFuture(null);
   }
 
-  private CompletableFuture<Boolean> transferShard(
+  private CompletableFuture<Outcome> transferShard(
       Shard shard, Member target, HandoffOffer offer, long reservedBytes, long stateDeadlineNanos) {
     // The shard may have grown since the offer; a full reservation covers that too.
     long budgetBytes =
@@ -134,7 +137,7 @@ public final class HandoffSender {
             scope.spawn(
                 peers.sendControl(
                     target, PeerRequest.newBuilder().setHandoffCompletion(completion)));
-            return completedFuture(false);
+            return completedFuture(new Outcome.Refused(0));
           }
           return freezeAndWriteOwner(shard, target.getIncarnation())
               .thenCompose(result -> {
@@ -153,14 +156,11 @@ public final class HandoffSender {
                     .sendControl(target, PeerRequest.newBuilder().setHandoffCompletion(completion))
                     .thenApply(_ -> {
                       shards.removeShard(shard, OwnershipStore.toRoute(result.current().value()));
-                      logger.info(
-                          "Handed off shard {} with {} cells to {} for {}",
+                      moves.recordHandoff(
                           shard.getId(),
-                          snapshot.states().size(),
-                          target,
-                          offer.getSourceShare() > 0 ? "balance" : "a drain");
-                      counters.increment(Counters.Event.SHARDS_HANDED_OFF);
-                      return true;
+                          target.getLease().getNodeId(),
+                          offer.getSourceShare() > 0 ? "balance" : "drain");
+                      return new Outcome.Moved();
                     });
               });
         });

@@ -123,6 +123,12 @@ public final class LayerStore {
           BlockHandle.newBuilder()
               .setOffset(offset)
               .setLength(frame.size())
+              .setWakeupDateSeconds(
+                  records.stream()
+                      .mapToLong(record -> record.getChange().getWakeupDateSeconds())
+                      .filter(dateSeconds -> dateSeconds > 0)
+                      .min()
+                      .orElse(0))
               .setFirstHash(records.getFirst().getChange().getHash())
               .setLastHash(records.getLast().getChange().getHash()));
       offset += frame.size();

@@ -81,6 +81,11 @@ public final class LeaseKeeper {
     return isRenewedWithin(TTL);
   }
 
+  /** Returns the time since the start of the latest successful renewal. */
+  public Duration getAge() {
+    return Duration.ofNanos(scope.readNanos() - renewalStartNanos);
+  }
+
   public boolean isRenewedWithin(Duration duration) {
     return !scope.hasElapsed(renewalStartNanos, duration);
   }

@@ -12,6 +12,7 @@ import io.cellfleet.core.bucket.DeletionQueue;
 import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.lease.LeaseStore;
+import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.proto.AppendRequest;
 import io.cellfleet.core.proto.AppendResponse;
 import io.cellfleet.core.proto.Lease;
@@ -63,6 +64,7 @@ public final class LogHost {
   private final LeaseStore leases;
   private final LeaseKeeper lease;
   private final DeletionQueue deletions;
+  private final Membership membership;
   private final Counters counters;
   private final Supplier<Duration> sharedLogInterval;
 
@@ -80,6 +82,7 @@ public final class LogHost {
       LeaseStore leases,
       LeaseKeeper lease,
       DeletionQueue deletions,
+      Membership membership,
       Counters counters,
       Supplier<Duration> sharedLogInterval,
       Consumer<String> endIncarnation) {
@@ -88,6 +91,7 @@ public final class LogHost {
     this.leases = leases;
     this.lease = lease;
     this.deletions = deletions;
+    this.membership = membership;
     this.counters = counters;
     this.sharedLogInterval = sharedLogInterval;
     addLog(
@@ -190,7 +194,7 @@ public final class LogHost {
 
   private CompletableFuture<Void> releaseLaggingClients(HostedLog log) {
     return Futures.runAll(
-            log.listLaggingClients(RELEASE_TIMEOUT),
+            log.listLaggingClients(membership.scaleInterval(RELEASE_TIMEOUT)),
             client ->
                 CorruptObjectException.handleWith(
                     leases
@@ -201,7 +205,7 @@ public final class LogHost {
                     _ -> {}))
         .thenRun(() -> {
           if (log.getDescriptor().getNumber() > 0
-              && !log.listLaggingClients(MAX_FLOOR_AGE).isEmpty()) {
+              && !log.listLaggingClients(membership.scaleInterval(MAX_FLOOR_AGE)).isEmpty()) {
             log.getWriter().stop();
           }
         });

@@ -3,25 +3,18 @@ package io.cellfleet.core.log;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.common.collect.Iterables;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.bucket.Priority;
-import io.cellfleet.core.bucket.Versioned;
 import io.cellfleet.core.lease.LeaseStore;
+import io.cellfleet.core.log.LogReader.Extent;
 import io.cellfleet.core.proto.Lease;
-import io.cellfleet.core.proto.LogBatch;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.Segment;
-import io.cellfleet.core.proto.WrittenLog;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 
@@ -38,22 +31,19 @@ import java.util.stream.LongStream;
 public final class LogSealer {
   private static final Segment SEAL = Segment.newBuilder().setSeal(true).build();
 
-  /** The slots {@code floorSlot+1 .. lastSlot} may hold data that a recovery needs. */
-  private record Extent(long floorSlot, long lastSlot) {}
-
   private final Bucket bucket;
   private final LeaseStore leases;
   private final LogDescriptor log;
   private final Priority priority;
 
-  /** Above the floor a slot's content never changes, so each is read once. */
-  private final Map<Long, Segment> knownSegments = new HashMap<>();
+  private final LogReader reader;
 
   public LogSealer(Bucket bucket, LeaseStore leases, LogDescriptor log, Priority priority) {
     this.bucket = bucket;
     this.leases = leases;
     this.log = log;
     this.priority = priority;
+    this.reader = new LogReader(bucket, leases, log, priority);
   }
 
   /**
@@ -61,18 +51,7 @@ public final class LogSealer {
    * has confirmed or still can confirm, in any order and with duplicates.
    */
   public CompletableFuture<List<LogRecord>> sealAndRead(String incarnation) {
-    return sealLog()
-        .thenCompose(extent ->
-            readRequiredSegment(extent.lastSlot(), extent)
-                .thenCompose(last -> {
-                  List<Long> slots = new ArrayList<>(last.getCoverSlotsList());
-                  slots.add(extent.lastSlot());
-                  return Futures.flatMapAll(
-                      slots,
-                      slot ->
-                          readRequiredSegment(slot, extent)
-                              .thenApply(segment -> extractRecords(slot, segment, incarnation)));
-                }));
+    return sealLog().thenCompose(extent -> reader.readRecords(extent, incarnation));
   }
 
   /** Seals the log, so that no owner can get a further record confirmed in it. */
@@ -114,20 +93,22 @@ public final class LogSealer {
     return bucket
         .listKeys(LogKeys.getLogPrefix(log), "", priority)
         .thenCompose(
-            keys -> findExtent(keys.isEmpty() ? 0 : LogKeys.parseSlot(keys.getFirst()) - 1))
+            keys -> reader.findExtent(keys.isEmpty() ? 0 : LogKeys.parseSlot(keys.getFirst()) - 1))
         .thenCompose(extent ->
             createSeals(extent.lastSlot())
                 .thenCompose(sealed ->
                     CorruptObjectException.recoverWith(
-                            readWrittenLog().thenApply(_ -> false),
+                            reader.readWrittenLog().thenApply(_ -> false),
                             _ -> completedFuture(!sealed.contains(false)))
                         .thenCompose(complete -> complete ? completedFuture(extent) : sealLog())));
   }
 
   private CompletableFuture<Extent> sealAboveFloor() {
-    return readWrittenLog()
+    return reader
+        .readWrittenLog()
         .thenCompose(written ->
-            findExtent(written.getFloorSlot())
+            reader
+                .findExtent(written.getFloorSlot())
                 .thenCompose(extent ->
                     written.getClosed()
                         ? completedFuture(extent)
@@ -137,7 +118,8 @@ public final class LogSealer {
   private CompletableFuture<Extent> sealAfter(long lastSlot, int round) {
     return createSeals(lastSlot)
         .thenCompose(sealed ->
-            readWrittenLog()
+            reader
+                .readWrittenLog()
                 .thenCompose(written -> {
                   // Below the floor, a seal may merely have replaced a segment that was confirmed
                   // and deleted.
@@ -149,7 +131,7 @@ public final class LogSealer {
                   long distantSlot =
                       Math.max(lastSlot, written.getFloorSlot()) + 8L * round * log.getWindow();
                   return createSeal(distantSlot)
-                      .thenCompose(_ -> findExtent(written.getFloorSlot()))
+                      .thenCompose(_ -> reader.findExtent(written.getFloorSlot()))
                       .thenCompose(extent -> sealAfter(extent.lastSlot(), round + 1));
                 }));
   }
@@ -162,7 +144,7 @@ public final class LogSealer {
 
   /** Returns whether {@code slot} holds a seal afterwards. */
   private CompletableFuture<Boolean> createSeal(long slot) {
-    if (SEAL.equals(knownSegments.get(slot))) {
+    if (SEAL.equals(reader.knownSegments.get(slot))) {
       return completedFuture(true);
     }
     String key = LogKeys.getSlotKey(log, slot);
@@ -170,93 +152,12 @@ public final class LogSealer {
         .createIfAbsent(key, Frames.encode(key, SEAL), priority)
         .thenCompose(created -> {
           if (created) {
-            knownSegments.put(slot, SEAL);
+            reader.knownSegments.put(slot, SEAL);
           }
-          return findSegment(slot)
+          return reader
+              .findSegment(slot)
               .thenApply(segment -> segment.isPresent() && segment.get().getSeal());
         });
-  }
-
-  private CompletableFuture<Extent> findExtent(long floorSlot) {
-    return bucket
-        .listKeys(LogKeys.getLogPrefix(log), LogKeys.getSlotKey(log, floorSlot), priority)
-        .thenCompose(
-            keys -> findFirstDataSlot(keys.reversed().stream().map(LogKeys::parseSlot).toList(), 1))
-        .thenApply(dataSlot -> new Extent(floorSlot, dataSlot.orElse(floorSlot)));
-  }
-
-  /** A listing does not tell seals from data, so this reads {@code batchSize} slots at a time. */
-  private CompletableFuture<Optional<Long>> findFirstDataSlot(List<Long> slots, int batchSize) {
-    if (slots.isEmpty()) {
-      return completedFuture(Optional.empty());
-    }
-    int count = Math.min(batchSize, slots.size());
-    return Futures.mapAll(slots.subList(0, count), this::findSegment)
-        .thenCompose(segments -> {
-          int index =
-              Iterables.indexOf(
-                  segments, segment -> segment.isPresent() && !segment.get().getSeal());
-          return index >= 0
-              ? completedFuture(Optional.of(slots.get(index)))
-              : findFirstDataSlot(slots.subList(count, slots.size()), log.getWindow());
-        });
-  }
-
-  private CompletableFuture<Optional<Segment>> findSegment(long slot) {
-    return fetchSegment(slot)
-        .thenApply(found -> {
-          found.ifPresent(segment -> knownSegments.put(slot, segment));
-          return found;
-        });
-  }
-
-  /** Like {@link #findSegment}, without retaining the segment. */
-  private CompletableFuture<Optional<Segment>> fetchSegment(long slot) {
-    Segment known = knownSegments.get(slot);
-    return known != null
-        ? completedFuture(Optional.of(known))
-        : bucket
-            .find(LogKeys.getSlotKey(log, slot), Segment.parser(), estimateSegmentBytes(), priority)
-            .thenApply(found -> found.map(Versioned::value));
-  }
-
-  private int estimateSegmentBytes() {
-    return knownSegments.values().stream().mapToInt(Segment::getSerializedSize).max().orElse(0);
-  }
-
-  /** Reads a slot that held data. It counts as empty once the floor has reached it. */
-  private CompletableFuture<Segment> readRequiredSegment(long slot, Extent extent) {
-    if (slot <= extent.floorSlot()) {
-      return completedFuture(Segment.getDefaultInstance());
-    }
-    return fetchSegment(slot)
-        .thenCompose(found ->
-            found.isPresent() && !found.get().getSeal()
-                ? completedFuture(found.get())
-                : readWrittenLog()
-                    .thenApply(written -> {
-                      if (slot > written.getFloorSlot()) {
-                        throw new CorruptObjectException(
-                            LogKeys.getSlotKey(log, slot),
-                            "is missing, although its writer confirmed it");
-                      }
-                      return Segment.getDefaultInstance();
-                    }));
-  }
-
-  private List<LogRecord> extractRecords(long slot, Segment segment, String incarnation) {
-    String key = LogKeys.getSlotKey(log, slot);
-    return segment.getBatchesList().stream()
-        .map(batch -> Frames.parsePayload(key, batch, LogBatch.parser()))
-        .filter(batch -> batch.getIncarnation().equals(incarnation))
-        .flatMap(batch -> batch.getRecordsList().stream())
-        .toList();
-  }
-
-  private CompletableFuture<WrittenLog> readWrittenLog() {
-    return leases
-        .readLease(log.getWriter(), priority)
-        .thenApply(lease -> WrittenLogs.get(lease.value(), log));
   }
 
   private CompletableFuture<Void> publishFloor(long floorSlot) {

@@ -142,14 +142,16 @@ final class LogWriter {
     var admitted = new CompletableFuture<StartedSlot>();
     awaitingAdmission = true;
     CompletableFuture<StoreResult> attempt =
-        bucket.attemptWrite(
-            () -> {
-              admitted.complete(startAttempt());
-              return admitted.resultNow().request();
-            },
-            unconfirmedBytes,
-            consecutiveFailureCount,
-            Priority.COMMIT);
+        bucket
+            .getSender()
+            .attemptWrite(
+                () -> {
+                  admitted.complete(startAttempt());
+                  return admitted.resultNow().request();
+                },
+                unconfirmedBytes,
+                consecutiveFailureCount,
+                Priority.COMMIT);
     scope.spawn(admitted.thenAcceptBoth(attempt, this::handleResult));
   }
 

@@ -8,6 +8,7 @@ import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.layer.LayerStore;
 import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.lease.LeaseStore;
+import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.Lease;
@@ -49,13 +50,14 @@ public final class RollUpWriter {
       LayerStore layers,
       LeaseKeeper lease,
       DeletionQueue deletions,
+      Membership membership,
       LongSupplier firstUncheckpointedSequence) {
     this.scope = scope;
     this.layers = layers;
     this.lease = lease;
     this.deletions = deletions;
     this.firstUncheckpointedSequence = firstUncheckpointedSequence;
-    scope.repeatSequentially(INTERVAL, this::writeRollUp);
+    scope.repeatSequentially(() -> membership.scaleInterval(INTERVAL), this::writeRollUp);
   }
 
   /**

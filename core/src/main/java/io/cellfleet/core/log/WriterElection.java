@@ -1,5 +1,6 @@
 package io.cellfleet.core.log;
 
+import com.google.common.collect.Comparators;
 import io.cellfleet.core.bucket.StoreClock;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.membership.Member;
@@ -22,6 +23,17 @@ public final class WriterElection {
 
   /** With more logs than this, each slows down, so that the fleet's PUT rate stops growing. */
   private static final int FULL_RATE_LOG_COUNT = 2;
+
+  /**
+   * A large fleet may spend up to twice as many PUTs, which leaves a third of S3's limit per
+   * prefix.
+   */
+  private static final int MAX_FULL_RATE_LOG_COUNT = 4;
+
+  private static final double NODES_PER_FULL_RATE_LOG = 150;
+
+  /** A large fleet learns of new load slowly, so its size alone sets a minimum number of logs. */
+  private static final int MAX_CLIENTS_PER_LOG = 32;
 
   /** A log is dropped only after it has been unnecessary this long, so the count does not flap. */
   private static final long SHRINK_DELAY_SECONDS = 10;
@@ -48,7 +60,12 @@ public final class WriterElection {
     // A PUT costs the same however few records share it, so a log below half its capacity slows
     // down too.
     double lowLoadFactor = Math.clamp(Math.sqrt(0.5 / requiredLogs), 1, MAX_LOW_LOAD_FACTOR);
-    double factor = Math.max(lowLoadFactor, (double) logCount / FULL_RATE_LOG_COUNT);
+    double fullRateLogs =
+        Math.clamp(
+            membership.getMembers().size() / NODES_PER_FULL_RATE_LOG,
+            FULL_RATE_LOG_COUNT,
+            MAX_FULL_RATE_LOG_COUNT);
+    double factor = Math.max(lowLoadFactor, logCount / fullRateLogs);
     return Duration.ofNanos((long) (factor * commitInterval.toNanos()));
   }
 
@@ -61,15 +78,18 @@ public final class WriterElection {
                         .mapToLong(member -> member.getStatus().getLogBytesPerSecond())
                         .sum())
             / bytesPerSecondPerLog;
-    int requiredCount = 1 + (int) requiredLogs;
+    int requiredCount =
+        1 + Math.max((int) requiredLogs, membership.getMembers().size() / MAX_CLIENTS_PER_LOG);
     if (requiredCount >= logCount
         || Math.abs(clock.getDateSeconds() - logCountDateSeconds) > SHRINK_DELAY_SECONDS) {
       logCount = requiredCount;
       logCountDateSeconds = clock.getDateSeconds();
     }
     return candidates.stream()
-        .sorted(Member.preferWarm(clock).thenComparing(Lease::getIncarnation))
-        .limit(logCount)
+        .collect(
+            Comparators.least(
+                logCount, Member.preferWarm(clock).thenComparing(Lease::getIncarnation)))
+        .stream()
         .map(Lease::getIncarnation)
         .max(
             Comparator.comparingLong(writer ->

@@ -28,6 +28,11 @@ public final class Member {
         lease.getIncarnation(), lease.getHost(), lease.getPort(), lease.getSecret());
   }
 
+  /** Returns what a peer needs to know of {@code lease}: everything but its logs. */
+  static Lease summarizeLease(Lease lease) {
+    return lease.toBuilder().clearRollUps().clearLogs().clearWrittenLogs().build();
+  }
+
   /** Orders the nodes that have just started, and are still compiling their code, last. */
   public static Comparator<Lease> preferWarm(StoreClock clock) {
     return Comparator.comparing(lease -> isCold(lease, clock));

@@ -14,6 +14,7 @@ import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.NodeStatus;
 import io.cellfleet.core.spi.PeerResult;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -35,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Membership {
   private static final int MAX_ENDED_LEASES = 2_048;
+  private static final int FULL_RATE_NODE_COUNT = 100;
+  private static final double MAX_INTERVAL_FACTOR = 5;
 
   private final TaskScope scope;
   private final LeaseStore leases;
@@ -68,6 +71,16 @@ public final class Membership {
     return members.values().stream().filter(filter).toList();
   }
 
+  /**
+   * Lengthens the interval of a task that writes to the bucket in a large fleet, so that the
+   * fleet's total rate levels off.
+   */
+  public Duration scaleInterval(Duration interval) {
+    double factor =
+        Math.clamp((double) members.size() / FULL_RATE_NODE_COUNT, 1, MAX_INTERVAL_FACTOR);
+    return Duration.ofNanos((long) (factor * interval.toNanos()));
+  }
+
   public @Nullable Member findMember(String incarnation) {
     return members.get(incarnation);
   }
@@ -95,9 +108,7 @@ public final class Membership {
    * Reads the lease of an incarnation that is not yet known. An unreadable lease leaves it unknown.
    */
   public CompletableFuture<Void> discoverIncarnation(String incarnation) {
-    if (incarnation.equals(ownIncarnation)
-        || members.containsKey(incarnation)
-        || endedLeases.containsKey(incarnation)) {
+    if (isKnown(incarnation)) {
       return completedFuture(null);
     }
     return discoveries.computeIfAbsent(
@@ -108,6 +119,21 @@ public final class Membership {
                 .thenRun(() -> discoveries.keySet().remove(incarnation)));
   }
 
+  /**
+   * Merges a lease that a peer has passed on, which may be older than one that this node has read.
+   */
+  public void addUnknownLease(Lease lease) {
+    if (!isKnown(lease.getIncarnation())) {
+      observeLease(lease);
+    }
+  }
+
+  boolean isKnown(String incarnation) {
+    return incarnation.equals(ownIncarnation)
+        || members.containsKey(incarnation)
+        || endedLeases.containsKey(incarnation);
+  }
+
   public void observeLease(Lease lease) {
     String incarnation = lease.getIncarnation();
     Lease ended = endedLeases.get(incarnation);
@@ -116,7 +142,8 @@ public final class Membership {
       return;
     }
     if (lease.getState() == LeaseState.LIVE) {
-      members.computeIfAbsent(incarnation, _ -> new Member(lease)).lease = lease;
+      members.computeIfAbsent(incarnation, _ -> new Member(lease)).lease =
+          Member.summarizeLease(lease);
       return;
     }
     members.remove(incarnation);

@@ -1,8 +1,13 @@
 package io.cellfleet.core.membership;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Comparators;
 import io.cellfleet.core.async.CoalescingTask;
+import io.cellfleet.core.async.ConcurrencyLimiter;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.proto.NodeStatus;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.Route;
@@ -25,6 +30,13 @@ public final class StatusExchange {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
   private static final Duration MIN_BROADCAST_INTERVAL = Duration.ofMillis(200);
 
+  private static final Duration BROADCAST_INTERVAL_PER_PEER = Duration.ofMillis(2);
+
+  /**
+   * A node that has just started would miss its timeouts if it opened all its connections at once.
+   */
+  private static final int MAX_BROADCAST_CALLS = 96;
+
   private final TaskScope scope;
   private final Membership membership;
   private final PeerClient peers;
@@ -32,21 +44,25 @@ public final class StatusExchange {
   private final Consumer<Route> routeListener;
   private final CoalescingTask broadcastTask;
   private final List<Member> heartbeatTargets = new ArrayList<>();
+  private final ConcurrencyLimiter broadcastCalls = new ConcurrencyLimiter(MAX_BROADCAST_CALLS);
+  private final LeaseKeeper lease;
   private long sequence;
 
   public StatusExchange(
       TaskScope scope,
       Membership membership,
       PeerClient peers,
+      LeaseKeeper lease,
       Supplier<NodeStatus.Builder> ownStatus,
       Consumer<Route> routeListener) {
     this.scope = scope;
     this.membership = membership;
     this.peers = peers;
+    this.lease = lease;
     this.ownStatus = ownStatus;
     this.routeListener = routeListener;
     this.broadcastTask =
-        new CoalescingTask(scope, MIN_BROADCAST_INTERVAL, () -> scope.spawn(exchangeWithAll()));
+        new CoalescingTask(scope, this::getBroadcastInterval, () -> scope.spawn(exchangeWithAll()));
     scope.repeat(HEARTBEAT_INTERVAL, this::sendHeartbeat);
   }
 
@@ -55,13 +71,11 @@ public final class StatusExchange {
   }
 
   public CompletableFuture<Void> exchangeWithAll() {
-    NodeStatus status = buildOwnStatus();
     return Futures.runAll(
-        membership.listMembers(Member::isReachable), member -> sendStatus(member, status));
-  }
-
-  public CompletableFuture<Void> exchangeWith(Member member) {
-    return sendStatus(member, buildOwnStatus());
+        membership.listMembers(Member::isReachable),
+        member ->
+            broadcastCalls.submit(
+                1, () -> member.isReachable() ? exchangeWith(member) : completedFuture(null)));
   }
 
   public NodeStatus handleStatus(String sender, NodeStatus status) {
@@ -82,13 +96,24 @@ public final class StatusExchange {
     return ownStatus.get().setSequence(++sequence).build();
   }
 
-  private CompletableFuture<Void> sendStatus(Member member, NodeStatus status) {
+  public CompletableFuture<Void> exchangeWith(Member member) {
+    PeerRequest.Builder request =
+        PeerRequest.newBuilder().setStatus(addressStatus(buildOwnStatus(), member));
+    if (member.getStatus().getSequence() == 0 && lease.isLive()) {
+      request.setSenderLease(Member.summarizeLease(lease.getPublishedLease()));
+    }
     return peers
-        .sendControl(member, PeerRequest.newBuilder().setStatus(addressStatus(status, member)))
+        .sendControl(member, request)
         .thenAccept(response -> {
           membership.recordStatus(member, response.getStatus());
           response.getStatus().getShardsList().forEach(routeListener);
         });
+  }
+
+  private Duration getBroadcastInterval() {
+    return Comparators.max(
+        MIN_BROADCAST_INTERVAL,
+        BROADCAST_INTERVAL_PER_PEER.multipliedBy(membership.getMembers().size()));
   }
 
   private static NodeStatus addressStatus(NodeStatus status, @Nullable Member receiver) {

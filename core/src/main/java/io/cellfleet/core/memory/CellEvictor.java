@@ -6,6 +6,7 @@ import io.cellfleet.core.ownership.CellCache;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.ResidentCell;
 import io.cellfleet.core.ownership.Shard;
+import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.ExpiryHorizon;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Predicate;
 
 /**
  * Evicts idle cells while the node is above its high watermark, and drops expired idempotency
@@ -51,6 +53,7 @@ public final class CellEvictor {
   private final OwnedShards shards;
   private final MemoryBudget memory;
   private final ExpiryHorizon horizon;
+  private final Predicate<CellId> isBusy;
   private final Counters counters;
   private final Map<Shard, Long> workingSetBytes = new LinkedHashMap<>();
   private int sweepCount;
@@ -60,7 +63,9 @@ public final class CellEvictor {
       OwnedShards shards,
       MemoryBudget memory,
       ExpiryHorizon horizon,
+      Predicate<CellId> isBusy,
       Counters counters) {
+    this.isBusy = isBusy;
     this.scope = scope;
     this.shards = shards;
     this.memory = memory;
@@ -102,7 +107,9 @@ public final class CellEvictor {
       CellCache cache = owned.get(index).getCache();
       for (ResidentCell cell : cache.getCells()) {
         long idleNanos = nowNanos - cell.getAccessNanos();
-        if (idleNanos >= minIdleTime.toNanos() && cache.isEvictable(cell)) {
+        if (idleNanos >= minIdleTime.toNanos()
+            && cache.isEvictable(cell)
+            && !isBusy.test(cell.getId())) {
           double score = (double) idleNanos * Math.min(cell.getHeapBytes(), MAX_SCORED_BYTES);
           candidates.add(new Candidate(cache, cell, score));
         }

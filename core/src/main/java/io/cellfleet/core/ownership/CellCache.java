@@ -32,11 +32,13 @@ public final class CellCache {
   /** Loads in progress, by disjoint hash range. */
   private final Map<ShardId, CompletableFuture<Boolean>> loads = new LinkedHashMap<>();
 
+  private final WakeupIndex wakeups;
   private long heapBytes;
 
   public CellCache(ShardId shardId, Iterable<Range<Long>> unloadedHashes) {
     this.shardId = shardId;
     this.unloadedHashes = TreeRangeSet.create(unloadedHashes);
+    this.wakeups = new WakeupIndex(unloadedHashes);
   }
 
   /** Returns the cell, which is empty if it is new, or null if it must be loaded first. */
@@ -49,8 +51,12 @@ public final class CellCache {
     return cells.values();
   }
 
+  public WakeupIndex getWakeups() {
+    return wakeups;
+  }
+
   public long getHeapBytes() {
-    return heapBytes;
+    return heapBytes + wakeups.getHeapBytes();
   }
 
   public Optional<Long> findFirstUnloadedHash() {
@@ -79,6 +85,7 @@ public final class CellCache {
       }
     });
     unloadedHashes.remove(hashes);
+    wakeups.markIndexed(hashes);
   }
 
   /**
@@ -124,7 +131,9 @@ public final class CellCache {
   /** Applies a durable change, unless the cell has it already or will get it when it is loaded. */
   void replayChange(CellChange change) {
     ResidentCell cell = findCell(CellId.of(change));
-    if (cell != null && change.getVersion() > cell.getAppliedState().version()) {
+    if (cell == null) {
+      wakeups.setWakeup(CellId.of(change), change.getWakeupDateSeconds());
+    } else if (change.getVersion() > cell.getAppliedState().version()) {
       updateCell(cell, () -> cell.replaceCommittedState(state -> state.applyChange(change)));
     }
   }
@@ -133,6 +142,7 @@ public final class CellCache {
     heapBytes -= cell.getHeapBytes();
     update.run();
     heapBytes += cell.getHeapBytes();
+    wakeups.setWakeup(cell);
   }
 
   CellCache extractChild(ShardId childId) {
@@ -146,6 +156,7 @@ public final class CellCache {
 
   private void insertCell(ResidentCell cell) {
     cells.put(cell.getId(), cell);
+    wakeups.setWakeup(cell);
     heapBytes += cell.getHeapBytes();
   }
 }

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -33,12 +34,14 @@ import org.jspecify.annotations.Nullable;
  * state.
  */
 public final class OwnedShards {
+  private static final int MAX_DEPARTED_ROUTES = 48;
+
   private final String incarnation;
   private final OwnershipStore store;
   private final Consumer<String> endIncarnation;
   private final NavigableMap<Long, Shard> shardsByStartHash = new TreeMap<>();
   private final RangeMap<Long, Long> activatedGenerations = TreeRangeMap.create();
-  private final Map<ShardId, Route> releasedRoutes = new LinkedHashMap<>();
+  private final SequencedMap<ShardId, Route> departedRoutes = new LinkedHashMap<>();
   private final List<Consumer<Route>> listeners = new ArrayList<>();
   private boolean closed;
 
@@ -91,12 +94,15 @@ public final class OwnedShards {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** Returns the routes that only this node can announce: its own shards, and those it released. */
+  /**
+   * Returns the routes of this node's shards, and of those that it last gave up, whose targets may
+   * be too busy to announce them.
+   */
   public List<Route> listAnnouncedRoutes() {
     return Stream.concat(
             shardsByStartHash.values().stream()
                 .map(shard -> OwnershipStore.toRoute(shard.getRecord().value())),
-            releasedRoutes.values().stream())
+            departedRoutes.values().stream())
         .toList();
   }
 
@@ -170,8 +176,9 @@ public final class OwnedShards {
   /** Stops serving a frozen shard, whose record now has {@code route}. */
   public void removeShard(Shard shard, Route route) {
     shardsByStartHash.remove(shard.getId().getStartHash(), shard);
-    if (route.getOwner().isEmpty()) {
-      releasedRoutes.put(shard.getId(), route);
+    departedRoutes.putLast(shard.getId(), route);
+    if (departedRoutes.size() > MAX_DEPARTED_ROUTES) {
+      departedRoutes.pollFirstEntry();
     }
     listeners.forEach(listener -> listener.accept(route));
     shard.releaseWaitingRequests();

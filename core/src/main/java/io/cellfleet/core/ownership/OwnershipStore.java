@@ -2,6 +2,7 @@ package io.cellfleet.core.ownership;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterables;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Bucket;
@@ -112,6 +113,27 @@ public final class OwnershipStore {
             isSplit(record.value())
                 ? readLeaf(ancestor.getChildContaining(hash), hash, priority)
                 : completedFuture(record.value()));
+  }
+
+  /**
+   * Like {@link #readLeaf}, for a reader that must not write: it takes a pending split's child from
+   * the parent.
+   */
+  public CompletableFuture<OwnershipRecord> readWithoutRepair(
+      ShardId ancestor, long hash, Priority priority) {
+    return bucket
+        .read(getKey(ancestor), OwnershipRecord.parser(), priority)
+        .thenApply(Versioned::value)
+        .thenCompose(record ->
+            switch (record.getSplitState()) {
+              case SPLIT_COMPLETE ->
+                  readWithoutRepair(ancestor.getChildContaining(hash), hash, priority);
+              case SPLIT_PENDING ->
+                  completedFuture(
+                      Iterables.find(
+                          record.getChildrenList(), child -> ShardId.of(child).containsHash(hash)));
+              case LEAF, NEW_LEAF, UNRECOGNIZED -> completedFuture(record);
+            });
   }
 
   public static boolean isRecordKey(String key) {

@@ -7,6 +7,7 @@ import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.memory.MemoryBudget;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.Shard;
+import io.cellfleet.core.proto.HandoffOffer;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Optional;
@@ -34,6 +35,13 @@ public final class Balancer {
   private static final double SEVERE_RATIO = 2;
 
   private static final int MAX_SEVERE_MOVES = 6;
+
+  /**
+   * When deploys never pause, a node that they skip would otherwise collect more and more shards.
+   */
+  private static final Duration MAX_DEPLOY_DELAY = Duration.ofMinutes(1);
+
+  private static final double OVERDUE_RATIO = 1.5;
 
   private final TaskScope scope;
   private final String appVersion;
@@ -81,7 +89,9 @@ public final class Balancer {
       return;
     }
     boolean severe = ownShare > SEVERE_RATIO * meanShare;
-    if (isDeployInProgress()
+    boolean overdue =
+        ownShare > OVERDUE_RATIO * meanShare && scope.hasElapsed(balancedNanos, MAX_DEPLOY_DELAY);
+    if ((isDeployInProgress() && !overdue)
         || mover.getShardsInFlight().size() >= (severe ? MAX_SEVERE_MOVES : 1)
         || !(severe || scope.hasElapsed(balancedNanos, MIN_IMBALANCE_DURATION))) {
       return;
@@ -97,7 +107,7 @@ public final class Balancer {
             mover.moveShard(
                 shard.get(),
                 target,
-                ownShare,
+                HandoffOffer.newBuilder().setSourceShare(ownShare),
                 scope.readNanos() + STATE_TRANSFER_TIMEOUT.toNanos()));
         startMoves();
         return;

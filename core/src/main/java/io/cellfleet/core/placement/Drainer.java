@@ -7,6 +7,7 @@ import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.Shard;
+import io.cellfleet.core.proto.HandoffOffer;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Optional;
@@ -123,9 +124,27 @@ public final class Drainer {
     target.ifPresent(member ->
         scope.spawn(
             mover
-                .moveShard(shard, member, 0, startNanos + STATE_TRANSFER_DEADLINE.toNanos())
+                .moveShard(
+                    shard,
+                    member,
+                    buildTerms(shard, member),
+                    startNanos + STATE_TRANSFER_DEADLINE.toNanos())
                 .thenRun(this::startMoves)));
     return target.isPresent();
+  }
+
+  /**
+   * Nodes that drain together choose the same targets, so a target that seems to have room checks
+   * that itself.
+   */
+  private HandoffOffer.Builder buildTerms(Shard shard, Member target) {
+    double maxShare = OVERFLOW_RATIO * mover.getMeanShare();
+    return HandoffOffer.newBuilder()
+        .setMaxTargetShare(wouldExceed(shard, target, maxShare) ? 0 : maxShare);
+  }
+
+  private boolean wouldExceed(Shard shard, Member target, double maxShare) {
+    return mover.getProjectedShare(target) + shard.getId().getShare() > maxShare;
   }
 
   private Optional<Member> chooseTarget(Shard shard) {
@@ -135,8 +154,7 @@ public final class Drainer {
         .filter(target -> retryPreferred || !mover.hasJustRefused(target))
         .min(
             Comparator.comparing((Member target) -> mover.wouldReturn(shard, target))
-                .thenComparing(
-                    target -> mover.getProjectedShare(target) + shard.getId().getShare() > maxShare)
+                .thenComparing(target -> wouldExceed(shard, target, maxShare))
                 .thenComparing(target -> mover.wouldOverload(shard, target))
                 .thenComparing(target -> !target.runsNewerVersionThan(lease.getPublishedLease()))
                 .thenComparingDouble(mover::getProjectedShare))

@@ -51,6 +51,10 @@ public final class GateObjections {
     shards.addListener(_ -> shardChangeNanos = scope.readNanos());
   }
 
+  boolean isFailureInProgress() {
+    return !detector.listSuspects().isEmpty() || orphans.countOrphans() > 0;
+  }
+
   public List<String> listObjections() {
     List<String> objections = new ArrayList<>();
     detector

@@ -1,5 +1,7 @@
 package io.cellfleet.core.placement;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.collect.Lists;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
@@ -21,17 +23,24 @@ public final class RolloutGate {
   private final String nodeId;
   private final Membership membership;
   private final StatusExchange statuses;
+  private final GateObjections objections;
+  private CompletableFuture<Void> previousRefresh = completedFuture(null);
+  private CompletableFuture<Void> latestRefresh = completedFuture(null);
 
-  public RolloutGate(String nodeId, Membership membership, StatusExchange statuses) {
+  public RolloutGate(
+      String nodeId, Membership membership, StatusExchange statuses, GateObjections objections) {
+    this.objections = objections;
     this.nodeId = nodeId;
     this.membership = membership;
     this.statuses = statuses;
   }
 
-  /** Returns the reasons why the gate is closed. */
-  public CompletableFuture<List<String>> checkGate() {
-    return statuses
-        .exchangeWithAll()
+  /**
+   * Returns the reasons why the gate is closed to an operator who restarts up to {@code
+   * maxUnavailable} nodes at once.
+   */
+  public CompletableFuture<List<String>> checkGate(int maxUnavailable) {
+    return refreshStatuses()
         .thenApply(_ -> {
           NodeStatus ownStatus = statuses.buildOwnStatus();
           List<NodeStatus> fleet = new ArrayList<>(List.of(ownStatus));
@@ -40,10 +49,28 @@ public final class RolloutGate {
             fleet.add(member.getStatus());
             reasons.addAll(listObjections(member.getLease().getNodeId(), member.getStatus()));
           }
-          checkCapacity(fleet.stream().filter(NodeStatus::getAcceptingShards).toList())
+          long objectingCount =
+              fleet.stream().filter(status -> status.getGateObjectionsCount() > 0).count();
+          if (objectingCount < maxUnavailable && !objections.isFailureInProgress()) {
+            reasons.clear();
+          }
+          checkCapacity(
+                  fleet.stream().filter(NodeStatus::getAcceptingShards).toList(), maxUnavailable)
               .ifPresent(reasons::add);
           return reasons;
         });
+  }
+
+  /**
+   * Callers that arrive during one round of calls share the next, so polling cannot multiply the
+   * fan-out.
+   */
+  private CompletableFuture<Void> refreshStatuses() {
+    if (previousRefresh.isDone()) {
+      previousRefresh = latestRefresh;
+      latestRefresh = previousRefresh.thenCompose(_ -> statuses.exchangeWithAll());
+    }
+    return latestRefresh;
   }
 
   private static List<String> listObjections(String nodeId, NodeStatus status) {
@@ -51,20 +78,21 @@ public final class RolloutGate {
         status.getGateObjectionsList(), objection -> "Node " + nodeId + " " + objection);
   }
 
-  /** Objects if the working set fits the fleet but not the fleet without its largest node. */
-  private static Optional<String> checkCapacity(List<NodeStatus> nodes) {
+  /** Objects if the working set fits the fleet but not the fleet without its largest nodes. */
+  private static Optional<String> checkCapacity(List<NodeStatus> nodes, int maxUnavailable) {
     // A fleet that already serves from full caches gains nothing by waiting.
     if (nodes.size() < 2
         || nodes.stream().anyMatch(status -> MemoryBudget.computeSpareBytes(status) < 0)) {
       return Optional.empty();
     }
     var limits = nodes.stream().mapToLong(NodeStatus::getMemoryLimitBytes).summaryStatistics();
-    long remainingBytes = limits.getSum() - limits.getMax();
+    long remainingBytes =
+        limits.getSum() - Math.min(maxUnavailable, nodes.size() - 1) * limits.getMax();
     long workingSetBytes = nodes.stream().mapToLong(NodeStatus::getWorkingSetBytes).sum();
     return workingSetBytes <= remainingBytes
         ? Optional.empty()
         : Optional.of(
-            "The working set of %d bytes exceeds the %d bytes of memory that remain without the largest node"
+            "The working set of %d bytes exceeds the %d bytes of memory that remain during a restart"
                 .formatted(workingSetBytes, remainingBytes));
   }
 }

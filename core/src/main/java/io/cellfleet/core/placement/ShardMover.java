@@ -6,11 +6,13 @@ import io.cellfleet.core.handoff.HandoffSender;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.ownership.Shard;
+import io.cellfleet.core.proto.HandoffOffer;
 import io.cellfleet.core.proto.Move;
 import io.cellfleet.core.routing.RouteTable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +28,7 @@ public final class ShardMover {
 
   private static final Duration REFUSAL_BACKOFF = Duration.ofMillis(500);
 
+  private static final Duration REPORTED_SHARE_LIFETIME = Duration.ofSeconds(3);
   private static final long MAX_COLD_SHARD_RATE = 150;
   private static final int MAX_MOVES_TO_COLD_TARGET = 3;
 
@@ -36,6 +39,9 @@ public final class ShardMover {
   private final HandoffSender sender;
   private final Map<Shard, Member> targetsInFlight = new LinkedHashMap<>();
   private final Set<String> refusingTargets = new HashSet<>();
+
+  /** From recent refusals. They count other sources' moves in flight, which no route shows yet. */
+  private final Map<Member, Double> reportedShares = new HashMap<>();
 
   public ShardMover(
       TaskScope scope,
@@ -67,11 +73,13 @@ public final class ShardMover {
 
   /** Returns the share that {@code target} has once this node's moves in flight are complete. */
   double getProjectedShare(Member target) {
-    return routes.getShare(target.getIncarnation())
-        + targetsInFlight.entrySet().stream()
-            .filter(move -> move.getValue().equals(target))
-            .mapToDouble(move -> move.getKey().getId().getShare())
-            .sum();
+    double knownShare =
+        routes.getShare(target.getIncarnation())
+            + targetsInFlight.entrySet().stream()
+                .filter(move -> move.getValue().equals(target))
+                .mapToDouble(move -> move.getKey().getId().getShare())
+                .sum();
+    return Math.max(knownShare, reportedShares.getOrDefault(target, 0.0));
   }
 
   boolean hasJustRefused(Member target) {
@@ -113,18 +121,25 @@ public final class ShardMover {
   }
 
   CompletableFuture<Void> moveShard(
-      Shard shard, Member target, double sourceShare, long stateDeadlineNanos) {
+      Shard shard, Member target, HandoffOffer.Builder terms, long stateDeadlineNanos) {
     targetsInFlight.put(shard, target);
     return sender
-        .moveShard(shard, target, sourceShare, stateDeadlineNanos)
-        .thenAccept(moved -> {
+        .moveShard(shard, target, terms, stateDeadlineNanos)
+        .thenAccept(outcome -> {
           targetsInFlight.remove(shard);
-          if (!moved && refusingTargets.add(target.getIncarnation())) {
-            scope.schedule(
-                scope.addJitter(REFUSAL_BACKOFF),
-                () -> refusingTargets.remove(target.getIncarnation()));
+          if (outcome instanceof HandoffSender.Outcome.Refused(double targetShare)) {
+            recordRefusal(target, targetShare);
           }
         });
+  }
+
+  private void recordRefusal(Member target, double targetShare) {
+    reportedShares.put(target, targetShare);
+    scope.schedule(REPORTED_SHARE_LIFETIME, () -> reportedShares.remove(target, targetShare));
+    if (refusingTargets.add(target.getIncarnation())) {
+      scope.schedule(
+          scope.addJitter(REFUSAL_BACKOFF), () -> refusingTargets.remove(target.getIncarnation()));
+    }
   }
 
   CompletableFuture<Void> releaseShard(Shard shard) {

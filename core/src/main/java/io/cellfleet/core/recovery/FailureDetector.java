@@ -2,48 +2,39 @@ package io.cellfleet.core.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Bucket;
-import io.cellfleet.core.bucket.CasResult;
 import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.bucket.DualClockTimer;
 import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.bucket.StoreClock;
 import io.cellfleet.core.bucket.Versioned;
 import io.cellfleet.core.lease.LeaseKeeper;
-import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
-import io.cellfleet.core.membership.PeerClient;
-import io.cellfleet.core.membership.StatusExchange;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
-import io.cellfleet.core.proto.PeerRequest;
-import io.cellfleet.core.proto.RecoveryFailure;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Watches each peer that does not answer or renew, until it does again or has been recovered.
+ * Polls the lease of each peer that does not answer or renew, until it does again or has been
+ * recovered.
  *
  * <p>A peer is fenced when its lease has expired, or when this node and a second one both find its
  * process gone. A false suspicion costs only time, but neither rule lets one node with a racing
  * clock or a broken network fence healthy peers: expiry also needs the store's date to agree, and
  * is not counted while this node has trouble with the store itself.
+ *
+ * <p>A node polls in inverse proportion to its rendezvous rank for the suspect, so the fleet's
+ * reads grow with the logarithm of its size.
  */
 public final class FailureDetector {
-  private static final Logger logger = LoggerFactory.getLogger(FailureDetector.class);
-
-  private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   private static final Duration SLOW_POLL = Duration.ofSeconds(2);
 
@@ -61,8 +52,13 @@ public final class FailureDetector {
   /** With more suspects than this, later ranks poll proportionally less often. */
   private static final int MAX_FULL_RATE_WATCHES = 4;
 
-  /** Later ranks poll less often, up to this multiple of the interval. */
+  /** Ranks above this one are unlikely to be needed, and check less often whether they are. */
   private static final int MAX_RANK_FACTOR = 8;
+
+  /**
+   * Bounds how long a node that has missed the announcement of a recovery goes without noticing.
+   */
+  private static final int MAX_POLL_FACTOR = 100;
 
   /** What this node has seen of one suspect's lease. */
   private static final class Watch {
@@ -73,49 +69,43 @@ public final class FailureDetector {
     boolean knownDead;
 
     Watch(String incarnation, DualClockTimer sinceChange) {
-      this.sinceChange = sinceChange;
       this.incarnation = incarnation;
+      this.sinceChange = sinceChange;
+      this.pollNanos = sinceChange.getStartNanos();
     }
   }
 
   private final TaskScope scope;
   private final StoreClock clock;
   private final Bucket bucket;
-  private final LeaseStore leases;
   private final LeaseKeeper ownLease;
   private final Membership membership;
-  private final PeerClient peers;
-  private final StatusExchange statuses;
+  private final PeerProber prober;
   private final LogRecovery recovery;
-  private final Counters counters;
+  private final RecoveryFailures failures;
   private final Map<String, Watch> watches = new LinkedHashMap<>();
-  private final Set<String> probedIncarnations = new HashSet<>();
-  private final Map<String, CorruptObjectException> failures = new LinkedHashMap<>();
 
   public FailureDetector(
       TaskScope scope,
       StoreClock clock,
       Bucket bucket,
-      LeaseStore leases,
       LeaseKeeper ownLease,
       Membership membership,
-      PeerClient peers,
-      StatusExchange statuses,
+      PeerProber prober,
       LogRecovery recovery,
-      Counters counters) {
+      RecoveryFailures failures) {
     this.scope = scope;
     this.clock = clock;
     this.bucket = bucket;
-    this.leases = leases;
     this.ownLease = ownLease;
     this.membership = membership;
-    this.peers = peers;
-    this.statuses = statuses;
+    this.prober = prober;
     this.recovery = recovery;
-    this.counters = counters;
+    this.failures = failures;
+    prober.addSlowProbeListener(this::startWatch);
     membership.addListener(incarnation -> {
       if (needsWatch(incarnation)) {
-        probePeer(incarnation);
+        prober.probePeer(incarnation);
         startWatch(incarnation);
       }
     });
@@ -124,7 +114,7 @@ public final class FailureDetector {
   /** Returns the incarnations that are unreachable or being recovered, unrecoverable ones aside. */
   public List<String> listSuspects() {
     return watches.keySet().stream()
-        .filter(incarnation -> needsWatch(incarnation) && !failures.containsKey(incarnation))
+        .filter(incarnation -> needsWatch(incarnation) && !failures.hasOwnFailure(incarnation))
         .toList();
   }
 
@@ -133,68 +123,23 @@ public final class FailureDetector {
     startWatch(incarnation).knownDead = true;
   }
 
-  /**
-   * Answers a peer that asks whether this node, too, finds the process of {@code incarnation} gone.
-   */
-  public CompletableFuture<Boolean> checkProcessGone(String incarnation) {
-    Member member = membership.findMember(incarnation);
-    return member == null
-        ? completedFuture(false)
-        : statuses.exchangeWith(member).thenApply(_ -> member.isGone());
-  }
-
   /** Returns the damage that prevents the recovery of {@code incarnation}, if any. */
   Optional<CorruptObjectException> findFailure(String incarnation) {
-    if (!watches.containsKey(incarnation)) {
-      return Optional.empty();
-    }
-    return Optional.ofNullable(failures.get(incarnation))
-        .or(() ->
-            membership.getMembers().stream()
-                .flatMap(member -> member.getStatus().getRecoveryFailuresList().stream())
-                .filter(failure -> failure.getIncarnation().equals(incarnation))
-                .findFirst()
-                .map(
-                    failure -> new CorruptObjectException(failure.getKey(), failure.getProblem())));
-  }
-
-  /**
-   * Returns this node's failed recoveries, so that peers can report them without repeating them.
-   */
-  public List<RecoveryFailure> listFailures() {
-    return failures.entrySet().stream()
-        .map(entry ->
-            RecoveryFailure.newBuilder()
-                .setIncarnation(entry.getKey())
-                .setKey(entry.getValue().getKey())
-                .setProblem(entry.getValue().getProblem())
-                .build())
-        .toList();
-  }
-
-  /** Calls the peer once, and then for as long as it does not answer. */
-  void probePeer(String incarnation) {
-    Member member = membership.findMember(incarnation);
-    if (member != null && probedIncarnations.add(incarnation)) {
-      scope.spawn(
-          CompletableFuture.allOf(statuses.exchangeWith(member), scope.sleep(PROBE_INTERVAL))
-              .thenRun(() -> {
-                probedIncarnations.remove(incarnation);
-                if (!member.isReachable()) {
-                  probePeer(incarnation);
-                }
-              }));
-    }
+    return watches.containsKey(incarnation) ? failures.findFailure(incarnation) : Optional.empty();
   }
 
   private boolean needsWatch(String incarnation) {
     Member member = membership.findMember(incarnation);
     return member != null
-        ? !member.isReachable() || member.isStalled()
+        ? !isHealthy(member)
         : membership
             .findEndedLease(incarnation)
             .filter(lease -> lease.getState() == LeaseState.FENCED)
             .isPresent();
+  }
+
+  private boolean isHealthy(Member member) {
+    return member.isReachable() && !member.isStalled() && !prober.isSlow(member.getIncarnation());
   }
 
   private Watch startWatch(String incarnation) {
@@ -203,9 +148,24 @@ public final class FailureDetector {
         _ -> {
           var watch = new Watch(incarnation, new DualClockTimer(scope, clock));
           scope.schedule(
-              POLL_INTERVAL.multipliedBy(getRankFactor(watch) - 1L), () -> pollLease(watch));
+              Duration.ZERO,
+              () -> {
+                alertFirstRank(watch);
+                pollIfDue(watch);
+              });
           return watch;
         });
+  }
+
+  /** In a quiet fleet, this node may be the only one that has called the suspect. */
+  private void alertFirstRank(Watch watch) {
+    if (membership.findMember(watch.incarnation) != null) {
+      membership.listMembers(this::isHealthy).stream()
+          .max(
+              Comparator.comparingLong(member ->
+                  Membership.computeScore(watch.incarnation.hashCode(), member.getIncarnation())))
+          .ifPresent(observer -> scope.spawn(prober.askObserver(observer, watch.incarnation)));
+    }
   }
 
   private int getRankFactor(Watch watch) {
@@ -213,26 +173,36 @@ public final class FailureDetector {
   }
 
   private int getTurn(Watch watch) {
-    return 1
-        + membership.computeRank(
-            watch.incarnation.hashCode(), member -> member.isReachable() && !member.isStalled());
+    return 1 + membership.computeRank(watch.incarnation.hashCode(), this::isHealthy);
   }
 
-  private void pollLease(Watch watch) {
+  private void pollIfDue(Watch watch) {
     if (!needsWatch(watch.incarnation)) {
       watches.remove(watch.incarnation);
-      failures.remove(watch.incarnation);
+      failures.clearFailure(watch.incarnation);
       return;
     }
-    int rankFactor = getRankFactor(watch);
-    if (rankFactor > 2
-        && !scope.hasElapsed(
-            watch.pollNanos,
-            POLL_INTERVAL.multipliedBy(
-                (long) rankFactor * (watches.size() / MAX_FULL_RATE_WATCHES)))) {
-      scope.schedule(POLL_INTERVAL, () -> pollLease(watch));
-      return;
-    }
+    int turn = watch.knownDead ? 1 : getTurn(watch);
+    long pollFactor =
+        turn <= 2
+            ? 0
+            : Math.min(MAX_POLL_FACTOR, turn)
+                * Math.max(1L, watches.size() / MAX_FULL_RATE_WATCHES);
+    CompletableFuture<Void> poll =
+        scope.hasElapsed(watch.pollNanos, POLL_INTERVAL.multipliedBy(pollFactor))
+            ? pollLease(watch)
+            : completedFuture(null);
+    scope.spawn(
+        poll.thenRun(() ->
+            scope.schedule(
+                scope.addJitter(
+                    turn <= MAX_RANK_FACTOR
+                        ? POLL_INTERVAL
+                        : membership.scaleInterval(POLL_INTERVAL)),
+                () -> pollIfDue(watch))));
+  }
+
+  private CompletableFuture<Void> pollLease(Watch watch) {
     long startNanos = scope.readNanos();
     watch.pollNanos = startNanos;
     CompletableFuture<Void> step =
@@ -244,16 +214,16 @@ public final class FailureDetector {
                       && scope.hasElapsed(startNanos, SLOW_POLL))) {
                 watch.etag = lease.etag();
                 watch.sinceChange = new DualClockTimer(scope, clock);
-                failures.remove(watch.incarnation);
+                failures.clearFailure(watch.incarnation);
               }
               return actOnLease(watch, lease);
             });
-    scope.spawn(
-        CorruptObjectException.recoverWith(step, corruption -> recordFailure(watch, corruption))
-            .thenRun(() ->
-                scope.schedule(
-                    scope.addJitter(POLL_INTERVAL.multipliedBy(getRankFactor(watch))),
-                    () -> pollLease(watch))));
+    return CorruptObjectException.recoverWith(
+        step,
+        corruption -> {
+          failures.recordFailure(watch.incarnation, corruption);
+          return scope.sleep(RECOVERY_TURN.multipliedBy(getRankFactor(watch)));
+        });
   }
 
   private CompletableFuture<Void> actOnLease(Watch watch, Versioned<Lease> lease) {
@@ -262,7 +232,7 @@ public final class FailureDetector {
           confirmFailure(watch)
               .thenCompose(reason ->
                   reason.isPresent()
-                      ? fenceAndRecover(lease, reason.get())
+                      ? recovery.fenceAndRecover(lease, reason.get())
                       : completedFuture(null));
       case FENCED ->
           scope.hasElapsed(
@@ -284,7 +254,6 @@ public final class FailureDetector {
     if (watch.knownDead) {
       return completedFuture(Optional.of("this node has succeeded it"));
     }
-
     if (ownLease.isRenewingPromptly()
         && watch.sinceChange.hasElapsed(bucket.isCongested() ? CONGESTED_TTL : LeaseKeeper.TTL)) {
       return completedFuture(Optional.of("its lease has expired"));
@@ -294,42 +263,11 @@ public final class FailureDetector {
       return completedFuture(Optional.empty());
     }
     Member observer = others.get(scope.getRandom().nextInt(others.size()));
-    return peers
-        .sendRequest(
-            observer,
-            PeerRequest.newBuilder().setProbeIncarnation(watch.incarnation),
-            PeerClient.CONTROL_TIMEOUT.plusMillis(500))
-        .thenApply(reply ->
-            reply.response().getConfirmed()
+    return prober
+        .askObserver(observer, watch.incarnation)
+        .thenApply(gone ->
+            gone
                 ? Optional.of("its process is gone, as " + observer + " confirms")
                 : Optional.empty());
-  }
-
-  private CompletableFuture<Void> fenceAndRecover(Versioned<Lease> lease, String reason) {
-    return leases
-        .writeLease(
-            lease.value().toBuilder().setState(LeaseState.FENCED), lease.etag(), Priority.OWNERSHIP)
-        .thenCompose(result -> {
-          if (result instanceof CasResult.Conflict<Lease>) {
-            membership.observeLease(result.current().value());
-            return completedFuture(null);
-          }
-          logger.warn(
-              "Fenced {}/{}: {}",
-              lease.value().getNodeId(),
-              lease.value().getIncarnation(),
-              reason);
-          counters.increment(Counters.Event.PEERS_FENCED);
-          scope.spawn(peers.announceEndedLease(result.current().value()));
-          return recovery.recoverIncarnation(result.current());
-        });
-  }
-
-  private CompletableFuture<Void> recordFailure(Watch watch, CorruptObjectException corruption) {
-    if (failures.put(watch.incarnation, corruption) == null) {
-      logger.error("Cannot recover incarnation {}: {}", watch.incarnation, corruption.getMessage());
-      statuses.announceChange();
-    }
-    return scope.sleep(RECOVERY_TURN.multipliedBy(getRankFactor(watch)));
   }
 }

@@ -72,7 +72,7 @@ public final class IncarnationSweeper {
   public void startSweeping(TaskScope scope) {
     var oneAtATime = new ConcurrencyLimiter(1);
     scope.repeatSequentially(
-        SWEEP_INTERVAL,
+        () -> membership.scaleInterval(SWEEP_INTERVAL),
         () ->
             leases
                 .listIncarnations(PRIORITY)

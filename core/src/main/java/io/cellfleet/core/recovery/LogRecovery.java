@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,6 +89,30 @@ public final class LogRecovery {
     return pendingCount >= MAX_CONCURRENT_RECOVERIES;
   }
 
+  /** Fences {@code lease} and recovers its incarnation, unless the lease has changed. */
+  CompletableFuture<Void> fenceAndRecover(Versioned<Lease> lease, String reason) {
+    return leases
+        .writeLease(
+            lease.value().toBuilder().setState(LeaseState.FENCED), lease.etag(), Priority.OWNERSHIP)
+        .thenCompose(result -> {
+          if (result instanceof CasResult.Conflict<Lease>) {
+            return completedFuture(null);
+          }
+          logger
+              .atWarn()
+              .addKeyValue("event", "fence")
+              .addKeyValue("reason", reason)
+              .log(
+                  "Fenced {}/{}: {}",
+                  lease.value().getNodeId(),
+                  lease.value().getIncarnation(),
+                  reason);
+          counters.increment(Counters.Event.PEERS_FENCED);
+          scope.spawn(peers.announceEndedLease(result.current().value()));
+          return recoverIncarnation(result.current());
+        });
+  }
+
   CompletableFuture<Void> recoverIncarnation(Versioned<Lease> fenced) {
     pendingCount++;
     unpublishedCount++;
@@ -101,7 +126,11 @@ public final class LogRecovery {
             .submit(
                 Math.max(rollUpBytes, MAX_RECOVERING_BYTES / MAX_CONCURRENT_RECOVERIES),
                 () ->
-                    collectRecords(fenced.value())
+                    collectRecords(
+                            scope,
+                            layers,
+                            fenced.value(),
+                            log -> fenceInLog(log, fenced.value().getIncarnation()))
                         .thenCompose(records -> writeResult(fenced.value(), records)))
             .whenComplete((_, _) -> pendingCount--)
             .thenCompose(
@@ -112,17 +141,22 @@ public final class LogRecovery {
         .thenAccept(lease -> scope.spawn(peers.announceEndedLease(lease)));
   }
 
-  private CompletableFuture<List<LogRecord>> collectRecords(Lease lease) {
+  /** Returns the gapless run of {@code lease}, given how to read its records from a log. */
+  static CompletableFuture<List<LogRecord>> collectRecords(
+      TaskScope scope,
+      LayerStore layers,
+      Lease lease,
+      Function<LogDescriptor, CompletableFuture<List<LogRecord>>> readLog) {
     CompletableFuture<List<LogRecord>> rolledUp =
         Futures.flatMapAll(
             lease.getRollUpsList(), rollUp -> layers.readAll(rollUp.getLayer(), Priority.RECOVERY));
-    CompletableFuture<List<LogRecord>> logged =
-        Futures.flatMapAll(lease.getLogsList(), log -> fenceInLog(log, lease.getIncarnation()));
+    CompletableFuture<List<LogRecord>> logged = Futures.flatMapAll(lease.getLogsList(), readLog);
     return rolledUp
         .thenCombine(logged, Iterables::concat)
         .thenCompose(
             records -> scope.compute(() -> selectGaplessRun(records, lease.getBaseSequence())))
-        .thenCompose(records -> Futures.mapAll(records, this::resolveReference));
+        .thenCompose(
+            records -> Futures.mapAll(records, record -> resolveReference(layers, record)));
   }
 
   /**
@@ -145,7 +179,8 @@ public final class LogRecovery {
         .toList();
   }
 
-  private CompletableFuture<LogRecord> resolveReference(LogRecord record) {
+  private static CompletableFuture<LogRecord> resolveReference(
+      LayerStore layers, LogRecord record) {
     return record.hasReference()
         ? layers
             .readAll(record.getReference(), Priority.RECOVERY)

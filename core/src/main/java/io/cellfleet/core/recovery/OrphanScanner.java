@@ -70,6 +70,7 @@ public final class OrphanScanner implements RouteRepair {
   private final OwnedShards shards;
   private final ShardClaimer claimer;
   private final FailureDetector detector;
+  private final PeerProber prober;
   private final CoalescingTask scanTask;
   private final Map<Route, Orphan> orphans = new LinkedHashMap<>();
   private final Set<ShardId> resolvingShards = new HashSet<>();
@@ -80,7 +81,9 @@ public final class OrphanScanner implements RouteRepair {
       Membership membership,
       OwnedShards shards,
       ShardClaimer claimer,
-      FailureDetector detector) {
+      FailureDetector detector,
+      PeerProber prober) {
+    this.prober = prober;
     this.scope = scope;
     this.routes = routes;
     this.membership = membership;
@@ -115,7 +118,7 @@ public final class OrphanScanner implements RouteRepair {
 
   @Override
   public Optional<CorruptObjectException> reportWaitingRequest(Route route) {
-    detector.probePeer(route.getOwner());
+    prober.probePeer(route.getOwner());
     Orphan orphan = orphans.get(route);
     if (orphan == null) {
       return Optional.empty();

@@ -3,7 +3,7 @@ package io.cellfleet.core.recovery;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
-import io.cellfleet.core.async.Counters;
+import io.cellfleet.core.activity.MoveHistory;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.CasResult;
 import io.cellfleet.core.bucket.CorruptObjectException;
@@ -12,6 +12,7 @@ import io.cellfleet.core.bucket.Versioned;
 import io.cellfleet.core.layer.LayerStore;
 import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.membership.Membership;
+import io.cellfleet.core.membership.StatusExchange;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.ownership.ShardId;
@@ -25,8 +26,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Reads a shard's record and acts on it: learns the route, serves the shard if the record names
@@ -36,7 +35,6 @@ import org.slf4j.LoggerFactory;
  * lacks, and is conditional on the very version of the record from which that was decided.
  */
 public final class ShardClaimer {
-  private static final Logger logger = LoggerFactory.getLogger(ShardClaimer.class);
 
   private final TaskScope scope;
   private final OwnershipStore store;
@@ -45,7 +43,8 @@ public final class ShardClaimer {
   private final RouteTable routes;
   private final Membership membership;
   private final BooleanSupplier acceptingShards;
-  private final Counters counters;
+  private final MoveHistory moves;
+  private final StatusExchange statuses;
   private int claimCount;
 
   public ShardClaimer(
@@ -56,7 +55,8 @@ public final class ShardClaimer {
       RouteTable routes,
       Membership membership,
       BooleanSupplier acceptingShards,
-      Counters counters) {
+      StatusExchange statuses,
+      MoveHistory moves) {
     this.scope = scope;
     this.store = store;
     this.layers = layers;
@@ -64,7 +64,8 @@ public final class ShardClaimer {
     this.routes = routes;
     this.membership = membership;
     this.acceptingShards = acceptingShards;
-    this.counters = counters;
+    this.statuses = statuses;
+    this.moves = moves;
   }
 
   public boolean isClaiming() {
@@ -90,6 +91,7 @@ public final class ShardClaimer {
     routes.updateRoute(OwnershipStore.toRoute(record.value()));
     if (owner.equals(membership.getOwnIncarnation())) {
       shards.activateUnloaded(record);
+      statuses.announceChange();
       return completedFuture(null);
     }
     if (owner.isEmpty()) {
@@ -127,8 +129,7 @@ public final class ShardClaimer {
             recovered -> claimShard(record, selectMissingChanges(record.value(), recovered)));
   }
 
-  private static List<CellChange> selectMissingChanges(
-      OwnershipRecord record, List<LogRecord> recovered) {
+  static List<CellChange> selectMissingChanges(OwnershipRecord record, List<LogRecord> recovered) {
     return recovered.stream()
         .filter(logged -> logged.getGeneration() == record.getGeneration())
         .filter(logged -> logged.getSequence() > record.getCheckpointSequence())
@@ -154,12 +155,12 @@ public final class ShardClaimer {
                 Priority.OWNERSHIP))
         .thenCompose(result -> {
           if (result instanceof CasResult.Applied<OwnershipRecord>) {
-            logger.info(
-                "Claimed shard {} from owner={} with {} recovered records",
+            moves.recordClaim(
                 ShardId.of(record.value()),
-                record.value().getOwner(),
-                missingChanges.size());
-            counters.increment(Counters.Event.SHARDS_CLAIMED);
+                membership
+                    .findEndedLease(record.value().getOwner())
+                    .map(Lease::getNodeId)
+                    .orElse(""));
           }
           return actOnRecord(result.current());
         })

@@ -6,6 +6,7 @@ import io.cellfleet.core.async.CoalescingTask;
 import io.cellfleet.core.async.LoadShedder;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.StoreClock;
+import io.cellfleet.core.cell.CellAccess;
 import io.cellfleet.core.cell.CellErrors;
 import io.cellfleet.core.cell.CellRunner;
 import io.cellfleet.core.membership.Member;
@@ -17,6 +18,7 @@ import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.ForwardResponse;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.Route;
+import io.cellfleet.core.state.CellClock;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,10 +30,12 @@ import java.util.concurrent.CompletableFuture;
  * and recoveries. One periodic sweep applies the deadlines, so a request needs no timer of its own.
  */
 public final class Router {
-  /** Leaves slack within the 10 seconds in which every request is answered. */
-  private static final Duration DEADLINE = Duration.ofMillis(8_500);
+  /**
+   * On a node that is out of CPU, requests also spend seconds in sockets, where no timer sees them.
+   */
+  private static final Duration OVERLOAD_TIMEOUT = Duration.ofSeconds(5);
 
-  /** {@link #DEADLINE}, plus the age and the resolution of the entry node's store date. */
+  /** The request timeout, plus the age and the resolution of the entry node's store date. */
   private static final long DEADLINE_DATE_SECONDS = 15;
 
   /** An owner that has not answered within this time is probed. */
@@ -47,6 +51,7 @@ public final class Router {
 
   private final TaskScope scope;
   private final StoreClock clock;
+  private final CellClock cellClock;
   private final RouteTable routes;
   private final Membership membership;
   private final PeerClient peers;
@@ -64,7 +69,10 @@ public final class Router {
       Membership membership,
       PeerClient peers,
       CellRunner localRunner,
-      RouteRepair repair) {
+      RouteRepair repair,
+      CellClock cellClock,
+      LoadShedder shedder) {
+    this.cellClock = cellClock;
     this.scope = scope;
     this.clock = clock;
     this.routes = routes;
@@ -72,25 +80,35 @@ public final class Router {
     this.peers = peers;
     this.localRunner = localRunner;
     this.repair = repair;
-    this.shedder = new LoadShedder(scope);
+    this.shedder = shedder;
     var sweepTask = new CoalescingTask(scope, Duration.ofMillis(10), this::sweepRequests);
     routes.addListener(sweepTask::requestRun);
     membership.addListener(_ -> sweepTask.requestRun());
     scope.repeat(SWEEP_INTERVAL, this::sweepRequests);
   }
 
+  /** Returns the deadline of a request that starts now. */
+  public long computeDeadline() {
+    return clock.getDateSeconds() + DEADLINE_DATE_SECONDS;
+  }
+
   public CompletableFuture<CellResponse> routeRequest(CellRequest request) {
-    if (shedder.isOverLimit(pendingRequests.size())) {
+    return routeRequest(request, computeDeadline());
+  }
+
+  /** Routes a request that no owner may run after {@code deadlineDateSeconds}. */
+  public CompletableFuture<CellResponse> routeRequest(
+      CellRequest request, long deadlineDateSeconds) {
+    if (shedder.isOverLimit()) {
       return completedFuture(OVERLOADED);
     }
+    CellRequest.Builder stamped = request.toBuilder().setDateSeconds(cellClock.getDateSeconds());
     // With a key, a command whose response was lost can be forwarded again.
-    CellRequest keyed =
-        request.getCommand() && request.getIdempotencyKey().isEmpty()
-            ? request.toBuilder().setIdempotencyKey(scope.generateId() + scope.generateId()).build()
-            : request;
-    var pending =
-        new PendingRequest(
-            keyed, scope.readNanos(), clock.getDateSeconds() + DEADLINE_DATE_SECONDS);
+    if (request.getCommand() && request.getIdempotencyKey().isEmpty()) {
+      stamped.setIdempotencyKey(scope.generateId() + scope.generateId());
+    }
+    var pending = new PendingRequest(stamped.build(), scope.readNanos(), deadlineDateSeconds);
+    shedder.startRequest(pending.arrivalNanos);
     pendingRequests.add(pending);
     scope.runGuarded(() -> startAttempt(pending));
     return pending.response;
@@ -118,7 +136,9 @@ public final class Router {
       scope.spawn(
           peers
               .sendRequest(
-                  owner, PeerRequest.newBuilder().setForward(pending.startAttempt(route)), DEADLINE)
+                  owner,
+                  PeerRequest.newBuilder().setForward(pending.startAttempt(route)),
+                  CellAccess.REQUEST_TIMEOUT)
               .thenAccept(reply -> {
                 if (reply.response().hasForward()) {
                   handleAnswer(pending, attemptNumber, route, reply.response().getForward());
@@ -138,8 +158,7 @@ public final class Router {
       return;
     }
     if (!answer.hasRedirect()) {
-      pendingRequests.remove(pending);
-      shedder.countCompletion();
+      removeRequest(pending);
       pending.completeWithAnswer(answer);
       return;
     }
@@ -155,19 +174,20 @@ public final class Router {
 
   private void sweepRequests() {
     long nowNanos = scope.readNanos();
+    Duration timeout = shedder.isOverloaded() ? OVERLOAD_TIMEOUT : CellAccess.REQUEST_TIMEOUT;
     for (PendingRequest pending : List.copyOf(pendingRequests)) {
       long ageNanos = nowNanos - pending.arrivalNanos;
       Route attemptRoute = pending.getAttemptRoute();
       if (pending.response.isDone()) {
         continue;
       }
-      if (ageNanos >= DEADLINE.toNanos()) {
+      if (ageNanos >= timeout.toNanos()) {
         failRequest(
             pending,
             CellErrors.buildResponse(
                 ErrorKind.UNAVAILABLE,
                 "owner_unavailable",
-                "No owner of the cell answered within %d ms".formatted(DEADLINE.toMillis())));
+                "No owner of the cell answered within %d ms".formatted(timeout.toMillis())));
       } else if (attemptRoute == null) {
         startAttempt(pending);
       } else if (ageNanos >= SLOW_REQUEST_AGE.toNanos()) {
@@ -188,8 +208,14 @@ public final class Router {
             corruption -> failRequest(pending, CellErrors.buildCorruptionResponse(corruption)));
   }
 
+  private void removeRequest(PendingRequest pending) {
+    if (pendingRequests.remove(pending)) {
+      shedder.finishRequest(pending.arrivalNanos);
+    }
+  }
+
   private void failRequest(PendingRequest pending, CellResponse error) {
-    pendingRequests.remove(pending);
+    removeRequest(pending);
     pending.completeWithResponse(error);
   }
 }

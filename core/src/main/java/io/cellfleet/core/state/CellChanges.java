@@ -28,6 +28,10 @@ public final class CellChanges {
         .toList();
   }
 
+  public static boolean deletesCell(CellChange change) {
+    return SortedRun.containsRangeTombstone(change.getData().toByteArray());
+  }
+
   /** Fails unless {@code change} continues at {@code version}, so a gap never becomes a state. */
   static void checkSuccessor(long version, CellChange change) {
     if (change.getPreviousVersion() != version) {
@@ -47,16 +51,18 @@ public final class CellChanges {
     boolean keepDeletions = older.getPreviousVersion() > 0;
     return older.toBuilder()
         .setVersion(newer.getVersion())
+        .setWakeupDateSeconds(newer.getWakeupDateSeconds())
         .setData(mergeRuns(older.getData(), newer.getData(), keepDeletions))
         .setReplies(mergeRuns(older.getReplies(), newer.getReplies(), keepDeletions))
         .build();
   }
 
   private static ByteString mergeRuns(ByteString older, ByteString newer, boolean keepDeletions) {
+    byte[] newerRun = newer.toByteArray();
     return UnsafeByteOperations.unsafeWrap(
         SortedRun.merge(
-            new SortedRun.Cursor(older.toByteArray()),
-            new SortedRun.Cursor(newer.toByteArray()),
+            SortedRun.skipDeletedRange(older.toByteArray(), newerRun),
+            new SortedRun.Cursor(newerRun),
             keepDeletions));
   }
 

@@ -1,5 +1,6 @@
 package io.cellfleet.core.state;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.UnsafeByteOperations;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellRequest;
@@ -12,11 +13,14 @@ import java.util.Map;
  * One immutable version of a cell.
  *
  * @param version the number of commands that have written to the cell
- * @param data the key space of the cell's code
+ * @param data the keys of the cell's code, and the {@link SystemKeys}
  * @param replies the key space of {@link IdempotencyRecords}
+ * @param wakeupDateSeconds when an alarm or the outbox next needs the owner to act, or 0
  */
-public record CellState(long version, Table data, Table replies) {
-  public static final CellState EMPTY = new CellState(0, Table.EMPTY, Table.EMPTY);
+public record CellState(long version, Table data, Table replies, long wakeupDateSeconds) {
+  private static final long IMMEDIATE_WAKEUP = 1;
+
+  public static final CellState EMPTY = new CellState(0, Table.EMPTY, Table.EMPTY, 0);
 
   /**
    * Decodes whole states, as {@link #toChange} or a merge of all of a cell's changes yields them.
@@ -33,7 +37,8 @@ public record CellState(long version, Table data, Table replies) {
     return new CellState(
         change.getVersion(),
         data.applyRun(change.getData()),
-        replies.applyRun(change.getReplies()));
+        replies.applyRun(change.getReplies()),
+        change.getWakeupDateSeconds());
   }
 
   /**
@@ -43,6 +48,7 @@ public record CellState(long version, Table data, Table replies) {
   public CellChange createChange(
       CellId cellId, CellRequest command, ExecutionResult.Returned result, long dateSeconds) {
     return newChangeBuilder(cellId)
+        .setWakeupDateSeconds(computeWakeupAfter(result))
         .setPreviousVersion(version)
         .setVersion(version + 1)
         .setData(UnsafeByteOperations.unsafeWrap(SortedRun.encode(result.mutations())))
@@ -55,6 +61,7 @@ public record CellState(long version, Table data, Table replies) {
   public CellChange toChange(CellId cellId) {
     return newChangeBuilder(cellId)
         .setVersion(version)
+        .setWakeupDateSeconds(wakeupDateSeconds)
         .setData(data.toRun())
         .setReplies(replies.toRun())
         .build();
@@ -67,11 +74,19 @@ public record CellState(long version, Table data, Table replies) {
     Table remaining = replies.removeBelow(IdempotencyRecords.getLowestKey(horizonDateSeconds));
     return remaining.getEncodedBytes() == replies.getEncodedBytes()
         ? this
-        : new CellState(version, data, remaining);
+        : new CellState(version, data, remaining, wakeupDateSeconds);
   }
 
   public long getHeapBytes() {
     return data.getHeapBytes() + replies.getHeapBytes();
+  }
+
+  private long computeWakeupAfter(ExecutionResult result) {
+    if (!Iterables.any(result.mutations().keySet(), SystemKeys::isSystemKey)) {
+      return wakeupDateSeconds;
+    }
+    Table newData = data.applyResult(result);
+    return Outbox.isEmpty(newData) ? Alarms.getEarliestDateSeconds(newData) : IMMEDIATE_WAKEUP;
   }
 
   private static CellChange.Builder newChangeBuilder(CellId cellId) {

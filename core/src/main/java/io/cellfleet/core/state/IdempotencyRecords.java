@@ -2,7 +2,6 @@ package io.cellfleet.core.state;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.StoredReply;
@@ -19,7 +18,7 @@ import java.util.Optional;
  */
 public final class IdempotencyRecords {
   private static final int EPOCH_SECONDS = 30;
-  private static final int KEY_HASH_BYTES = 16;
+  static final int KEY_HASH_BYTES = 16;
 
   private IdempotencyRecords() {}
 
@@ -27,7 +26,7 @@ public final class IdempotencyRecords {
    * Returns the reply to the command that took effect with the idempotency key of {@code command}.
    */
   public static Optional<StoredReply> findReply(CellState state, CellRequest command) {
-    byte[] keyHash = hashIdempotencyKey(command);
+    byte[] keyHash = hashKey(command.getIdempotencyKey());
     int epoch = 0;
     while (true) {
       ByteString key = encodeKey(epoch, keyHash);
@@ -36,7 +35,7 @@ public final class IdempotencyRecords {
         return Optional.empty();
       }
       if (entry.getKey().equals(key)) {
-        return Optional.of(parseReply(entry.getValue()));
+        return Optional.of(SystemKeys.parseValue(entry.getValue(), StoredReply.parser()));
       }
       epoch = Math.max(epoch + 1, entry.getKey().asReadOnlyByteBuffer().getInt());
     }
@@ -61,7 +60,8 @@ public final class IdempotencyRecords {
             .setVersion(version)
             .setBody(body)
             .build();
-    ByteString key = encodeKey((int) (dateSeconds / EPOCH_SECONDS), hashIdempotencyKey(command));
+    ByteString key =
+        encodeKey((int) (dateSeconds / EPOCH_SECONDS), hashKey(command.getIdempotencyKey()));
     return UnsafeByteOperations.unsafeWrap(
         SortedRun.encode(Map.of(key, Optional.of(reply.toByteString()))));
   }
@@ -71,10 +71,8 @@ public final class IdempotencyRecords {
     return encodeKey((int) (dateSeconds / EPOCH_SECONDS), new byte[KEY_HASH_BYTES]);
   }
 
-  private static byte[] hashIdempotencyKey(CellRequest command) {
-    return Hashing.sha256()
-        .hashString(command.getIdempotencyKey(), StandardCharsets.UTF_8)
-        .asBytes();
+  static byte[] hashKey(String idempotencyKey) {
+    return Hashing.sha256().hashString(idempotencyKey, StandardCharsets.UTF_8).asBytes();
   }
 
   private static ByteString encodeKey(int epoch, byte[] keyHash) {
@@ -83,14 +81,5 @@ public final class IdempotencyRecords {
             .putInt(epoch)
             .put(keyHash, 0, KEY_HASH_BYTES)
             .array());
-  }
-
-  private static StoredReply parseReply(ByteString value) {
-    try {
-      return StoredReply.parseFrom(value);
-    } catch (InvalidProtocolBufferException failure) {
-      throw new IllegalStateException(
-          "Cannot parse an idempotency record that passed its checksum", failure);
-    }
   }
 }

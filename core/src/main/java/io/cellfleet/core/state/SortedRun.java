@@ -22,6 +22,7 @@ import java.util.Optional;
 final class SortedRun {
   static final int HEADER_BYTES = 8;
   private static final int DELETION = -1;
+  private static final byte[] RANGE_TOMBSTONE_BOUND = encodeBound(SystemKeys.RANGE_TOMBSTONE);
 
   private SortedRun() {}
 
@@ -64,6 +65,21 @@ final class SortedRun {
     return merged.hasRemaining()
         ? Arrays.copyOf(merged.array(), merged.position())
         : merged.array();
+  }
+
+  /**
+   * Returns a cursor over the entries of {@code older} that no range tombstone in {@code newer}
+   * deletes.
+   */
+  static Cursor skipDeletedRange(byte[] older, byte[] newer) {
+    var cursor = new Cursor(older);
+    return containsRangeTombstone(newer) ? cursor.advanceTo(RANGE_TOMBSTONE_BOUND) : cursor;
+  }
+
+  static boolean containsRangeTombstone(byte[] run) {
+    var cursor = new Cursor(run);
+    cursor.advanceTo(RANGE_TOMBSTONE_BOUND);
+    return cursor.hasEntry() && cursor.compareKey(RANGE_TOMBSTONE_BOUND, 0) == 0;
   }
 
   /** Returns a run whose only entry has {@code key}, for use as a search bound. */

@@ -135,7 +135,12 @@ public final class Table implements StateSnapshot {
     if (run.isEmpty()) {
       return this;
     }
-    List<Table> level = applyMutations(new SortedRun.Cursor(run.toByteArray()));
+    byte[] mutations = run.toByteArray();
+    Table base =
+        SortedRun.containsRangeTombstone(mutations)
+            ? retainBelow(SortedRun.encodeBound(SystemKeys.RANGE_TOMBSTONE))
+            : this;
+    List<Table> level = base.applyMutations(new SortedRun.Cursor(mutations));
     while (level.size() > 1) {
       level = groupNodes(level);
     }
@@ -216,6 +221,19 @@ public final class Table implements StateSnapshot {
     Table first = remaining.removeFirst().removeBelowBound(bound);
     if (first.encodedBytes > 0) {
       remaining.addFirst(first);
+    }
+    return remaining.isEmpty() ? EMPTY : new Table(remaining);
+  }
+
+  private Table retainBelow(byte[] bound) {
+    if (children.length == 0) {
+      return new Table(Arrays.copyOf(page, seek(bound).getOffset()));
+    }
+    int index = findChildIndex(new SortedRun.Cursor(bound));
+    List<Table> remaining = new ArrayList<>(Arrays.asList(children).subList(0, index));
+    Table last = children[index].retainBelow(bound);
+    if (last.encodedBytes > 0) {
+      remaining.add(last);
     }
     return remaining.isEmpty() ? EMPTY : new Table(remaining);
   }

@@ -26,7 +26,8 @@ final class TableModel {
 
   /** Short keys, so that some are empty, repeated, or prefixes of others. */
   ByteString generateKey() {
-    return TestBytes.generateBytes(random, random.nextInt(5));
+    ByteString key = TestBytes.generateBytes(random, random.nextInt(5));
+    return SystemKeys.isSystemKey(key) ? ByteString.copyFromUtf8("k").concat(key) : key;
   }
 
   /** Writes {@code count} random keys, a few with values above the page size. */

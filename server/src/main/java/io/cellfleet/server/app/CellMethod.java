@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.api.Command;
 import io.cellfleet.api.Query;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.state.Transaction;
 import io.cellfleet.server.app.codec.ArgumentCodec;
 import io.cellfleet.server.app.codec.Handles;
 import io.cellfleet.server.app.codec.ValueCodec;

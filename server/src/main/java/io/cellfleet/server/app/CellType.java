@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.api.Cell;
 import io.cellfleet.api.CellContext;
 import io.cellfleet.core.spi.StateSnapshot;
+import io.cellfleet.core.state.Transaction;
 import io.cellfleet.server.app.codec.Handles;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Field;

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.api.CellContext;
 import io.cellfleet.api.StoredMap;
 import io.cellfleet.api.StoredValue;
+import io.cellfleet.core.state.Transaction;
 import io.cellfleet.server.app.codec.ValueCodec;
 
 /** The cell API over one {@link Transaction}, owned by the same thread. */

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkNotNull;
 
 import com.google.protobuf.ByteString;
 import io.cellfleet.api.StoredMap;
+import io.cellfleet.core.state.Transaction;
 import io.cellfleet.server.app.codec.ValueCodec;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -7,6 +7,7 @@ import io.cellfleet.api.RejectionException;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
+import io.cellfleet.core.state.Transaction;
 import io.cellfleet.server.app.codec.Json;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,7 +59,9 @@ final class TransactionRunner {
 
   private static ExecutionResult reportFailure(
       Failure failure, Throwable thrown, CellRequest request) {
-    if (!(thrown instanceof InvocationAbortedError) && STACK_TRACE_LIMITER.tryAcquire()) {
+    if (!(thrown instanceof InvocationAbortedError
+            || thrown instanceof Transaction.LimitExceededError)
+        && STACK_TRACE_LIMITER.tryAcquire()) {
       LOGGER.warn("Cell method {} threw", formatMethod(request), thrown);
     }
     return failure.createResult(formatMethod(request) + " threw " + thrown);

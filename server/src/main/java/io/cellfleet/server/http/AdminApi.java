@@ -55,7 +55,7 @@ public final class AdminApi implements HttpApi {
           case "/v1/node/drain" ->
               createEndpoint(node -> node.drain().thenCompose(_ -> describeNode(node)));
           case "/v1/fleet/rollout-gate" ->
-              createEndpoint(node -> node.checkRolloutGate().thenApply(AdminApi::describeGate));
+              createEndpoint(node -> node.checkRolloutGate(1).thenApply(AdminApi::describeGate));
           default ->
               new Problem(
                   HttpResponseStatus.NOT_FOUND,

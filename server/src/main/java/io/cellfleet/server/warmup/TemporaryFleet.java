@@ -112,6 +112,7 @@ final class TemporaryFleet implements AutoCloseable {
                     nodeId,
                     host,
                     port,
+                    /* cellUrl= */ "",
                     /* machineId= */ nodeId,
                     /* appVersion= */ nodeId,
                     /* zone= */ "warm-up",

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellfleet.api.CellContext;
 import io.cellfleet.api.StoredMap;
 import io.cellfleet.api.StoredValue;
+import io.cellfleet.core.state.Transaction;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

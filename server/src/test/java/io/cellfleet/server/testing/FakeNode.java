@@ -5,9 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.Node;
 import io.cellfleet.core.NodeReport;
+import io.cellfleet.core.OwnerRoutes;
 import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.server.app.MethodKind;
 import java.util.List;
@@ -80,7 +82,17 @@ public final class FakeNode implements Node {
   }
 
   @Override
-  public CompletableFuture<List<String>> checkRolloutGate() {
+  public CompletableFuture<List<NodeDescription>> describeFleet() {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
+  @Override
+  public List<OwnerRoutes> listRoutes() {
+    return List.of();
+  }
+
+  @Override
+  public CompletableFuture<List<String>> checkRolloutGate(int maxUnavailable) {
     return completedFuture(gateReasons);
   }
 

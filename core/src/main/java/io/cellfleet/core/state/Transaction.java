@@ -1,10 +1,11 @@
-package io.cellfleet.server.app;
+package io.cellfleet.core.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.StateSnapshot;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -20,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: reads reflect the buffered writes, which never exceed {@link #MAX_BUFFERED_BYTES}.
  * Owned by the worker thread that runs the invocation.
  */
-final class Transaction {
+public final class Transaction {
   /** Twice the default cell size limit, which the core enforces after execution. */
-  static final long MAX_BUFFERED_BYTES = 64 << 20;
+  public static final long MAX_BUFFERED_BYTES = 64 << 20;
 
   /** The approximate heap size of a buffered write, apart from its key and value bytes. */
   private static final int ENTRY_OVERHEAD_BYTES = 128;
@@ -30,46 +31,69 @@ final class Transaction {
   private static final Comparator<ByteString> KEY_ORDER =
       ByteString.unsignedLexicographicalComparator();
 
+  /** An error rather than an exception, so that cell code is unlikely to catch it. */
+  public static final class LimitExceededError extends Error {
+    private static final long serialVersionUID = 1;
+  }
+
   private final StateSnapshot snapshot;
   private final NavigableMap<ByteString, Optional<ByteString>> mutations = new TreeMap<>(KEY_ORDER);
   private boolean writable;
+  private boolean cellDeleted;
   private long bufferedBytes;
   private boolean limitExceeded;
 
-  Transaction(StateSnapshot snapshot) {
+  public Transaction(StateSnapshot snapshot) {
     this.snapshot = snapshot;
   }
 
-  void allowWrites() {
+  public void allowWrites() {
     writable = true;
   }
 
-  void checkWritable() {
+  public void checkWritable() {
     checkState(writable, "Only a @Command method can write; a query or constructor cannot");
   }
 
   /** Stays true even if cell code catches the error of the write that exceeded the limit. */
-  boolean isLimitExceeded() {
+  public boolean isLimitExceeded() {
     return limitExceeded;
   }
 
   /** Ends the transaction. A handle that cell code retained cannot alter the returned map. */
-  Map<ByteString, Optional<ByteString>> takeMutations() {
+  public Map<ByteString, Optional<ByteString>> takeMutations() {
     writable = false;
     return mutations;
   }
 
-  @Nullable ByteString readKey(ByteString key) {
+  public @Nullable ByteString readKey(ByteString key) {
     Optional<ByteString> mutation = mutations.get(key);
-    return mutation == null ? snapshot.get(key) : mutation.orElse(null);
+    if (mutation != null) {
+      return mutation.orElse(null);
+    }
+    return isDeletedWithCell(key) ? null : snapshot.get(key);
   }
 
-  void writeKey(ByteString key, ByteString value) {
+  public void writeKey(ByteString key, ByteString value) {
     bufferMutation(key, Optional.of(value));
   }
 
-  void deleteKey(ByteString key) {
+  public void deleteKey(ByteString key) {
     bufferMutation(key, Optional.empty());
+  }
+
+  /**
+   * Deletes the cell's state and alarms, in constant space. Later writes of this transaction
+   * remain.
+   */
+  public void deleteCell() {
+    writeKey(SystemKeys.RANGE_TOMBSTONE, ByteString.EMPTY);
+    mutations.tailMap(SystemKeys.RANGE_TOMBSTONE, false).clear();
+    cellDeleted = true;
+  }
+
+  private boolean isDeletedWithCell(ByteString key) {
+    return cellDeleted && KEY_ORDER.compare(key, SystemKeys.RANGE_TOMBSTONE) > 0;
   }
 
   private void bufferMutation(ByteString key, Optional<ByteString> value) {
@@ -81,7 +105,7 @@ final class Transaction {
             - (previous == null ? 0 : measureEntry(key, previous));
     if (total > MAX_BUFFERED_BYTES) {
       limitExceeded = true;
-      throw new InvocationAbortedError();
+      throw new LimitExceededError();
     }
     bufferedBytes = total;
     mutations.put(key, value);
@@ -92,13 +116,17 @@ final class Transaction {
   }
 
   /** Iterates over the entries from {@code fromKey} on. A write invalidates the iterator. */
-  Iterator<Map.Entry<ByteString, ByteString>> scanFrom(ByteString fromKey) {
+  public Iterator<Map.Entry<ByteString, ByteString>> scanFrom(ByteString fromKey) {
     if (mutations.isEmpty()) {
       return snapshot.scanFrom(fromKey);
     }
     Iterator<Map.Entry<ByteString, ByteString>> unchanged =
-        Iterators.filter(
-            snapshot.scanFrom(fromKey), entry -> !mutations.containsKey(entry.getKey()));
+        isDeletedWithCell(fromKey)
+            ? Collections.emptyIterator()
+            : Iterators.filter(
+                snapshot.scanFrom(fromKey),
+                entry ->
+                    !mutations.containsKey(entry.getKey()) && !isDeletedWithCell(entry.getKey()));
     Iterator<Map.Entry<ByteString, ByteString>> written =
         Iterators.transform(
             Iterators.filter(

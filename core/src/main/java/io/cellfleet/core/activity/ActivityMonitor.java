@@ -1,0 +1,79 @@
+package io.cellfleet.core.activity;
+
+import com.google.common.collect.Comparators;
+import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.proto.HotCell;
+import io.cellfleet.core.state.CellId;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.HdrHistogram.Histogram;
+
+/**
+ * The latencies and the busiest cells of the requests that this node answered as their owner in the
+ * last few seconds.
+ */
+public final class ActivityMonitor {
+  private static final Duration WINDOW = Duration.ofSeconds(2);
+  private static final int SAMPLE_PERIOD = 7;
+  private static final int HOT_CELL_COUNT = 5;
+  private static final int SIGNIFICANT_DIGITS = 2;
+
+  private final TaskScope scope;
+  private final Histogram commandMicros = new Histogram(SIGNIFICANT_DIGITS);
+  private final Histogram queryMicros = new Histogram(SIGNIFICANT_DIGITS);
+  private final Map<CellId, Integer> sampleCounts = new LinkedHashMap<>();
+  private final Map<String, Long> gauges = new TreeMap<>();
+  private List<HotCell> hotCells = List.of();
+  private long requestCount;
+
+  public ActivityMonitor(TaskScope scope) {
+    this.scope = scope;
+    closeWindow();
+  }
+
+  public void recordRequest(CellId cell, boolean command, long arrivalNanos) {
+    (command ? commandMicros : queryMicros)
+        .recordValue(Math.max(0, scope.readNanos() - arrivalNanos) / 1_000);
+    if (++requestCount % SAMPLE_PERIOD == 0) {
+      sampleCounts.merge(cell, 1, Integer::sum);
+    }
+  }
+
+  public Map<String, Long> getGauges() {
+    return gauges;
+  }
+
+  public List<HotCell> getHotCells() {
+    return hotCells;
+  }
+
+  private void closeWindow() {
+    publishGauges("command", commandMicros);
+    publishGauges("query", queryMicros);
+    hotCells =
+        sampleCounts.entrySet().stream()
+            .collect(
+                Comparators.greatest(HOT_CELL_COUNT, Map.Entry.<CellId, Integer>comparingByValue()))
+            .stream()
+            .map(entry ->
+                HotCell.newBuilder()
+                    .setType(entry.getKey().type())
+                    .setId(entry.getKey().id())
+                    .setRequestsPerSecond(
+                        (long) entry.getValue() * SAMPLE_PERIOD / WINDOW.toSeconds())
+                    .build())
+            .toList();
+    sampleCounts.clear();
+    scope.schedule(WINDOW, this::closeWindow);
+  }
+
+  private void publishGauges(String kind, Histogram micros) {
+    gauges.put("owner_" + kind + "_rate", micros.getTotalCount() / WINDOW.toSeconds());
+    gauges.put("owner_" + kind + "_p50_microseconds", micros.getValueAtPercentile(50));
+    gauges.put("owner_" + kind + "_p99_microseconds", micros.getValueAtPercentile(99));
+    micros.reset();
+  }
+}

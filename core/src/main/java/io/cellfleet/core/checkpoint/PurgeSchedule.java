@@ -1,0 +1,41 @@
+package io.cellfleet.core.checkpoint;
+
+import io.cellfleet.core.ownership.Shard;
+import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.state.CellChanges;
+import io.cellfleet.core.state.ExpiryHorizon;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/**
+ * Bounds how long a deleted cell's bytes stay in the bucket. Its old state is in layers that a
+ * quiet shard would never merge again, and its last replies are in idempotency records. So a
+ * deletion schedules a merge of all layers for when those records have expired.
+ */
+final class PurgeSchedule {
+  /** Deletions within one period share a merge. */
+  private static final long PERIOD_SECONDS = 300;
+
+  private PurgeSchedule() {}
+
+  static boolean isDue(OwnershipRecord record, ExpiryHorizon horizon) {
+    return record.getPurgeDatesSecondsCount() > 0
+        && record.getPurgeDatesSeconds(0) <= horizon.getDateSeconds();
+  }
+
+  /**
+   * Returns the shard's record with the purge dates that remain after a checkpoint that starts now.
+   */
+  static OwnershipRecord updateDates(Shard shard, boolean mergesAllLayers, ExpiryHorizon horizon) {
+    OwnershipRecord record = shard.getRecord().value();
+    NavigableSet<Long> dates = new TreeSet<>(record.getPurgeDatesSecondsList());
+    if (mergesAllLayers) {
+      dates.headSet(horizon.getDateSeconds(), true).clear();
+    }
+    if (shard.listUncheckpointedChanges(Long.MAX_VALUE).stream()
+        .anyMatch(CellChanges::deletesCell)) {
+      dates.add((horizon.getStampSeconds() / PERIOD_SECONDS + 1) * PERIOD_SECONDS);
+    }
+    return record.toBuilder().clearPurgeDatesSeconds().addAllPurgeDatesSeconds(dates).build();
+  }
+}

@@ -1,0 +1,80 @@
+package io.cellfleet.core.state;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.Acknowledgement;
+import io.cellfleet.core.proto.OutboxEntry;
+import io.cellfleet.core.spi.StateSnapshot;
+import java.util.List;
+
+/**
+ * The messages that a cell has sent, ordered by receiver and then by sequence, so that a receiver
+ * that fails delays only its own. {@link Inbox} describes their life cycle.
+ */
+public final class Outbox {
+  private Outbox() {}
+
+  /** Gives {@code message} the cell's next sequence number and stores it. */
+  public static void addMessage(Transaction transaction, OutboxEntry.Builder message) {
+    ByteString lastSequence = transaction.readKey(SystemKeys.OUTBOX_SEQUENCE);
+    OutboxEntry entry =
+        message
+            .setSequence(lastSequence == null ? 1 : SystemKeys.decodeLong(lastSequence) + 1)
+            .build();
+    transaction.writeKey(SystemKeys.OUTBOX_SEQUENCE, SystemKeys.encodeLong(entry.getSequence()));
+    transaction.writeKey(getKey(entry), entry.toByteString());
+  }
+
+  public static ByteString getKey(OutboxEntry entry) {
+    return getQueuePrefix(getReceiverHash(entry))
+        .concat(SystemKeys.encodeLong(entry.getSequence()));
+  }
+
+  public static long getReceiverHash(OutboxEntry entry) {
+    return CellId.computeHash(entry.getType(), entry.getId());
+  }
+
+  /**
+   * Returns the first {@code limit} entries for the first receiver whose hash is at least {@code
+   * minReceiverHash}.
+   */
+  public static List<OutboxEntry> readNextQueue(
+      StateSnapshot state, long minReceiverHash, int limit) {
+    return SystemKeys.scanPrefix(
+            state, SystemKeys.OUTBOX_PREFIX, getQueuePrefix(minReceiverHash), 1)
+        .stream()
+        .map(first -> first.getKey().substring(0, first.getKey().size() - Long.BYTES))
+        .flatMap(prefix -> SystemKeys.scanPrefix(state, prefix, prefix, limit).stream())
+        .map(entry -> SystemKeys.parseValue(entry.getValue(), OutboxEntry.parser()))
+        .toList();
+  }
+
+  /**
+   * Advances the entries that {@code acknowledgement} names. A repeated or late one changes
+   * nothing.
+   */
+  public static void applyAcknowledgement(
+      Transaction transaction, Acknowledgement acknowledgement) {
+    for (ByteString key : acknowledgement.getDeliveredKeysList()) {
+      ByteString value = transaction.readKey(key);
+      if (value != null) {
+        transaction.writeKey(
+            key,
+            SystemKeys.parseValue(value, OutboxEntry.parser()).toBuilder()
+                .setDelivered(true)
+                .clearArgument()
+                .build()
+                .toByteString());
+      }
+    }
+    acknowledgement.getReleasedKeysList().forEach(transaction::deleteKey);
+  }
+
+  static boolean isEmpty(StateSnapshot state) {
+    return SystemKeys.scanPrefix(state, SystemKeys.OUTBOX_PREFIX, SystemKeys.OUTBOX_PREFIX, 1)
+        .isEmpty();
+  }
+
+  private static ByteString getQueuePrefix(long receiverHash) {
+    return SystemKeys.OUTBOX_PREFIX.concat(SystemKeys.encodeLong(receiverHash));
+  }
+}

@@ -1,0 +1,185 @@
+package io.cellfleet.core.wakeup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cellfleet.core.async.ConcurrencyLimiter;
+import io.cellfleet.core.async.Counters;
+import io.cellfleet.core.async.Futures;
+import io.cellfleet.core.cell.CellAccess;
+import io.cellfleet.core.cell.CellErrors;
+import io.cellfleet.core.proto.Acknowledgement;
+import io.cellfleet.core.proto.CellError;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.Delivery;
+import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.proto.OutboxEntry;
+import io.cellfleet.core.routing.Router;
+import io.cellfleet.core.state.Alarms;
+import io.cellfleet.core.state.CellClock;
+import io.cellfleet.core.state.CellId;
+import io.cellfleet.core.state.CellState;
+import io.cellfleet.core.state.Inbox;
+import io.cellfleet.core.state.Outbox;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * One wakeup of a cell: reads its confirmed state, and routes a command for each due alarm and each
+ * outbox entry, as a client would. It keeps nothing between wakeups, so any later owner simply
+ * starts over.
+ */
+public final class WakeupRunner {
+  private static final int MAX_ALARMS = 1_024;
+  private static final int MAX_MESSAGES_PER_RECEIVER = 64;
+
+  /** Bounds the commands in flight for all cells. Each counts as its argument plus an overhead. */
+  private static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
+
+  private static final int COMMAND_OVERHEAD_BYTES = 4 << 10;
+
+  /** Limits one cell's share of those commands. */
+  private static final int MAX_COMMANDS_PER_CELL = 128;
+
+  private static final CellError UNREADABLE =
+      CellErrors.buildResponse(
+              ErrorKind.UNAVAILABLE,
+              "cell_unreadable",
+              "The cell's state cannot be read at the moment")
+          .getError();
+
+  /** Whether any command of a wakeup succeeded, and the first error. */
+  record Outcome(boolean progressed, Optional<CellError> failure) {}
+
+  private final CellClock clock;
+  private final CellAccess access;
+  private final Router router;
+  private final Counters counters;
+  private final ConcurrencyLimiter limiter = new ConcurrencyLimiter(MAX_IN_FLIGHT_BYTES);
+
+  public WakeupRunner(CellClock clock, CellAccess access, Router router, Counters counters) {
+    this.clock = clock;
+    this.access = access;
+    this.router = router;
+    this.counters = counters;
+  }
+
+  CompletableFuture<Outcome> wakeCell(CellId cell, long generation) {
+    // The deadline precedes the read; Inbox says why.
+    long deadline = router.computeDeadline();
+    var cellLimiter = new ConcurrencyLimiter(MAX_COMMANDS_PER_CELL);
+    Function<CellRequest.Builder, CompletableFuture<CellResponse>> send =
+        command ->
+            cellLimiter.submit(
+                1,
+                () ->
+                    limiter.submit(
+                        COMMAND_OVERHEAD_BYTES + command.getArgument().size(),
+                        () -> router.routeRequest(command.build(), deadline)));
+    return access
+        .readConfirmedState(cell, generation, deadline)
+        .thenCompose(state ->
+            state.isEmpty()
+                ? completedFuture(new Outcome(false, Optional.of(UNREADABLE)))
+                : fireAlarms(cell, state.get(), send)
+                    .thenCombine(
+                        advanceOutbox(cell, state.get(), send), WakeupRunner::summarizeResponses));
+  }
+
+  private CompletableFuture<List<CellResponse>> fireAlarms(
+      CellId cell,
+      CellState state,
+      Function<CellRequest.Builder, CompletableFuture<CellResponse>> send) {
+    return Futures.mapAll(
+        Alarms.listDueAlarms(state.data(), clock.getDateSeconds(), MAX_ALARMS),
+        alarm ->
+            runOnSuccess(
+                send.apply(
+                    buildCommand(cell.type(), cell.id())
+                        .setAlarmName(alarm.getName())
+                        .setMethod(alarm.getMethod())
+                        .setArgument(alarm.getArgument())),
+                () -> counters.increment(Counters.Event.ALARMS_FIRED)));
+  }
+
+  /**
+   * Takes the next step of the first entries for every receiver, and commits which of them
+   * succeeded.
+   */
+  private CompletableFuture<List<CellResponse>> advanceOutbox(
+      CellId cell,
+      CellState state,
+      Function<CellRequest.Builder, CompletableFuture<CellResponse>> send) {
+    Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder();
+    List<CompletableFuture<CellResponse>> steps = new ArrayList<>();
+    List<OutboxEntry> queue = Outbox.readNextQueue(state.data(), 0, MAX_MESSAGES_PER_RECEIVER);
+    while (!queue.isEmpty()) {
+      String previousKey = "";
+      for (OutboxEntry entry : queue) {
+        CellRequest.Builder command =
+            buildCommand(entry.getType(), entry.getId())
+                .setIdempotencyKey(Inbox.getMessageKey(cell, entry));
+        if (entry.getDelivered()) {
+          steps.add(
+              runOnSuccess(
+                  send.apply(command.setReleaseReceipt(true)),
+                  () -> acknowledgement.addReleasedKeys(Outbox.getKey(entry))));
+        } else {
+          command
+              .setMethod(entry.getMethod())
+              .setArgument(entry.getArgument())
+              .setDelivery(Delivery.newBuilder().setPreviousKey(previousKey));
+          steps.add(
+              runOnSuccess(
+                  send.apply(command),
+                  () -> {
+                    acknowledgement.addDeliveredKeys(Outbox.getKey(entry));
+                    counters.increment(Counters.Event.MESSAGES_DELIVERED);
+                  }));
+          previousKey = command.getIdempotencyKey();
+        }
+      }
+      queue =
+          Outbox.readNextQueue(
+              state.data(),
+              Outbox.getReceiverHash(queue.getFirst()) + 1,
+              MAX_MESSAGES_PER_RECEIVER);
+    }
+    return Futures.mapAll(steps, step -> step)
+        .thenCompose(responses ->
+            responses.stream().noneMatch(CellResponse::hasReply)
+                ? completedFuture(responses)
+                : router
+                    .routeRequest(
+                        buildCommand(cell.type(), cell.id())
+                            .setAcknowledgement(acknowledgement)
+                            .build())
+                    .thenApply(List::of));
+  }
+
+  private static CellRequest.Builder buildCommand(String type, String id) {
+    return CellRequest.newBuilder().setType(type).setId(id).setCommand(true);
+  }
+
+  private static CompletableFuture<CellResponse> runOnSuccess(
+      CompletableFuture<CellResponse> command, Runnable action) {
+    return command.thenApply(response -> {
+      if (response.hasReply()) {
+        action.run();
+      }
+      return response;
+    });
+  }
+
+  private static Outcome summarizeResponses(
+      List<CellResponse> alarms, List<CellResponse> messages) {
+    List<CellResponse> responses = Stream.concat(alarms.stream(), messages.stream()).toList();
+    return new Outcome(
+        responses.stream().anyMatch(CellResponse::hasReply),
+        responses.stream().filter(CellResponse::hasError).map(CellResponse::getError).findFirst());
+  }
+}
