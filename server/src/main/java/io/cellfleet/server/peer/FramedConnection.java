@@ -2,18 +2,21 @@ package io.cellfleet.server.peer;
 
 import io.cellfleet.core.spi.PeerTransport;
 import io.cellfleet.server.eventloop.NodeEventLoop;
+import io.cellfleet.server.eventloop.TlsChannels;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * What both ends of a peer connection share: framing, the send queue and the measure of silence.
+ * What both ends of a peer connection share: TLS, framing, the send queue and the measure of
+ * silence.
  *
  * <p>The frames of one event loop iteration leave in one system call. Queued payloads are
  * referenced, and copied to direct memory only as fast as the socket accepts them.
@@ -61,7 +64,7 @@ abstract class FramedConnection extends SimpleChannelInboundHandler<Frame> {
   /** Called after the send queue may have shrunk. */
   void handleSendProgress() {}
 
-  final void installHandlers() {
+  final void installHandlers(SslHandler tlsHandler) {
     var decoder =
         new FrameDecoder(
             () -> authenticated ? PeerTransport.MAX_MESSAGE_BYTES : MAX_HANDSHAKE_PAYLOAD_BYTES);
@@ -70,6 +73,7 @@ abstract class FramedConnection extends SimpleChannelInboundHandler<Frame> {
         .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
         .maxMessagesPerRead(MAX_READS_PER_ITERATION);
     channel.pipeline().addLast(decoder, this);
+    TlsChannels.installHandler(channel, tlsHandler);
   }
 
   final void handleTick() {

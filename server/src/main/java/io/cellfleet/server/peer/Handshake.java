@@ -11,10 +11,17 @@ import java.security.SecureRandom;
 /**
  * The inputs of one connection's mutual challenge-response authentication.
  *
- * <p>A proof is an HMAC-SHA256, keyed with the target's secret, of the prover's role, both nonces
- * and the target incarnation. It is therefore valid on one connection and in one direction.
+ * <p>A proof is an HMAC-SHA256, keyed with the target's secret, of the prover's role, both nonces,
+ * the hash of the target's TLS certificate and the target incarnation. It is therefore valid on one
+ * connection and in one direction. An intermediary that terminates TLS must present another
+ * certificate, so the caller rejects the target's proof and never sends its own (the {@code
+ * tls-server-end-point} binding of RFC 5929).
  */
-record Handshake(PeerAddress target, ByteString callerNonce, ByteString targetNonce) {
+record Handshake(
+    PeerAddress target,
+    ByteString targetCertificate,
+    ByteString callerNonce,
+    ByteString targetNonce) {
   static final int NONCE_BYTES = 16;
 
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -48,6 +55,7 @@ record Handshake(PeerAddress target, ByteString callerNonce, ByteString targetNo
             .putString(prover.name(), StandardCharsets.UTF_8)
             .putBytes(callerNonce.toByteArray())
             .putBytes(targetNonce.toByteArray())
+            .putBytes(Hashing.sha256().hashBytes(targetCertificate.toByteArray()).asBytes())
             .putString(target.incarnation(), StandardCharsets.UTF_8)
             .hash()
             .asBytes());

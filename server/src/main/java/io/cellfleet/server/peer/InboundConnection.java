@@ -10,6 +10,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.io.IOException;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,14 +35,21 @@ final class InboundConnection extends FramedConnection {
 
   private final PauseDetector pauseDetector;
   private final Node node;
+  private final ByteString localCertificate;
   private @Nullable Handshake handshake;
   private boolean helloRejected;
   private boolean sentSinceTick;
 
-  InboundConnection(NodeEventLoop loop, Channel channel, PauseDetector pauseDetector, Node node) {
+  InboundConnection(
+      NodeEventLoop loop,
+      Channel channel,
+      PauseDetector pauseDetector,
+      Node node,
+      ByteString localCertificate) {
     super(loop, channel);
     this.pauseDetector = pauseDetector;
     this.node = node;
+    this.localCertificate = localCertificate;
   }
 
   @Override
@@ -95,7 +103,10 @@ final class InboundConnection extends FramedConnection {
 
   private void closeAfterFailure(Throwable cause) {
     FatalErrors.escalateIfFatal(cause);
-    LOG.atLevel(authenticated && !(cause instanceof IOException) ? Level.ERROR : Level.DEBUG)
+    // Netty wraps an SSLException in a DecoderException.
+    boolean networkFailure =
+        cause instanceof IOException || cause.getCause() instanceof SSLException;
+    LOG.atLevel(authenticated && !networkFailure ? Level.ERROR : Level.DEBUG)
         .setCause(cause)
         .log("Closing the peer connection from {}", channel.remoteAddress());
     channel.close();
@@ -109,7 +120,7 @@ final class InboundConnection extends FramedConnection {
       // Not GONE: the caller may have read a new lease before this node learned that it is stored.
       channel.close();
     } else if (current.incarnation().equals(incarnation)) {
-      handshake = new Handshake(current, callerNonce, Handshake.createNonce());
+      handshake = new Handshake(current, localCertificate, callerNonce, Handshake.createNonce());
       ByteString proof = handshake.computeProof(Handshake.Role.TARGET);
       sendFrame(new Frame(Frame.Type.CHALLENGE, handshake.targetNonce().concat(proof)));
     } else {

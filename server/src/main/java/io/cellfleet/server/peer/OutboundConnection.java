@@ -4,11 +4,12 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.server.eventloop.FatalErrors;
+import io.cellfleet.server.eventloop.HostResolver;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.CorruptedFrameException;
-import io.netty.util.NetUtil;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -22,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed close needs no handling.
 final class OutboundConnection extends FramedConnection {
-  /** Applies to connecting, name resolution included, and again to the handshake. */
+  /** Applies to connecting, name resolution included, and again to each of the two handshakes. */
   private static final long SETUP_TIMEOUT_MILLIS = 1_000;
 
   private static final long PING_DELAY_MILLIS = 500;
@@ -50,20 +51,20 @@ final class OutboundConnection extends FramedConnection {
   }
 
   /** Starts to connect. Any failure is reported in a later task. */
-  void open() {
-    installHandlers();
+  void open(HostResolver resolver, PeerTls tls) {
     // Closing discards unsent data, so the kernel does not deliver it after a partition heals.
     channel.config().setOption(ChannelOption.SO_LINGER, 0);
-    Runnable resolveAndConnect =
-        () -> {
-          var address = new InetSocketAddress(target.host(), target.port());
-          loop.execute(() -> connect(address));
-        };
-    if (NetUtil.isValidIpV4Address(target.host()) || NetUtil.isValidIpV6Address(target.host())) {
-      resolveAndConnect.run();
-    } else {
-      Thread.ofPlatform().daemon().name("peer-resolver").start(resolveAndConnect);
-    }
+    resolver
+        .resolveHost(target.host())
+        .whenCompleteAsync(
+            (addresses, failure) -> {
+              if (failure != null) {
+                close("Cannot resolve the host of %s: %s".formatted(target, failure));
+              } else if (!closed) {
+                connect(new InetSocketAddress(addresses.getFirst(), target.port()), tls);
+              }
+            },
+            loop);
   }
 
   long getBufferedBytes() {
@@ -142,6 +143,19 @@ final class OutboundConnection extends FramedConnection {
   }
 
   @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent completion) {
+      if (completion.isSuccess()) {
+        silenceMillis = 0;
+        ByteString incarnation = ByteString.copyFromUtf8(target.incarnation());
+        sendFrame(new Frame(Frame.Type.HELLO, nonce.concat(incarnation)));
+      } else {
+        exceptionCaught(context, completion.cause());
+      }
+    }
+  }
+
+  @Override
   public void channelInactive(ChannelHandlerContext context) {
     close("Connection closed by " + target);
   }
@@ -156,14 +170,13 @@ final class OutboundConnection extends FramedConnection {
     return calls.getCallCount() == 0 && !awaitingInput;
   }
 
-  private void connect(InetSocketAddress address) {
+  private void connect(InetSocketAddress address, PeerTls tls) {
     channel
         .connect(address)
         .addListener(outcome -> {
           if (outcome.isSuccess()) {
             silenceMillis = 0;
-            ByteString incarnation = ByteString.copyFromUtf8(target.incarnation());
-            sendFrame(new Frame(Frame.Type.HELLO, nonce.concat(incarnation)));
+            installHandlers(tls.createCallerHandler(channel));
           } else if (isRefusal(outcome.cause())) {
             close(new PeerResult.Gone(), "Connection refused");
           } else {
@@ -179,7 +192,9 @@ final class OutboundConnection extends FramedConnection {
   }
 
   private void answerChallenge(Frame challenge) {
-    var handshake = new Handshake(target, nonce, Handshake.readNonce(challenge));
+    var handshake =
+        new Handshake(
+            target, PeerTls.getRemoteCertificate(channel), nonce, Handshake.readNonce(challenge));
     handshake.verifyProof(
         Handshake.Role.TARGET, challenge.payload().substring(Handshake.NONCE_BYTES));
     authenticated = true;

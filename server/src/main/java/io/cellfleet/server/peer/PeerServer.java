@@ -21,6 +21,7 @@ public final class PeerServer {
   public static InetSocketAddress listen(
       NodeEventLoop loop, PauseDetector pauseDetector, InetSocketAddress address, Future<Node> node)
       throws IOException {
+    PeerTls tls = PeerTls.getInstance();
     var listener =
         new Listener(
             loop,
@@ -28,8 +29,9 @@ public final class PeerServer {
             address,
             channel -> {
               if (node.isDone()) {
-                new InboundConnection(loop, channel, pauseDetector, node.resultNow())
-                    .installHandlers();
+                new InboundConnection(
+                        loop, channel, pauseDetector, node.resultNow(), tls.getLocalCertificate())
+                    .installHandlers(tls.createTargetHandler(channel));
               } else {
                 channel.close();
               }

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.spi.PeerTransport;
+import io.cellfleet.server.eventloop.HostResolver;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -31,6 +33,8 @@ public final class TcpPeerTransport implements PeerTransport {
   private record ConnectionKey(PeerAddress target, Channel channel) {}
 
   private final NodeEventLoop loop;
+  private final PeerTls tls = PeerTls.getInstance();
+  private final HostResolver resolver = new HostResolver();
   private final Map<ConnectionKey, OutboundConnection> connections = new HashMap<>();
 
   public TcpPeerTransport(NodeEventLoop loop, PauseDetector pauseDetector) {
@@ -60,7 +64,7 @@ public final class TcpPeerTransport implements PeerTransport {
         return refuseCall("Cannot open a socket: " + e.getMessage());
       }
       connections.put(key, connection);
-      connection.open();
+      connection.open(resolver, tls);
     }
     if (connection.getBufferedBytes() >= SEND_BUFFER_BYTES
         || connection.getCallCount() >= MAX_CALLS_PER_CONNECTION) {

@@ -1,4 +1,4 @@
-/** Authenticated request-response messaging between nodes, over TCP. */
+/** Authenticated request-response messaging between nodes, over TLS. */
 @NullMarked
 package io.cellfleet.server.peer;
 

@@ -1,5 +1,6 @@
 package io.cellfleet.server.s3;
 
+import io.cellfleet.server.eventloop.HostResolver;
 import io.netty.resolver.AddressResolver;
 import io.netty.resolver.AddressResolverGroup;
 import io.netty.resolver.InetNameResolver;
@@ -8,30 +9,15 @@ import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Promise;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
-import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
- * Runs the system's blocking name resolution on its own thread, and spreads connections over all
- * addresses of the preferred address family.
+ * Adapts a {@link HostResolver} to Netty, and spreads connections over all addresses of the
+ * preferred address family.
  */
 final class BackgroundResolverGroup extends AddressResolverGroup<InetSocketAddress> {
-  private static final int MAX_QUEUED_LOOKUPS = 4096;
-
-  private final ExecutorService lookupExecutor =
-      new ThreadPoolExecutor(
-          0,
-          1,
-          1,
-          TimeUnit.MINUTES,
-          new LinkedBlockingQueue<>(MAX_QUEUED_LOOKUPS),
-          Thread.ofPlatform().daemon().name("s3-dns").factory());
+  private final HostResolver hostResolver = new HostResolver();
 
   @Override
   protected AddressResolver<InetSocketAddress> newResolver(EventExecutor eventLoop) {
@@ -52,21 +38,15 @@ final class BackgroundResolverGroup extends AddressResolverGroup<InetSocketAddre
 
   private <T> void startLookup(
       String host, Promise<T> promise, Function<List<InetAddress>, T> selector) {
-    lookupExecutor.execute(() -> {
-      try {
-        InetAddress[] addresses = InetAddress.getAllByName(host);
-        Class<?> preferredFamily = addresses[0].getClass();
-        promise.trySuccess(
-            selector.apply(Arrays.stream(addresses).filter(preferredFamily::isInstance).toList()));
-      } catch (UnknownHostException e) {
-        promise.tryFailure(e);
-      }
-    });
-  }
-
-  @Override
-  public void close() {
-    super.close();
-    lookupExecutor.shutdown();
+    var _ =
+        hostResolver
+            .resolveHost(host)
+            .whenComplete((addresses, failure) -> {
+              if (failure == null) {
+                promise.trySuccess(selector.apply(addresses));
+              } else {
+                promise.tryFailure(failure);
+              }
+            });
   }
 }

@@ -18,8 +18,9 @@ import org.slf4j.LoggerFactory;
  * Runs a {@link TemporaryFleet} in the background, so that the JVM loads and compiles the code that
  * the real node is about to need. {@code journal/jvm-warm-up.md} has the measurements.
  *
- * <p>Invariant: the temporary fleet shares only classes with the real node. It has its own store,
- * credentials, meters and threads, and its failure ends nothing but the warm-up.
+ * <p>Invariant: the temporary fleet shares only classes and the peer TLS contexts with the real
+ * node. It has its own store, credentials, meters and threads, and its failure ends nothing but the
+ * warm-up.
  *
  * <p>Thread-safe. No method blocks.
  */

@@ -1,8 +1,10 @@
 package io.cellfleet.server.peer;
 
 import static io.cellfleet.server.testing.RawHttpClient.ANY_PORT;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -15,6 +17,7 @@ import io.cellfleet.core.spi.PeerResult.NotSent;
 import io.cellfleet.core.spi.PeerTransport.Channel;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.testing.FakeNode;
+import io.cellfleet.server.testing.TestCertificates;
 import io.cellfleet.server.testing.TestConfigs;
 import java.io.IOException;
 import java.net.Socket;
@@ -24,6 +27,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -139,8 +145,8 @@ final class TcpPeerTransportTest {
   }
 
   @Test
-  void deliversNothingFromCallerThatReturnsTargetsOwnProof() throws IOException {
-    try (var socket = new Socket(ANY_PORT.getAddress(), direct.port())) {
+  void deliversNothingFromCallerThatReturnsTargetsOwnProof() throws Exception {
+    try (SSLSocket socket = openTlsSocket()) {
       ByteString hello = createBytes(Handshake.NONCE_BYTES).concat(ByteString.copyFromUtf8("i1"));
       encodeFrame(Frame.Type.HELLO, hello).writeTo(socket.getOutputStream());
       socket.getInputStream().skipNBytes(Frame.HEADER_BYTES + Handshake.NONCE_BYTES);
@@ -156,8 +162,8 @@ final class TcpPeerTransportTest {
   }
 
   @Test
-  void closesConnectionOnLargeFrameBeforeAuthentication() throws IOException {
-    try (var socket = new Socket(ANY_PORT.getAddress(), direct.port())) {
+  void closesConnectionOnLargeFrameBeforeAuthentication() throws Exception {
+    try (SSLSocket socket = openTlsSocket()) {
       socket
           .getOutputStream()
           .write(encodeFrame(Frame.Type.HELLO, createBytes(1025)).toByteArray());
@@ -216,6 +222,88 @@ final class TcpPeerTransportTest {
 
     assertThat(callPeer(proxied)).isInstanceOf(NotSent.class);
     assertThat(buffered.join()).isInstanceOf(Indeterminate.class);
+  }
+
+  @Test
+  void exposesNoPlaintextToRecordingProxy() {
+    String marker = "confidential-marker";
+    ByteString request = ByteString.copyFromUtf8(marker.repeat(5000));
+    node.peerAddress =
+        new PeerAddress(marker, proxied.host(), proxied.port(), ByteString.copyFromUtf8(marker));
+    proxy.recording = true;
+
+    assertThat(startCall(node.peerAddress, request, LONG).join()).isEqualTo(new Answered(request));
+
+    assertThat(proxy.recordedBytes.size()).isGreaterThan(2 * request.size());
+    assertThat(proxy.recordedBytes.toString(ISO_8859_1)).doesNotContain(marker);
+  }
+
+  @Test
+  void deliversNoRequestThatProxyModified() {
+    assertThat(callPeer(proxied)).isInstanceOf(Answered.class);
+    proxy.corruptNextRequest.set(true);
+
+    assertThat(callPeer(proxied)).isInstanceOf(Indeterminate.class);
+
+    assertThat(node.peerRequests).hasSize(1);
+    assertThat(callPeer(proxied)).isInstanceOf(Answered.class);
+  }
+
+  @Test
+  void acceptsNoResponseThatProxyModified() {
+    node.peerHandler =
+        request -> {
+          proxy.corruptNextResponse.set(true);
+          return completedFuture(request);
+        };
+
+    assertThat(callPeer(proxied)).isInstanceOf(Indeterminate.class);
+  }
+
+  @Test
+  void sendsNothingThroughProxyThatTerminatesTls() throws Exception {
+    SSLContext context = TestCertificates.createTrustAllContext();
+    try (var terminating =
+        new PartitionProxy(
+            direct.port(), context.getServerSocketFactory(), context.getSocketFactory())) {
+      terminating.recording = true;
+      var target = new PeerAddress("i1", direct.host(), terminating.getPort(), SECRET);
+
+      // The proxy's first handshake can exceed the caller's timeout while its classes load.
+      await().until(() -> ((NotSent) callPeer(target)).reason().contains("Authentication failed"));
+
+      assertThat(terminating.recordedBytes.toString(ISO_8859_1))
+          .contains("i1")
+          .doesNotContain(REQUEST.toStringUtf8(), SECRET.toStringUtf8());
+      assertThat(node.peerRequests).isEmpty();
+    }
+  }
+
+  @Test
+  void refusesTls12() throws Exception {
+    try (SSLSocket socket = openTlsSocket()) {
+      socket.setEnabledProtocols(new String[] {"TLSv1.2"});
+
+      assertThatThrownBy(socket::startHandshake).isInstanceOf(SSLException.class);
+    }
+  }
+
+  @Test
+  void sendsNoChallengeToPlaintextCaller() throws IOException {
+    try (var socket = new Socket(ANY_PORT.getAddress(), direct.port())) {
+      ByteString hello = createBytes(Handshake.NONCE_BYTES).concat(ByteString.copyFromUtf8("i1"));
+      socket.getOutputStream().write(encodeFrame(Frame.Type.HELLO, hello).toByteArray());
+
+      // At most a TLS alert precedes the end of the stream.
+      assertThat(socket.getInputStream().readAllBytes()).hasSizeLessThan(Frame.HEADER_BYTES);
+    }
+  }
+
+  private SSLSocket openTlsSocket() throws Exception {
+    return (SSLSocket)
+        TestCertificates.createTrustAllContext()
+            .getSocketFactory()
+            .createSocket(ANY_PORT.getAddress(), direct.port());
   }
 
   private PeerResult callPeer(PeerAddress target) {
