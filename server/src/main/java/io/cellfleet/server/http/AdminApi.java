@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -22,6 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class AdminApi implements HttpApi {
   private static final String PLAIN_TEXT = "text/plain; charset=utf-8";
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
+  private static final Pattern GATE_QUERY = Pattern.compile("maxUnavailable=([1-9]\\d{0,5})");
 
   private final Future<Node> nodeFuture;
   private final Function<NodeReport, String> metricsFormatter;
@@ -42,7 +45,8 @@ public final class AdminApi implements HttpApi {
 
   @Override
   public Route findRoute(HttpRequest request) {
-    String path = RequestTarget.parse(request.uri()).path();
+    RequestTarget target = RequestTarget.parse(request.uri());
+    String path = target.path();
     if (!path.equals("/livez") && !path.equals("/readyz") && !token.isAuthorized(request)) {
       return BearerToken.UNAUTHORIZED;
     }
@@ -54,8 +58,7 @@ public final class AdminApi implements HttpApi {
           case "/v1/node" -> createEndpoint(this::describeNode);
           case "/v1/node/drain" ->
               createEndpoint(node -> node.drain().thenCompose(_ -> describeNode(node)));
-          case "/v1/fleet/rollout-gate" ->
-              createEndpoint(node -> node.checkRolloutGate(1).thenApply(AdminApi::describeGate));
+          case "/v1/fleet/rollout-gate" -> routeRolloutGate(target.query());
           default ->
               new Problem(
                   HttpResponseStatus.NOT_FOUND,
@@ -68,6 +71,19 @@ public final class AdminApi implements HttpApi {
     return route instanceof Problem || method.equals(allowed)
         ? route
         : Problem.forWrongMethod(path, request.method(), allowed);
+  }
+
+  private Route routeRolloutGate(String query) {
+    Matcher parameter = GATE_QUERY.matcher(query.isEmpty() ? "maxUnavailable=1" : query);
+    if (!parameter.matches()) {
+      return new Problem(
+          HttpResponseStatus.BAD_REQUEST,
+          "invalid_argument",
+          "The query is '%s', expected maxUnavailable=K with K from 1 to 999999".formatted(query));
+    }
+    int maxUnavailable = Integer.parseInt(parameter.group(1));
+    return createEndpoint(
+        node -> node.checkRolloutGate(maxUnavailable).thenApply(AdminApi::describeGate));
   }
 
   private Route.Endpoint createEndpoint(
