@@ -8,8 +8,10 @@ import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.encoder.Encoder;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Configures logback in code, which avoids loading an XML parser at start-up.
@@ -18,30 +20,38 @@ import org.jspecify.annotations.Nullable;
  * they are dropped while its queue is full, so a stalled log collector cannot expire a lease.
  */
 public final class Logging extends ContextAwareBase implements Configurator {
+  enum Format {
+    TEXT,
+    JSON
+  }
+
   private static final int QUEUE_CAPACITY = 8192;
 
-  /** Control characters are replaced, so that a cell id cannot forge a log line. */
+  private static final String APPENDER_NAME = "stderr";
+
+  /**
+   * Control characters are replaced and stack traces are indented, so that neither a cell id nor an
+   * exception's message can forge a log line.
+   */
   private static final String PATTERN =
-      "%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level %logger{0}: %replace(%msg){'\\p{Cc}',' '}%n";
+      "%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level %logger{0}: "
+          + "%replace(%msg%replace( %kvp){'^ $',''}){'\\p{Cc}|\\R',' '}%n"
+          + "%replace(%replace(%ex){'[\\p{Cc}&&[^\\x0A\\x09]]',' '}){'(?m)^(?=.)','  '}%nopex";
 
   private static volatile @Nullable LoggerContext configuredContext;
 
   @Override
   public ExecutionStatus configure(LoggerContext loggerContext) {
-    PatternLayoutEncoder encoder = new PatternLayoutEncoder();
-    encoder.setContext(loggerContext);
-    encoder.setPattern(PATTERN);
-    encoder.start();
-
     ConsoleAppender<ILoggingEvent> console = new ConsoleAppender<>();
     console.setContext(loggerContext);
     console.setTarget("System.err");
-    console.setEncoder(encoder);
+    console.setName(APPENDER_NAME);
+    console.setEncoder(createEncoder(loggerContext, Format.TEXT));
     console.start();
 
     AsyncAppender queue = new AsyncAppender();
     queue.setContext(loggerContext);
-    queue.setName("stderr");
+    queue.setName(APPENDER_NAME);
     queue.setQueueSize(QUEUE_CAPACITY);
     queue.setNeverBlock(true);
     queue.addAppender(console);
@@ -56,6 +66,29 @@ public final class Logging extends ContextAwareBase implements Configurator {
     loggerContext.addTurboFilter(new NodeLogFilter());
     setConfiguredContext(loggerContext);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+  }
+
+  /** Applies to the events that are logged after this call. */
+  static void setFormat(Format format) {
+    var rootLogger = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
+    var queue = (AsyncAppender) rootLogger.getAppender(APPENDER_NAME);
+    ((ConsoleAppender<ILoggingEvent>) queue.getAppender(APPENDER_NAME))
+        .setEncoder(createEncoder(rootLogger.getLoggerContext(), format));
+  }
+
+  static Encoder<ILoggingEvent> createEncoder(LoggerContext loggerContext, Format format) {
+    Encoder<ILoggingEvent> encoder =
+        switch (format) {
+          case JSON -> new JsonLogEncoder();
+          case TEXT -> {
+            var text = new PatternLayoutEncoder();
+            text.setPattern(PATTERN);
+            yield text;
+          }
+        };
+    encoder.setContext(loggerContext);
+    encoder.start();
+    return encoder;
   }
 
   /** Writes the queued events, waiting at most one second, and discards later ones. */

@@ -13,7 +13,6 @@ import io.cellfleet.server.s3.S3ObjectStore;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,18 +20,18 @@ import org.slf4j.LoggerFactory;
  * Connects the core to an S3 bucket and an application.
  *
  * @param storeFactory creates the bucket's client, and may block
- * @param configForPeerPort returns the node's settings, given the bound peer port
+ * @param configForPorts returns the node's settings, given the bound ports
  */
 public record FleetNodeFactory(
     Application application,
     Function<EventLoop, S3ObjectStore> storeFactory,
-    IntFunction<NodeConfig> configForPeerPort)
+    Function<BoundPorts, NodeConfig> configForPorts)
     implements NodeServer.NodeFactory {
   private static final Logger LOG = LoggerFactory.getLogger(FleetNodeFactory.class);
 
   @Override
   public NodeServer.HostedNode createNode(
-      NodeEventLoop loop, Clock clock, PeerTransport transport, int peerPort) {
+      NodeEventLoop loop, Clock clock, PeerTransport transport, BoundPorts ports) {
     S3ObjectStore store = storeFactory.apply(loop.getNettyLoop());
     var executor = new ApplicationExecutor(application, loop.getNettyLoop());
     var environment =
@@ -48,7 +47,7 @@ public record FleetNodeFactory(
               LOG.error("Invariant violation; the node will rejoin", violation);
             });
     return new NodeServer.HostedNode(
-        new FleetNode(configForPeerPort.apply(peerPort), environment),
+        new FleetNode(configForPorts.apply(ports), environment),
         application::findMethodKind,
         () -> {
           executor.close();

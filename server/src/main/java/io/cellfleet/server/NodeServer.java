@@ -10,8 +10,11 @@ import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.http.AdminApi;
 import io.cellfleet.server.http.CellApi;
+import io.cellfleet.server.http.DeferredApi;
+import io.cellfleet.server.http.HttpApi;
 import io.cellfleet.server.http.HttpLimits;
 import io.cellfleet.server.http.HttpServer;
+import io.cellfleet.server.http.RefusalLog;
 import io.cellfleet.server.metrics.NodeMetrics;
 import io.cellfleet.server.peer.PeerServer;
 import io.cellfleet.server.peer.TcpPeerTransport;
@@ -33,10 +36,11 @@ import org.slf4j.LoggerFactory;
  * calling thread, so they hold even if the event loop is stuck.
  */
 public final class NodeServer implements AutoCloseable {
-  /** Creates the node once the admin and peer listeners are bound. Runs off the event loop. */
+  /** Creates the node once the listeners are bound. Runs off the event loop. */
   @FunctionalInterface
   public interface NodeFactory {
-    HostedNode createNode(NodeEventLoop loop, Clock clock, PeerTransport transport, int peerPort)
+    HostedNode createNode(
+        NodeEventLoop loop, Clock clock, PeerTransport transport, BoundPorts ports)
         throws IOException;
   }
 
@@ -60,6 +64,7 @@ public final class NodeServer implements AutoCloseable {
   private final NodeMetrics metrics;
   private final HttpServer adminServer;
   private final HttpServer cellServer;
+  private final RefusalLog refusalLog;
 
   /** Binds the listeners and creates the node, which joins the fleet in {@link #startNode}. */
   public static NodeServer bind(ServerConfig config, NodeFactory nodeFactory) throws IOException {
@@ -91,24 +96,38 @@ public final class NodeServer implements AutoCloseable {
             nodeFuture, report -> metricsFuture.join().scrape(report), loop, config.adminToken());
     adminServer =
         new HttpServer(
-            loop, detector, config.adminAddress(), adminApi, HttpLimits.DEFAULT, (_, _, _) -> {});
+            loop,
+            detector,
+            config.adminAddress(),
+            config.certificate(),
+            adminApi,
+            HttpLimits.DEFAULT,
+            (_, _, _) -> {});
     int peerPort = PeerServer.listen(loop, detector, config.peerAddress(), nodeFuture).getPort();
-    hosted = nodeFactory.createNode(loop, detector, new TcpPeerTransport(loop, detector), peerPort);
+    var cellApi = new CompletableFuture<HttpApi>();
+    refusalLog =
+        new RefusalLog(
+            loop,
+            (method, status, durationNanos) -> {
+              if (cellApi.isDone()) {
+                metricsFuture.resultNow().recordResponse(method, status, durationNanos);
+              }
+            });
+    cellServer =
+        new HttpServer(
+            loop,
+            detector,
+            config.cellAddress(),
+            config.certificate(),
+            new DeferredApi(cellApi),
+            HttpLimits.DEFAULT,
+            refusalLog);
+    var ports =
+        new BoundPorts(peerPort, cellServer.getAddress().getPort(), config.certificate() != null);
+    hosted = nodeFactory.createNode(loop, detector, new TcpPeerTransport(loop, detector), ports);
     metrics = metricsFuture.join();
     nodeFuture.complete(hosted.node());
-    try {
-      cellServer =
-          new HttpServer(
-              loop,
-              detector,
-              config.cellAddress(),
-              new CellApi(hosted.node(), hosted.methods(), config.apiToken()),
-              HttpLimits.DEFAULT,
-              metrics::recordResponse);
-    } catch (IOException e) {
-      hosted.cleanup().run();
-      throw e;
-    }
+    cellApi.complete(new CellApi(hosted.node(), hosted.methods(), config.apiToken()));
   }
 
   public InetSocketAddress getCellAddress() {
@@ -136,7 +155,11 @@ public final class NodeServer implements AutoCloseable {
   public void stopGracefully() {
     long startNanos = System.nanoTime();
     runShutdownStep("drain", startNanos, DRAIN_DEADLINE, this::drainForAtLeastShutdownDelay);
-    runShutdownStep("finish requests", startNanos, REQUEST_DEADLINE, cellServer::stop);
+    runShutdownStep(
+        "finish requests",
+        startNanos,
+        REQUEST_DEADLINE,
+        () -> cellServer.stop().thenRun(refusalLog::flushCounts));
     runShutdownStep("end lease", startNanos, STOP_DEADLINE, hosted.node()::stop);
     Uninterruptibles.sleepUninterruptibly(FLUSH_DELAY);
   }

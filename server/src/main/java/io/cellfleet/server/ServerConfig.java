@@ -1,14 +1,17 @@
 package io.cellfleet.server;
 
+import io.cellfleet.server.http.ApiCertificate;
 import io.cellfleet.server.http.BearerToken;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a node's listeners. Port 0 selects a free port.
  *
  * @param shutdownDelay the least time for which the node serves after it stops being ready
  * @param pauseThreshold a longer pause of the event loop closes all connections
+ * @param certificate makes the cell and admin listeners serve HTTPS
  */
 public record ServerConfig(
     InetSocketAddress cellAddress,
@@ -17,7 +20,8 @@ public record ServerConfig(
     BearerToken apiToken,
     BearerToken adminToken,
     Duration shutdownDelay,
-    Duration pauseThreshold) {
+    Duration pauseThreshold,
+    @Nullable ApiCertificate certificate) {
   public ServerConfig {
     requireToken("--listen", cellAddress, "CELLFLEET_API_TOKEN", apiToken);
     requireToken("--admin-listen", adminAddress, "CELLFLEET_ADMIN_TOKEN", adminToken);
@@ -26,6 +30,26 @@ public record ServerConfig(
           "--shutdown-delay is %d ms, expected at most %d ms so that the node exits within 40 s"
               .formatted(shutdownDelay.toMillis(), NodeServer.DRAIN_DEADLINE.toMillis()));
     }
+  }
+
+  /** Creates the settings of listeners that serve plain HTTP. */
+  public ServerConfig(
+      InetSocketAddress cellAddress,
+      InetSocketAddress peerAddress,
+      InetSocketAddress adminAddress,
+      BearerToken apiToken,
+      BearerToken adminToken,
+      Duration shutdownDelay,
+      Duration pauseThreshold) {
+    this(
+        cellAddress,
+        peerAddress,
+        adminAddress,
+        apiToken,
+        adminToken,
+        shutdownDelay,
+        pauseThreshold,
+        null);
   }
 
   private static void requireToken(

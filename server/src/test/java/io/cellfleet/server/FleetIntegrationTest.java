@@ -133,12 +133,12 @@ final class FleetIntegrationTest {
             loop ->
                 new S3ObjectStore(
                     loop, BucketLocation.parse("s3://cellfleet/test"), store.getEndpoint()),
-            port ->
+            ports ->
                 new NodeConfig(
                     nodeId,
                     "127.0.0.1",
-                    port,
-                    /* cellUrl= */ "",
+                    ports.peerPort(),
+                    ports.formatCellUrl("127.0.0.1"),
                     "",
                     appVersion,
                     "a",

@@ -116,8 +116,8 @@ final class ProcessPauseTest {
             return completedFuture(FakeNode.createReply(ByteString.copyFromUtf8("" + count)));
           };
       NodeServer.NodeFactory factory =
-          (_, _, _, peerPort) -> {
-            node.peerAddress = createPeerAddress(peerPort);
+          (_, _, _, ports) -> {
+            node.peerAddress = createPeerAddress(ports.peerPort());
             return new NodeServer.HostedNode(node, FakeNode::findMethodKind, () -> {});
           };
       var config = TestConfigs.createServerConfig(BearerToken.NONE, Duration.ZERO, THRESHOLD);

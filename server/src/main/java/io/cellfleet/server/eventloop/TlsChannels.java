@@ -5,6 +5,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import javax.net.ssl.SSLException;
 
 /**
  * Adds TLS to a connection.
@@ -16,6 +18,13 @@ import io.netty.handler.ssl.SslHandler;
  */
 public final class TlsChannels {
   private TlsChannels() {}
+
+  /**
+   * Returns whether {@code cause} comes from the socket or from TLS, whose exceptions Netty wraps.
+   */
+  public static boolean isTransportFailure(Throwable cause) {
+    return cause instanceof IOException || cause.getCause() instanceof SSLException;
+  }
 
   /** Makes {@code tls} the first handler of {@code channel}. Must be called on the event loop. */
   @SuppressWarnings("FutureReturnValueIgnored") // The caller of close() holds the promise.

@@ -1,6 +1,7 @@
 package io.cellfleet.server.http;
 
 import io.cellfleet.server.eventloop.FatalErrors;
+import io.cellfleet.server.eventloop.TlsChannels;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -14,7 +15,9 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import java.io.IOException;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -120,6 +123,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
           new Problem(
               HttpResponseStatus.BAD_REQUEST, "malformed_request", "The body is incomplete"));
       closeIfFinished();
+    } else if (event instanceof SslHandshakeCompletionEvent handshake
+        && handshake.cause() instanceof NotSslRecordException) {
+      // Bypasses the TLS handler, which closes the connection next.
+      channel.pipeline().firstContext().writeAndFlush(Responses.encodeTlsRequired());
     }
   }
 
@@ -138,7 +145,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     FatalErrors.escalateIfFatal(cause);
-    LOG.atLevel(cause instanceof IOException ? Level.DEBUG : Level.WARN)
+    LOG.atLevel(TlsChannels.isTransportFailure(cause) ? Level.DEBUG : Level.WARN)
         .setCause(cause)
         .log("Closing the HTTP connection from {}", channel.remoteAddress());
     channel.close();
@@ -226,6 +233,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     recordProgress();
     server.observer.recordResponse(
         exchange.method, response.status().code(), lastProgressNanos - exchange.startNanos);
+    if (response instanceof ProblemResponse refusal && refusal.problem.isRetryable()) {
+      server.observer.recordRefusal(
+          response.status().code(), refusal.problem.code(), refusal.problem.detail());
+    }
     if (exchange.awaitsContinue) {
       // The client may or may not send the body now, so the next request's start is unknown.
       dropWaitingRequests();
@@ -267,6 +278,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (!acceptsRequests && unanswered.isEmpty() && unsentResponseCount == 0) {
       if (channel.isInputShutdown()) {
         channel.close();
+      } else if (channel.pipeline().first() instanceof SslHandler tls) {
+        tls.closeOutbound().addListener(_ -> channel.shutdownOutput());
       } else {
         channel.shutdownOutput();
       }

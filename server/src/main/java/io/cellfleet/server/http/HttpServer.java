@@ -3,6 +3,7 @@ package io.cellfleet.server.http;
 import io.cellfleet.server.eventloop.Listener;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
+import io.cellfleet.server.eventloop.TlsChannels;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves one {@link HttpApi}. One periodic sweep enforces the timeouts of all connections.
@@ -27,6 +29,9 @@ public final class HttpServer {
   @FunctionalInterface
   public interface Observer {
     void recordResponse(HttpMethod method, int status, long durationNanos);
+
+    /** Told, in addition, of each retryable error: 429, 503 or 504. */
+    default void recordRefusal(int status, String code, String detail) {}
   }
 
   private static final Duration SWEEP_INTERVAL = Duration.ofMillis(500);
@@ -47,19 +52,24 @@ public final class HttpServer {
   final Observer observer;
 
   private final NodeEventLoop loop;
+  private final @Nullable ApiCertificate certificate;
   private final Listener listener;
   private boolean stopping;
 
-  /** Binds {@code address} and starts to serve. */
+  /**
+   * Binds {@code address} and starts to serve: HTTPS with a {@code certificate}, otherwise HTTP.
+   */
   public HttpServer(
       NodeEventLoop loop,
       PauseDetector pauseDetector,
       InetSocketAddress address,
+      @Nullable ApiCertificate certificate,
       HttpApi api,
       HttpLimits limits,
       Observer observer)
       throws IOException {
     this.loop = loop;
+    this.certificate = certificate;
     this.pauseDetector = pauseDetector;
     this.api = api;
     this.limits = limits;
@@ -127,5 +137,8 @@ public final class HttpServer {
     // The connection bounds the pipeline depth. The codec's own bound would drop responses.
     var codec = new HttpServerCodec(DECODER_CONFIG, Integer.MAX_VALUE);
     channel.pipeline().addLast(inputFilter, codec, connection);
+    if (certificate != null) {
+      TlsChannels.installHandler(channel, certificate.createHandler(channel));
+    }
   }
 }

@@ -44,13 +44,17 @@ record Problem(HttpResponseStatus status, String code, String detail, Map<String
         Map.of("Allow", allowed.name()));
   }
 
+  boolean isRetryable() {
+    return status.code() == 429 || status.code() == 503 || status.code() == 504;
+  }
+
   FullHttpResponse toResponse() {
     return toResponse(_ -> {});
   }
 
   /** Returns the response, with the further JSON members that {@code extensionWriter} writes. */
   FullHttpResponse toResponse(Consumer<JsonGenerator> extensionWriter) {
-    boolean retryable = status.code() == 429 || status.code() == 503 || status.code() == 504;
+    boolean retryable = isRetryable();
     var body = new ByteArrayOutputStream();
     try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), body)) {
       json.writeStartObject()
@@ -63,7 +67,7 @@ record Problem(HttpResponseStatus status, String code, String detail, Map<String
       json.writeEndObject();
     }
     FullHttpResponse response =
-        Responses.createJson(status, Unpooled.wrappedBuffer(body.toByteArray()));
+        Responses.createProblem(this, Unpooled.wrappedBuffer(body.toByteArray()));
     headers.forEach(response.headers()::set);
     if (retryable) {
       response.headers().set("Retry-After", "1");

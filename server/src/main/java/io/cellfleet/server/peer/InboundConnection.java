@@ -6,11 +6,10 @@ import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.server.eventloop.FatalErrors;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
+import io.cellfleet.server.eventloop.TlsChannels;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.CorruptedFrameException;
-import java.io.IOException;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,10 +102,8 @@ final class InboundConnection extends FramedConnection {
 
   private void closeAfterFailure(Throwable cause) {
     FatalErrors.escalateIfFatal(cause);
-    // Netty wraps an SSLException in a DecoderException.
-    boolean networkFailure =
-        cause instanceof IOException || cause.getCause() instanceof SSLException;
-    LOG.atLevel(authenticated && !networkFailure ? Level.ERROR : Level.DEBUG)
+
+    LOG.atLevel(authenticated && !TlsChannels.isTransportFailure(cause) ? Level.ERROR : Level.DEBUG)
         .setCause(cause)
         .log("Closing the peer connection from {}", channel.remoteAddress());
     channel.close();

@@ -107,12 +107,12 @@ final class TemporaryFleet implements AutoCloseable {
         new FleetNodeFactory(
             application,
             loop -> S3ObjectStore.createWithDummyCredentials(loop, bucket, storeEndpoint),
-            port ->
+            ports ->
                 new NodeConfig(
                     nodeId,
                     host,
-                    port,
-                    /* cellUrl= */ "",
+                    ports.peerPort(),
+                    ports.formatCellUrl(host),
                     /* machineId= */ nodeId,
                     /* appVersion= */ nodeId,
                     /* zone= */ "warm-up",

@@ -36,7 +36,8 @@ final class EventLoopStallTest {
   void dropsSecondClientRequest() throws IOException {
     node.clientHandler = _ -> pauseAndReturn(FakeNode.createReply(ByteString.EMPTY));
     var api = new CellApi(node, FakeNode::findMethodKind, BearerToken.NONE);
-    var server = new HttpServer(loop, detector, ANY_PORT, api, HttpLimits.DEFAULT, (_, _, _) -> {});
+    var server =
+        new HttpServer(loop, detector, ANY_PORT, null, api, HttpLimits.DEFAULT, (_, _, _) -> {});
 
     try (var client = new RawHttpClient(server.getAddress())) {
       client.sendText("POST /v1/cells/cart/c1/add HTTP/1.1\r\n\r\n".repeat(2));

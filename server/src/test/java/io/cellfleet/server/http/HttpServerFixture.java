@@ -21,6 +21,7 @@ abstract class HttpServerFixture {
   final FakeNode node = new FakeNode();
   private final List<RawHttpClient> clients = new ArrayList<>();
   HttpServer server;
+  ApiCertificate certificate;
 
   @AfterEach
   void closeAll() throws IOException {
@@ -36,6 +37,7 @@ abstract class HttpServerFixture {
             loop,
             TestConfigs.createPauseDetector(loop),
             RawHttpClient.ANY_PORT,
+            certificate,
             new CellApi(node, FakeNode::findMethodKind, token),
             limits,
             (_, _, _) -> {});

@@ -27,10 +27,16 @@ public final class RawHttpClient implements AutoCloseable {
     }
   }
 
-  private final Socket socket = new Socket();
+  private final Socket socket;
   private final InputStream input;
 
   public RawHttpClient(InetSocketAddress address) throws IOException {
+    this(address, new Socket());
+  }
+
+  /** Connects {@code socket}, which may be a TLS socket. */
+  public RawHttpClient(InetSocketAddress address, Socket socket) throws IOException {
+    this.socket = socket;
     socket.connect(address);
     socket.setSoTimeout(45_000);
     input = new BufferedInputStream(socket.getInputStream());

@@ -1,0 +1,125 @@
+package io.cellfleet.cli;
+
+import io.cellfleet.server.ServerConfig;
+import io.cellfleet.server.eventloop.PauseDetector;
+import io.cellfleet.server.http.ApiCertificate;
+import io.cellfleet.server.http.BearerToken;
+import java.io.IOException;
+import java.net.Inet4Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags of a node's listeners, and the hosts at which peers and clients reach them. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class ListenerOptions extends OptionGroup {
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      defaultValue = "127.0.0.1:8080",
+      description = "The address of the cell API.")
+  InetSocketAddress cellAddress;
+
+  @Option(
+      names = "--peer-listen",
+      paramLabel = "HOST:PORT",
+      defaultValue = "127.0.0.1:8180",
+      description = "The address for other nodes.")
+  InetSocketAddress peerAddress;
+
+  @Option(
+      names = "--admin-listen",
+      paramLabel = "HOST:PORT",
+      defaultValue = "127.0.0.1:8280",
+      description = "The address of the admin API.")
+  InetSocketAddress adminAddress;
+
+  @Option(
+      names = "--advertise-host",
+      paramLabel = "HOST",
+      description =
+          "The host that other nodes and routing clients connect to. Default: the address of --peer-listen or, for a wildcard, this machine's only external address.")
+  @Nullable String advertiseHost;
+
+  @Option(
+      names = "--shutdown-delay",
+      paramLabel = "DURATION",
+      defaultValue = "2s",
+      description = "The least time for which the node serves after SIGTERM makes /readyz fail.")
+  Duration shutdownDelay;
+
+  @Option(
+      names = "--tls-certificate",
+      paramLabel = "FILE",
+      description =
+          "A PEM certificate chain, with which the cell and admin APIs serve HTTPS. Reloaded when it changes.")
+  @Nullable Path certificateFile;
+
+  @Option(
+      names = "--tls-key",
+      paramLabel = "FILE",
+      description = "The unencrypted PEM private key of --tls-certificate, RSA or EC.")
+  @Nullable Path keyFile;
+
+  @Nullable ApiCertificate loadCertificate() throws IOException {
+    if (certificateFile != null && keyFile != null) {
+      return new ApiCertificate(certificateFile, keyFile);
+    }
+    checkOption(certificateFile == null, "--tls-certificate requires --tls-key");
+    checkOption(keyFile == null, "--tls-key requires --tls-certificate");
+    return null;
+  }
+
+  ServerConfig createServerConfig(@Nullable ApiCertificate certificate) {
+    return new ServerConfig(
+        cellAddress,
+        peerAddress,
+        adminAddress,
+        new BearerToken(System.getenv("CELLFLEET_API_TOKEN")),
+        new BearerToken(System.getenv("CELLFLEET_ADMIN_TOKEN")),
+        shutdownDelay,
+        PauseDetector.DEFAULT_THRESHOLD,
+        certificate);
+  }
+
+  boolean hasOnlyLocalPeers() {
+    return advertiseHost == null && peerAddress.getAddress().isLoopbackAddress();
+  }
+
+  String resolvePeerHost() throws SocketException {
+    return advertiseHost == null ? findAdvertiseHost() : advertiseHost;
+  }
+
+  /** Returns the peer host, unless {@code --listen} has an address that it need not resolve to. */
+  String resolveCellHost() throws SocketException {
+    InetAddress address = cellAddress.getAddress();
+    return address.isAnyLocalAddress() || (advertiseHost != null && !address.isLoopbackAddress())
+        ? resolvePeerHost()
+        : cellAddress.getHostString();
+  }
+
+  private String findAdvertiseHost() throws SocketException {
+    if (!peerAddress.getAddress().isAnyLocalAddress()) {
+      return peerAddress.getAddress().getHostAddress();
+    }
+    List<InetAddress> external =
+        NetworkInterface.networkInterfaces()
+            .flatMap(NetworkInterface::inetAddresses)
+            .filter(address -> !address.isLoopbackAddress() && !address.isLinkLocalAddress())
+            .toList();
+    List<InetAddress> ipv4 = external.stream().filter(Inet4Address.class::isInstance).toList();
+    List<InetAddress> candidates = ipv4.isEmpty() ? external : ipv4;
+    checkOption(
+        candidates.size() == 1,
+        "--advertise-host is required: --peer-listen is a wildcard, and this machine's external addresses are %s",
+        candidates);
+    // An IPv6 scope names an interface of this machine, and means nothing to another.
+    return candidates.getFirst().getHostAddress().replaceFirst("%.*", "");
+  }
+}

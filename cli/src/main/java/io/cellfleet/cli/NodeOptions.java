@@ -1,0 +1,195 @@
+package io.cellfleet.cli;
+
+import io.cellfleet.core.config.NodeConfig;
+import io.cellfleet.core.config.Tuning;
+import io.cellfleet.server.FleetNodeFactory;
+import io.cellfleet.server.app.Application;
+import io.cellfleet.server.s3.BucketLocation;
+import io.cellfleet.server.s3.S3ObjectStore;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+/** The flags that select a node's bucket, application and core settings. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class NodeOptions extends OptionGroup {
+  /** The rest of the heap holds requests, transfers, checkpoints and the collector's free space. */
+  private static final int DEFAULT_HEAP_PERCENT = 40;
+
+  private static final int MAX_HEAP_PERCENT = 70;
+
+  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+
+  enum ReadCheck {
+    WITNESS,
+    BUCKET
+  }
+
+  @Option(
+      names = "--bucket",
+      required = true,
+      paramLabel = "s3://NAME[/PREFIX]",
+      description = "The bucket that holds the fleet's state.")
+  String bucket;
+
+  @Option(
+      names = "--endpoint",
+      paramLabel = "URL",
+      description = "An S3-compatible server to use instead of AWS.")
+  @Nullable URI endpoint;
+
+  @Option(
+      names = "--node-id",
+      required = true,
+      paramLabel = "ID",
+      description = "This node's name, unique in the fleet.")
+  String nodeId;
+
+  @Option(
+      names = "--memory-limit",
+      paramLabel = "SIZE",
+      converter = ByteSizeConverter.class,
+      description = "The bound on resident cell state, such as 512MiB. Default: 40%% of the heap.")
+  @Nullable Long memoryLimitBytes;
+
+  @Option(
+      names = "--app",
+      paramLabel = "JAR",
+      split = ",",
+      description = "The JARs of the application. Default: the example cell types.",
+      showDefaultValue = Visibility.NEVER)
+  List<Path> applicationJars = new ArrayList<>();
+
+  @Option(
+      names = "--app-version",
+      paramLabel = "LABEL",
+      defaultValue = "unversioned",
+      description = "The application's version. Drains prefer nodes that run the new one.")
+  String appVersion;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      defaultValue = "default",
+      description = "This node's availability zone.")
+  String zone;
+
+  @Option(
+      names = "--commit-interval",
+      paramLabel = "DURATION",
+      defaultValue = "2ms",
+      description =
+          "The least time between the PUTs of a shared log. Longer is cheaper and slower.")
+  Duration commitInterval;
+
+  // BUCKET makes reads independent of every clock. It is not the default because each read then
+  // waits for the store; see journal/witness-reads.md.
+  @Option(
+      names = "--read-check",
+      paramLabel = "witness|bucket",
+      defaultValue = "witness",
+      description =
+          "What confirms that a read's node is still the owner. bucket relies on no clock and takes one store request.")
+  ReadCheck readCheck;
+
+  @Option(
+      names = "--machine-id",
+      paramLabel = "ID",
+      description =
+          "Equal for nodes that share a clock, which are never each other's witness. Default: the kernel's boot id.")
+  @Nullable String machineId;
+
+  @Option(names = "--shards-per-node", hidden = true)
+  int shardsPerNode = Tuning.DEFAULT.shardsPerNode();
+
+  @Option(names = "--max-shard-cells", hidden = true)
+  int maxShardCells = Tuning.DEFAULT.maxShardCells();
+
+  FleetNodeFactory createNodeFactory(ListenerOptions listeners) throws IOException {
+    checkOption(
+        nodeId.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,252}"),
+        "--node-id is '%s', expected 1 to 253 letters, digits, dots, hyphens or underscores, starting with a letter or digit",
+        nodeId);
+    String host = listeners.resolvePeerHost();
+    String cellHost = listeners.resolveCellHost();
+    String machine = machineId == null ? findMachineId(listeners) : machineId;
+    long memoryLimit = resolveMemoryLimit();
+    Tuning tuning = createTuning();
+    checkOption(
+        commitInterval.toMillis() >= 1 && commitInterval.toMillis() <= 250,
+        "--commit-interval is %d ms, expected 1 to 250 ms",
+        commitInterval.toMillis());
+    BucketLocation location = BucketLocation.parse(bucket);
+    return new FleetNodeFactory(
+        Application.load(applicationJars.isEmpty() ? List.of(findExamplesJar()) : applicationJars),
+        loop -> new S3ObjectStore(loop, location, endpoint),
+        ports ->
+            new NodeConfig(
+                nodeId,
+                host,
+                ports.peerPort(),
+                ports.formatCellUrl(cellHost),
+                machine,
+                appVersion,
+                zone,
+                memoryLimit,
+                commitInterval,
+                readCheck == ReadCheck.WITNESS,
+                tuning));
+  }
+
+  /** Containers on one machine have different addresses and the same boot id. */
+  private static String findMachineId(ListenerOptions listeners) throws IOException {
+    if (listeners.hasOnlyLocalPeers()) {
+      return "";
+    }
+    return Files.exists(BOOT_ID) ? Files.readString(BOOT_ID).strip() : listeners.resolvePeerHost();
+  }
+
+  private long resolveMemoryLimit() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    if (memoryLimitBytes == null) {
+      return heapBytes / 100 * DEFAULT_HEAP_PERCENT;
+    }
+    checkOption(
+        memoryLimitBytes >= 1 << 20,
+        "--memory-limit is %d bytes, expected at least 1MiB",
+        memoryLimitBytes);
+    checkOption(
+        memoryLimitBytes <= heapBytes / 100 * MAX_HEAP_PERCENT,
+        "--memory-limit is %d MiB, expected at most %d%% of the %d MiB heap; lower it, or raise -Xmx in JAVA_OPTS",
+        memoryLimitBytes >> 20,
+        MAX_HEAP_PERCENT,
+        heapBytes >> 20);
+    return memoryLimitBytes;
+  }
+
+  private Tuning createTuning() {
+    checkOption(shardsPerNode > 0, "--shards-per-node is %d, expected at least 1", shardsPerNode);
+    checkOption(maxShardCells > 0, "--max-shard-cells is %d, expected at least 1", maxShardCells);
+    Tuning defaults = Tuning.DEFAULT;
+    return new Tuning(
+        shardsPerNode,
+        maxShardCells,
+        defaults.maxShardBytes(),
+        defaults.maxCellBytes(),
+        defaults.blockBytes(),
+        defaults.largeRecordBytes(),
+        defaults.checkpointBytes(),
+        defaults.checkpointInterval(),
+        defaults.sharedLogBytesPerSecond());
+  }
+
+  private Path findExamplesJar() {
+    String path = System.getProperty("cellfleet.examples", "");
+    checkOption(!path.isEmpty(), "--app is required unless bin/cellfleet starts the node");
+    return Path.of(path);
+  }
+}

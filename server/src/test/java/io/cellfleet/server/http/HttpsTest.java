@@ -1,0 +1,112 @@
+package io.cellfleet.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.cellfleet.server.testing.RawHttpClient;
+import io.cellfleet.server.testing.TestCertificates;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+final class HttpsTest extends HttpServerFixture {
+  private Path certificateFile;
+  private Path keyFile;
+  private X509Bundle original;
+
+  @BeforeEach
+  void writeFiles(@TempDir Path directory) throws Exception {
+    original = TestCertificates.createBuilder().buildSelfSigned();
+    certificateFile = Files.writeString(directory.resolve("tls.crt"), original.getCertificatePEM());
+    keyFile = Files.writeString(directory.resolve("tls.key"), original.getPrivateKeyPEM());
+    certificate = new ApiCertificate(certificateFile, keyFile);
+    startServer(HttpLimits.DEFAULT, BearerToken.NONE);
+  }
+
+  @AfterEach
+  void closeCertificate() {
+    certificate.close();
+  }
+
+  @Test
+  void transfersLargeBodyAndClosesOnRequest() throws Exception {
+    String body = "x".repeat(2_000_000);
+    try (RawHttpClient client = openTlsConnection(original)) {
+      assertThat(client.sendRequest(COMMAND, "{}").readResponse().body()).isEqualTo("{}");
+      assertThat(client.sendRequest(COMMAND, body, "Connection: close").readResponse().body())
+          .isEqualTo(body);
+      assertThat(client.isClosedByServer()).isTrue();
+    }
+  }
+
+  @Test
+  void refusesPlainHttpWithReason() throws IOException {
+    assertProblem(fetchResponse(COMMAND, "{}"), 400, "tls_required");
+    assertThat(node.clientRequests).isEmpty();
+  }
+
+  @Test
+  void keepsCertificateUntilBothFilesAreRenewed() throws Exception {
+    X509Bundle renewed = TestCertificates.createBuilder().rsa2048().buildSelfSigned();
+    Files.writeString(certificateFile, renewed.getCertificatePEM());
+    certificate.reloadIfChanged();
+
+    try (RawHttpClient established = openTlsConnection(original)) {
+      assertServed(established);
+      try (var writer = new JcaPEMWriter(Files.newBufferedWriter(keyFile))) {
+        writer.writeObject(renewed.getKeyPair().getPrivate());
+      }
+      assertThat(keyFile).content().contains("BEGIN RSA PRIVATE KEY");
+
+      await()
+          .ignoreExceptionsInstanceOf(IOException.class)
+          .untilAsserted(() -> {
+            try (RawHttpClient client = openTlsConnection(renewed)) {
+              assertServed(client);
+            }
+          });
+      assertServed(established);
+    }
+  }
+
+  @Test
+  void namesInvalidFileAndCause() throws Exception {
+    Files.writeString(
+        keyFile, TestCertificates.createBuilder().buildSelfSigned().getPrivateKeyPEM());
+    assertLoadFails(keyFile + " does not match the first certificate");
+    Files.writeString(keyFile, original.getCertificatePEM());
+    assertLoadFails(keyFile + " has no unencrypted PEM private key");
+    Files.writeString(keyFile, original.getPrivateKeyPEM().substring(0, 60));
+    assertLoadFails("Cannot parse --tls-key " + keyFile);
+    Files.writeString(certificateFile, "");
+    assertLoadFails(certificateFile + " has no PEM block");
+    Files.delete(certificateFile);
+    assertLoadFails("Cannot read --tls-certificate " + certificateFile);
+  }
+
+  private void assertLoadFails(String expectedMessage) {
+    assertThatThrownBy(() -> new ApiCertificate(certificateFile, keyFile))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private static void assertServed(RawHttpClient client) throws IOException {
+    assertThat(client.sendRequest(COMMAND, "{}").readResponse().status()).isEqualTo(200);
+  }
+
+  private RawHttpClient openTlsConnection(X509Bundle trusted) throws Exception {
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, new TrustManager[] {trusted.toTrustManager()}, null);
+    return new RawHttpClient(server.getAddress(), context.getSocketFactory().createSocket());
+  }
+}
