@@ -15,7 +15,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Sends requests to the cell API and retries them until they have a definite answer.
+ * Sends requests to the cell API and retries them until they have a definite answer. The caller
+ * selects the endpoints and decodes the responses; applications use {@link FleetClient}.
  *
  * <p>Invariant: all attempts of a command carry one idempotency key and start within the fleet's
  * deduplication window, so the command takes effect at most once.
@@ -51,7 +52,7 @@ public final class CellClient implements AutoCloseable {
   }
 
   /**
-   * Sends a request.
+   * Sends a request. Cancelling the result stops the retries.
    *
    * @param listener receives every attempt, the last one included; must not block
    * @return the outcome of the last attempt, which is retryable only if the retry timeout passed
@@ -82,6 +83,7 @@ public final class CellClient implements AutoCloseable {
     private final Consumer<Attempt> listener;
     private final CompletableFuture<Outcome> result = new CompletableFuture<>();
     private final long submitNanos = System.nanoTime();
+    private final long submitEpochMs = System.currentTimeMillis();
     private long backoffMs = INITIAL_BACKOFF_MS;
     private int attemptCount;
 
@@ -104,11 +106,14 @@ public final class CellClient implements AutoCloseable {
 
     private void handleAttempt(Attempt attempt) {
       listener.accept(attempt);
-      if (!attempt.outcome().isRetryable()) {
+      selector.recordAttempt(attempt);
+      if (options.retryTimeout().isZero() || !selector.shouldRetry(attempt)) {
         completeCall(attempt.outcome());
         return;
       }
-      long delayMs = ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs);
+      long delayMs =
+          Math.min(
+              ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs), computeRemainingMs());
       backoffMs = Math.min(backoffMs * 3 / 2, MAX_BACKOFF_MS);
       var _ =
           pools.eventLoop.schedule(
@@ -117,11 +122,20 @@ public final class CellClient implements AutoCloseable {
 
     /** Checks the timeout after the backoff, because this process may have been paused in it. */
     private void retryRequest(Outcome lastOutcome) {
-      if (System.nanoTime() - submitNanos < options.retryTimeout().toNanos()) {
+      if (computeRemainingMs() > 0 && !result.isCancelled()) {
         startAttempt();
       } else {
         completeCall(lastOutcome);
       }
+    }
+
+    /** Reads both clocks, because the monotonic one stops while the machine is suspended. */
+    private long computeRemainingMs() {
+      long elapsedMs =
+          Math.max(
+              TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - submitNanos),
+              System.currentTimeMillis() - submitEpochMs);
+      return options.retryTimeout().toMillis() - elapsedMs;
     }
 
     private void completeCall(Outcome outcome) {

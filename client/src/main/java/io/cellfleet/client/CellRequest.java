@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A command or query, encoded once and sent unchanged by every attempt. Immutable. */
 public final class CellRequest {
+  static final CellRequest ROUTES = new CellRequest("/v1/routes", new byte[0], null);
+
   final String target;
   final byte[] body;
 

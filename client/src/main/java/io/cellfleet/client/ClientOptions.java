@@ -1,6 +1,8 @@
 package io.cellfleet.client;
 
+import io.netty.handler.ssl.SslContext;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a {@link CellClient}.
@@ -9,13 +11,15 @@ import java.time.Duration;
  * @param maxConnectionsPerEndpoint also the limit of concurrent attempts on one endpoint
  * @param attemptTimeout should exceed the 10 s within which a running node answers
  * @param retryTimeout no retry is scheduled this long after the request was submitted
+ * @param tlsContext null for plain HTTP
  */
 public record ClientOptions(
     String apiToken,
     int threadCount,
     int maxConnectionsPerEndpoint,
     Duration attemptTimeout,
-    Duration retryTimeout) {
+    Duration retryTimeout,
+    @Nullable SslContext tlsContext) {
   /** A retry after the fleet's 2-minute deduplication window could apply a command twice. */
   public static final Duration MAX_RETRY_TIMEOUT = Duration.ofSeconds(90);
 
@@ -30,5 +34,23 @@ public record ClientOptions(
           "retryTimeout=%s exceeds %s, so a retry could outlive its idempotency key"
               .formatted(retryTimeout, MAX_RETRY_TIMEOUT));
     }
+    if (!attemptTimeout.isPositive() || retryTimeout.isNegative()) {
+      throw new IllegalArgumentException(
+          "attemptTimeout=%s must be positive and retryTimeout=%s must not be negative"
+              .formatted(attemptTimeout, retryTimeout));
+    }
+    if (!apiToken.chars().allMatch(c -> c >= ' ' && c <= '~')) {
+      throw new IllegalArgumentException("apiToken must consist of printable ASCII characters");
+    }
+  }
+
+  /** Creates the settings for plain HTTP. */
+  public ClientOptions(
+      String apiToken,
+      int threadCount,
+      int maxConnectionsPerEndpoint,
+      Duration attemptTimeout,
+      Duration retryTimeout) {
+    this(apiToken, threadCount, maxConnectionsPerEndpoint, attemptTimeout, retryTimeout, null);
   }
 }

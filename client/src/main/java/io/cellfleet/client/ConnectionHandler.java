@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.timeout.IdleStateEvent;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -46,7 +47,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpRespon
         .writeAndFlush(request)
         .addListener(write -> {
           if (!write.isSuccess()) {
-            failExchange(FailureKind.CONNECTION_LOST, write.cause().toString());
+            handleException(write.cause());
           }
         });
   }
@@ -78,7 +79,17 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpRespon
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    failExchange(FailureKind.CONNECTION_LOST, cause.toString());
+    handleException(cause);
+  }
+
+  private void handleException(Throwable exception) {
+    for (Throwable cause = exception; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertificateException) {
+        failExchange(FailureKind.CERTIFICATE_REJECTED, cause.toString());
+        return;
+      }
+    }
+    failExchange(FailureKind.CONNECTION_LOST, exception.toString());
   }
 
   @Override

@@ -21,11 +21,15 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,10 +47,21 @@ final class ConnectionPools {
   final EventLoop eventLoop;
   private final ClientOptions options;
   private final Map<InetSocketAddress, ChannelPool> pools = new HashMap<>();
+  private final Set<InetSocketAddress> recentEndpoints = new HashSet<>();
 
   ConnectionPools(EventLoop eventLoop, ClientOptions options) {
     this.eventLoop = eventLoop;
     this.options = options;
+    // After this long without a new attempt, a pool has no attempt in progress.
+    long periodSeconds = options.attemptTimeout().toSeconds() + IDLE_TIMEOUT_SECONDS;
+    eventLoop.scheduleWithFixedDelay(
+        this::removeUnusedPools, periodSeconds, periodSeconds, TimeUnit.SECONDS);
+  }
+
+  /** Each deploy can give every node a new address. Idle connections close by themselves. */
+  private void removeUnusedPools() {
+    pools.keySet().retainAll(recentEndpoints);
+    recentEndpoints.clear();
   }
 
   /** Sends one attempt and calls {@code callback} exactly once, on the event loop. */
@@ -56,6 +71,7 @@ final class ConnectionPools {
       callback.accept(createUnsentAttempt(null, "no endpoint is available"));
       return;
     }
+    recentEndpoints.add(endpoint);
     ChannelPool pool = pools.computeIfAbsent(endpoint, this::createPool);
     var acquisition = pool.acquire();
     acquisition.addListener(_ -> {
@@ -113,11 +129,20 @@ final class ConnectionPools {
             .group(eventLoop)
             .channel(NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+            .resolver(RandomAddressResolvers.INSTANCE)
             .remoteAddress(endpoint);
     var initializer =
         new AbstractChannelPoolHandler() {
           @Override
           public void channelCreated(Channel channel) {
+            SslContext tlsContext = options.tlsContext();
+            if (tlsContext != null) {
+              channel
+                  .pipeline()
+                  .addLast(
+                      tlsContext.newHandler(
+                          channel.alloc(), endpoint.getHostString(), endpoint.getPort()));
+            }
             channel
                 .pipeline()
                 .addLast(

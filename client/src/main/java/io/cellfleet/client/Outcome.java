@@ -18,7 +18,8 @@ public sealed interface Outcome {
       implements Outcome {
     @Override
     public boolean isRetryable() {
-      return status == 429 || status == 503 || status == 504;
+      // A load balancer answers 502 when its connection to a node fails.
+      return status == 429 || status == 502 || status == 503 || status == 504;
     }
   }
 
@@ -34,6 +35,8 @@ public sealed interface Outcome {
   enum FailureKind {
     /** There was no endpoint or no connection, so the attempt was certainly not applied. */
     NOT_SENT,
+    /** The server's certificate failed verification, so the request was not sent. */
+    CERTIFICATE_REJECTED,
     /** The connection closed first. The attempt may have been applied. */
     CONNECTION_LOST,
     /** The attempt timeout passed. The attempt may have been applied, or may still be. */

@@ -1,4 +1,4 @@
-/** An asynchronous HTTP client for the cell API. */
+/** The Java client of the cell API; start with {@link io.cellfleet.client.FleetClient}. */
 @NullMarked
 package io.cellfleet.client;
 

@@ -1,0 +1,8 @@
+package io.cellfleet.client;
+
+/** Cell code threw or timed out, or the cell's stored data is corrupt (status 500). */
+public final class CellFailedException extends CellException {
+  CellFailedException(String message, int status, String code) {
+    super(message, status, code);
+  }
+}

@@ -1,0 +1,58 @@
+package io.cellfleet.client;
+
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * An address, and whether this client can reach it.
+ *
+ * <p>Invariant: an unreachable endpoint becomes reachable only through a background probe, so no
+ * request waits for a connect timeout to find out. At most one probe is in flight. Thread-safe.
+ */
+final class Endpoint {
+  private static final long MIN_PROBE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MAX_PROBE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  final InetSocketAddress address;
+  private final Supplier<CompletableFuture<Boolean>> probe;
+  private volatile boolean reachable;
+  private boolean probing;
+  private long nextProbeNanos = System.nanoTime();
+  private long probeDelayNanos = MIN_PROBE_DELAY_NANOS;
+
+  Endpoint(
+      InetSocketAddress address, boolean reachable, Supplier<CompletableFuture<Boolean>> probe) {
+    this.address = address;
+    this.reachable = reachable;
+    this.probe = probe;
+  }
+
+  /** Returns whether the endpoint is reachable. If it is not, starts a probe when one is due. */
+  boolean checkReachable() {
+    if (!reachable) {
+      startProbeIfDue();
+    }
+    return reachable;
+  }
+
+  void markUnreachable() {
+    reachable = false;
+  }
+
+  private synchronized void startProbeIfDue() {
+    if (!probing && System.nanoTime() - nextProbeNanos >= 0) {
+      probing = true;
+      var _ = probe.get().exceptionally(_ -> false).thenAccept(this::completeProbe);
+    }
+  }
+
+  private synchronized void completeProbe(boolean succeeded) {
+    probing = false;
+    reachable = succeeded;
+    probeDelayNanos =
+        succeeded ? MIN_PROBE_DELAY_NANOS : Math.min(2 * probeDelayNanos, MAX_PROBE_DELAY_NANOS);
+    nextProbeNanos = System.nanoTime() + probeDelayNanos;
+  }
+}

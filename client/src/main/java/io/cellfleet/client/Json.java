@@ -1,0 +1,65 @@
+package io.cellfleet.client;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.cfg.DateTimeFeature;
+import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Maps records to the JSON and query parameters that a node expects. */
+final class Json {
+  /** Accepts results with unknown or missing members, as another application version sends them. */
+  static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .disable(DateTimeFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
+          .disable(EnumFeature.READ_ENUMS_USING_TO_STRING, EnumFeature.WRITE_ENUMS_USING_TO_STRING)
+          // A repeated idempotency key needs the same body, also from another process.
+          .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+          .changeDefaultPropertyInclusion(
+              inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_ABSENT))
+          .build();
+
+  private Json() {}
+
+  static String encodeBody(Object argument) {
+    return MAPPER.writeValueAsString(convertToObject(argument));
+  }
+
+  static Map<String, String> encodeParameters(Object argument) {
+    Map<String, String> parameters = new LinkedHashMap<>();
+    convertToObject(argument)
+        .forEachEntry((name, value) -> {
+          if (value.isContainer()) {
+            throw new IllegalArgumentException(
+                "Query parameter '%s' has type %s, expected a scalar"
+                    .formatted(name, value.getNodeType()));
+          }
+          if (!value.isNull()) {
+            parameters.put(name, value.asString());
+          }
+        });
+    return parameters;
+  }
+
+  private static JsonNode convertToObject(Object argument) {
+    JsonNode json;
+    try {
+      json = MAPPER.valueToTree(argument);
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException("Cannot encode argument: " + e.getMessage(), e);
+    }
+    if (!json.isObject()) {
+      throw new IllegalArgumentException(
+          "argument has JSON type %s, expected a record or a Map".formatted(json.getNodeType()));
+    }
+    return json;
+  }
+}

@@ -1,0 +1,10 @@
+package io.cellfleet.client;
+
+/**
+ * The result of a command or query.
+ *
+ * @param version the number of commands that have written to the cell, this one included
+ * @param generation the ownership generation that served the request
+ * @param owner the node id of the cell's owner
+ */
+public record Reply<T>(T value, long version, long generation, String owner) {}

@@ -1,0 +1,86 @@
+package io.cellfleet.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HashSet;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A response of {@code GET /v1/routes}. Never modified after parsing.
+ *
+ * @param shards by their lowest cell hash
+ */
+record RouteTable(Set<Node> nodes, NavigableMap<Long, Shard> shards) {
+  static final RouteTable EMPTY = new RouteTable(Set.of(), new TreeMap<>());
+
+  private static final int HASH_BITS = 62;
+  private static final System.Logger LOG = System.getLogger(RouteTable.class.getName());
+
+  record Node(String nodeId, InetSocketAddress address) {}
+
+  record Shard(long exclusiveEndHash, Node owner) {}
+
+  /**
+   * Returns the nodes whose scheme matches {@code usesTls}, or {@link #EMPTY} if {@code outcome}
+   * holds no valid table.
+   */
+  static RouteTable parse(Outcome outcome, boolean usesTls) {
+    if (outcome instanceof Outcome.Response response && response.status() == 200) {
+      try {
+        return parseNodes(Json.MAPPER.readTree(response.body()).required("nodes"), usesTls);
+      } catch (JacksonException | IllegalArgumentException e) {
+        LOG.log(System.Logger.Level.DEBUG, "Ignoring an invalid response of GET /v1/routes", e);
+      }
+    }
+    return EMPTY;
+  }
+
+  private static RouteTable parseNodes(JsonNode entries, boolean usesTls) {
+    var table = new RouteTable(new HashSet<>(), new TreeMap<>());
+    for (JsonNode entry : entries) {
+      String urlText = entry.path("url").asString("");
+      BaseUrl url = urlText.isEmpty() ? null : BaseUrl.parse(urlText);
+      if (url != null && url.usesTls() == usesTls) {
+        var node = new Node(entry.required("nodeId").asString(), url.address());
+        table.nodes.add(node);
+        entry.path("shards").forEach(name -> table.addShard(name.asString(), node));
+      }
+    }
+    return table;
+  }
+
+  /** {@code name} is "s" followed by the leading bits of the shard's hashes. */
+  private void addShard(String name, Node owner) {
+    int suffixBits = HASH_BITS - (name.length() - 1);
+    long startHash = Long.parseLong(name.replace('s', '0'), 2) << suffixBits;
+    shards.put(startHash, new Shard(startHash + (1L << suffixBits), owner));
+  }
+
+  static long computeCellHash(String type, String id) {
+    try {
+      byte[] digest =
+          MessageDigest.getInstance("SHA-256").digest((type + '\0' + id).getBytes(UTF_8));
+      return ByteBuffer.wrap(digest).order(ByteOrder.LITTLE_ENDIAN).getLong()
+          >>> (Long.SIZE - HASH_BITS);
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("Every Java platform provides SHA-256", e);
+    }
+  }
+
+  @Nullable Node findOwner(long cellHash) {
+    var entry = shards.floorEntry(cellHash);
+    return entry != null && cellHash < entry.getValue().exclusiveEndHash()
+        ? entry.getValue().owner()
+        : null;
+  }
+}

@@ -1,0 +1,99 @@
+package io.cellfleet.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A cell API on a free loopback port that records requests and sends configured responses. */
+final class FakeNode implements AutoCloseable {
+  record Request(String target, Headers headers, String body) {}
+
+  record Response(int status, String body) {
+    static final Response OK = new Response(200, "{}");
+
+    static Response createProblem(int status, String code) {
+      return new Response(
+          status,
+          "{\"code\":\"%s\",\"detail\":\"the detail\",\"retryable\":false}".formatted(code));
+    }
+  }
+
+  final List<Request> requests = new CopyOnWriteArrayList<>();
+  final AtomicInteger routeRequestCount = new AtomicInteger();
+  volatile String owner = "a";
+  private volatile String routes = "{\"nodes\":[]}";
+  private volatile List<Response> responses = List.of(Response.OK);
+  private final HttpServer server;
+
+  FakeNode() throws IOException {
+    this(HttpServer.create());
+  }
+
+  FakeNode(HttpServer server) throws IOException {
+    this.server = server;
+    server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/v1/routes",
+        exchange -> {
+          routeRequestCount.incrementAndGet();
+          sendResponse(exchange, new Response(200, routes));
+        });
+    server.createContext(
+        "/v1/cells",
+        exchange -> {
+          Response response = responses.get(Math.min(requests.size(), responses.size() - 1));
+          requests.add(
+              new Request(
+                  exchange.getRequestURI().toString(),
+                  exchange.getRequestHeaders(),
+                  new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
+          exchange
+              .getResponseHeaders()
+              .putAll(Headers.of("Cell-Owner", owner, "Cell-Version", "7", "Cell-Generation", "3"));
+          sendResponse(exchange, response);
+        });
+    server.start();
+  }
+
+  /** The last response repeats. */
+  void setResponses(Response... sequence) {
+    responses = List.of(sequence);
+  }
+
+  void setRoutes(String... entries) {
+    routes = "{\"nodes\":[" + String.join(",", entries) + "]}";
+  }
+
+  String formatRoute(String nodeId, String shard) {
+    return "{\"nodeId\":\"%s\",\"url\":\"%s\",\"shards\":[\"%s\"]}"
+        .formatted(nodeId, getUrl(), shard);
+  }
+
+  String getUrl() {
+    return (server instanceof HttpsServer ? "https" : "http")
+        + "://127.0.0.1:"
+        + server.getAddress().getPort();
+  }
+
+  private static void sendResponse(HttpExchange exchange, Response response) throws IOException {
+    try (exchange) {
+      byte[] body = response.body().getBytes(UTF_8);
+      exchange.sendResponseHeaders(response.status(), body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}

@@ -1,0 +1,174 @@
+package io.cellfleet.client;
+
+import static io.cellfleet.client.FakeNode.Response.createProblem;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.cellfleet.client.FakeNode.Response;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class FleetClientTest {
+  record Argument(String sku, BigDecimal price, Instant time, Duration ttl, Optional<String> note) {
+    public boolean isFree() {
+      return price.signum() == 0;
+    }
+  }
+
+  record Line(String sku, long quantity, Optional<String> note) {}
+
+  private static final Argument ARGUMENT =
+      new Argument(
+          "a&b", new BigDecimal("1.50"), Instant.EPOCH, Duration.ofMinutes(1), Optional.empty());
+
+  @AutoClose private final FakeNode node = new FakeNode();
+
+  @AutoClose
+  private final FleetClient client =
+      FleetClient.builder(node.getUrl() + "/").apiToken("secret\n").build();
+
+  private final CellReference cart = client.getCell("cart", "a/b");
+
+  FleetClientTest() throws IOException {}
+
+  @Test
+  void encodesCommandAndDecodesResultOfAnotherApplicationVersion() {
+    node.setResponses(new Response(200, "{\"sku\":\"tea\",\"addedMember\":1}"));
+
+    assertThat(cart.sendCommand("addItem", ARGUMENT, Line.class, "order-17"))
+        .isEqualTo(new Reply<>(new Line("tea", 0, Optional.empty()), 7, 3, "a"));
+    FakeNode.Request request = node.requests.getFirst();
+    assertThat(request.body())
+        .isEqualTo(
+            "{\"sku\":\"a&b\",\"price\":1.50,\"time\":\"1970-01-01T00:00:00Z\",\"ttl\":\"PT1M\"}");
+    assertThat(request.headers().getFirst("Authorization")).isEqualTo("Bearer secret");
+    assertThat(request.headers().getFirst("Idempotency-Key")).isEqualTo("order-17");
+  }
+
+  @Test
+  void encodesQueryArgumentAsParameters() {
+    cart.sendQuery("getItem", ARGUMENT, Void.class);
+
+    assertThat(node.requests.getFirst().target())
+        .isEqualTo(
+            "/v1/cells/cart/a%2Fb/getItem?sku=a%26b&price=1.50&time=1970-01-01T00%3A00%3A00Z&ttl=PT1M");
+    assertThatThrownBy(() -> cart.sendQuery("getItem", Map.of("sku", List.of()), Void.class))
+        .hasMessage("Query parameter 'sku' has type ARRAY, expected a scalar");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "401, io.cellfleet.client.InvalidRequestException",
+    "409, io.cellfleet.client.CellRejectedException",
+    "500, io.cellfleet.client.CellFailedException",
+    "503, io.cellfleet.client.FleetUnavailableException",
+    "504, io.cellfleet.client.OutcomeUnknownException"
+  })
+  void mapsStatusToException(int status, Class<? extends CellException> expectedType) {
+    node.setResponses(createProblem(status, "some_code"));
+
+    assertThatThrownBy(this::sendCommandWithoutRetry)
+        .hasMessageContaining("the detail")
+        .isInstanceOfSatisfying(
+            expectedType,
+            e -> {
+              assertThat(e.getStatus()).isEqualTo(status);
+              assertThat(e.getCode()).isEqualTo("some_code");
+            });
+  }
+
+  @Test
+  void reportsUnknownOutcomeForStatus503OfProxy() {
+    node.setResponses(new Response(503, "upstream reset"));
+
+    assertThatThrownBy(this::sendCommandWithoutRetry).isInstanceOf(OutcomeUnknownException.class);
+  }
+
+  @Test
+  void reportsUnknownOutcomeForRejectionAfterAttemptThatMayStillApply() {
+    node.setResponses(new Response(502, "<html>"), createProblem(409, "slot_taken"));
+
+    assertThatThrownBy(() -> cart.sendCommand("addItem", Map.of(), Void.class, "order-17"))
+        .hasCauseInstanceOf(CellRejectedException.class)
+        .isInstanceOfSatisfying(
+            OutcomeUnknownException.class,
+            e -> assertThat(e.getIdempotencyKey()).isEqualTo("order-17"));
+  }
+
+  @Test
+  void reportsThatCommandSucceededWhenResultTypeIsWrong() {
+    node.setResponses(new Response(200, "{\"quantity\":\"many\"}"));
+
+    assertThatThrownBy(() -> cart.sendCommand("addItem", Map.of(), Line.class))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("succeeded at version=7");
+  }
+
+  @Test
+  void permitsBlockingCallInCallback() {
+    try (FleetClient singleThreaded = FleetClient.builder(node.getUrl()).threadCount(1).build()) {
+      CellReference cell = singleThreaded.getCell("cart", "a");
+      assertThat(
+              cell.sendQueryAsync("listItems", Void.class)
+                  .thenApply(_ -> cell.sendQuery("listItems", Void.class)))
+          .succeedsWithin(Duration.ofSeconds(30));
+    }
+  }
+
+  @Test
+  void stopsRetryingAfterCancellation() {
+    node.setResponses(createProblem(503, "unavailable"));
+    var reply = cart.sendCommandAsync("addItem", Map.of(), Void.class);
+    await().until(() -> !node.requests.isEmpty());
+
+    reply.cancel(false);
+
+    int maxRequestCount = node.requests.size() + 1;
+    await().during(Duration.ofSeconds(2)).until(() -> node.requests.size() <= maxRequestCount);
+  }
+
+  @Test
+  void failsPendingAndLaterCommandsWhenClosed() {
+    node.setResponses(createProblem(503, "unavailable"));
+    var reply = cart.sendCommandAsync("addItem", Map.of(), Void.class);
+
+    client.close();
+
+    assertThatThrownBy(reply::join).hasCauseInstanceOf(OutcomeUnknownException.class);
+    assertThatThrownBy(() -> cart.sendQuery("listItems", Void.class))
+        .isInstanceOf(IllegalStateException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"localhost:8080", "ftp://localhost", "http://localhost/path", ""})
+  void rejectsInvalidSeedUrl(String url) {
+    assertThatThrownBy(() -> FleetClient.builder(url)).hasMessageContaining("expected http://HOST");
+  }
+
+  @Test
+  void rejectsRetryTimeoutBeyondDeduplicationWindow() {
+    assertThatThrownBy(
+            FleetClient.builder(node.getUrl()).retryTimeout(Duration.ofMinutes(2))::build)
+        .hasMessageContaining("could outlive its idempotency key");
+  }
+
+  private void sendCommandWithoutRetry() {
+    try (FleetClient sender =
+        FleetClient.builder(node.getUrl()).retryTimeout(Duration.ZERO).build()) {
+      sender.getCell("cart", "a").sendCommand("addItem", Map.of(), Void.class);
+    }
+  }
+}
