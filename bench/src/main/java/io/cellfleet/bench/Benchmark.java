@@ -1,14 +1,19 @@
 package io.cellfleet.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Throwables;
 import io.cellfleet.bench.check.CheckResult;
 import io.cellfleet.bench.check.HistoryChecker;
+import io.cellfleet.bench.coordination.Barrier;
+import io.cellfleet.bench.coordination.Coordinator;
+import io.cellfleet.bench.coordination.Follower;
 import io.cellfleet.bench.fleet.Fleet;
 import io.cellfleet.bench.fleet.FleetOptions;
 import io.cellfleet.bench.fleet.LaunchPlan;
 import io.cellfleet.bench.fleet.LocalProcesses;
+import io.cellfleet.bench.fleet.NodeMonitor;
 import io.cellfleet.bench.history.EventLog;
 import io.cellfleet.bench.history.EventType;
 import io.cellfleet.bench.history.HistoryReader;
@@ -17,7 +22,6 @@ import io.cellfleet.bench.load.BulkTransfer;
 import io.cellfleet.bench.load.CellPopulation;
 import io.cellfleet.bench.load.LoadGenerator;
 import io.cellfleet.bench.load.Partition;
-import io.cellfleet.bench.load.PartitionBarrier;
 import io.cellfleet.bench.load.RecordingClient;
 import io.cellfleet.bench.load.Workload;
 import io.cellfleet.bench.report.Report;
@@ -40,6 +44,7 @@ import java.util.stream.Collectors;
  * One run: start or connect to a fleet, preload it, run the steps under load, read every cell back
  * from fresh processes, and derive the verdict and all figures from the recorded history.
  *
+ * @param preloadConcurrency the most requests in flight during the preload and the read-back
  * @param progress receives one line at the start of each phase
  */
 public record Benchmark(
@@ -48,12 +53,11 @@ public record Benchmark(
     FleetOptions fleetOptions,
     Partition partition,
     long seed,
+    int preloadConcurrency,
     Path outputDirectory,
     Consumer<String> progress) {
   private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration SETTLE_INTERVAL = Duration.ofSeconds(5);
-  private static final Duration PRELOAD_BARRIER_TIMEOUT = Duration.ofMinutes(30);
-  private static final Duration BARRIER_TIMEOUT = Duration.ofMinutes(3);
 
   /** Runs the benchmark and writes its history, logs and report to the output directory. */
   public Report runBenchmark() throws IOException, InterruptedException {
@@ -69,12 +73,18 @@ public record Benchmark(
     try (var _ = new SoftHeapLimit();
         var history = new HistoryWriter(historyDirectory);
         Fleet fleet = openFleet(population, history);
+        Barrier barrier = openBarrier(fleet, history);
         var client =
             new RecordingClient(
-                workload, population, fleet, history, getToken("CELLFLEET_API_TOKEN"))) {
-      fleet.waitUntilReady(fleet.getNodes());
+                getPeakRate(), population, fleet, history, getToken("CELLFLEET_API_TOKEN"))) {
+      if (fleetOptions instanceof FleetOptions.Local) {
+        fleet.waitUntilReady(fleet.getNodes());
+      } else if (partition.isPrimary()) {
+        fleet.waitForReadyCount(workload.nodeCount(), message -> reportProgress(history, message));
+      }
+      barrier.waitForPartitions(Barrier.Phase.FLEET_READY);
       try {
-        runPhases(population, fleet, client, history, random);
+        runPhases(population, fleet, barrier, client, history, random);
       } catch (IOException | IllegalStateException e) {
         // The history up to a failure is the best evidence of its cause, so it is still checked.
         failure =
@@ -89,6 +99,9 @@ public record Benchmark(
     EventLog events = new HistoryReader(historyDirectory).readEvents();
     var statistics = new RunStatistics(events);
     CheckResult check = HistoryChecker.checkHistory(historyDirectory, statistics::addCell);
+    if (partition.count() > 1) {
+      statistics.mergeMinorTailGroups();
+    }
     var summary =
         new RunSummary(
             workload,
@@ -129,38 +142,75 @@ public record Benchmark(
     };
   }
 
+  private Barrier openBarrier(Fleet fleet, HistoryWriter history) throws IOException {
+    if (!(fleetOptions instanceof FleetOptions.Remote remote) || remote.coordinatorUrl() == null) {
+      return Barrier.NONE;
+    }
+    String token = getToken("CELLFLEET_ADMIN_TOKEN");
+    String settings =
+        "partitions=%d seed=%d urlHash=%08x %s %s"
+            .formatted(
+                partition.count(),
+                seed,
+                List.of(remote.nodeUrls(), remote.adminUrls()).toString().hashCode(),
+                workload,
+                steps.stream().map(Step::text).toList());
+    return partition.isPrimary()
+        ? new Coordinator(
+            remote.coordinatorUrl(),
+            token,
+            partition.count(),
+            settings,
+            history,
+            message -> reportProgress(history, message))
+        : new Follower(remote.coordinatorUrl(), token, partition.index(), settings, history, fleet);
+  }
+
+  private double getPeakRate() {
+    return workload.sumRates()
+        / partition.countSenders()
+        * steps.stream().mapToDouble(Step::getMaxRateMultiplier).max().orElse(1);
+  }
+
   private void runPhases(
       CellPopulation population,
       Fleet fleet,
+      Barrier barrier,
       RecordingClient client,
       HistoryWriter history,
       SplittableRandom random)
       throws IOException, InterruptedException {
-    var bulkTransfer = new BulkTransfer(population, client, workload.nodeCount(), partition);
-    var barrier =
-        new PartitionBarrier(
-            client, partition, seed, workload + " " + steps.stream().map(Step::text).toList());
+    var bulkTransfer =
+        new BulkTransfer(
+            population,
+            client,
+            partition,
+            preloadConcurrency,
+            message -> reportProgress(history, message));
     reportProgress(
         history,
         "Preloading %,d cells, %,d MB"
             .formatted(workload.cellCount(), population.getTotalBytes() / 1_000_000));
     bulkTransfer.preloadCells(new SplittableRandom(random.nextLong() + partition.index()));
-    barrier.waitForPartitions("preloaded", PRELOAD_BARRIER_TIMEOUT);
+    barrier.waitForPartitions(Barrier.Phase.PRELOADED);
     reportProgress(history, "Waiting until ownership is stable");
     if (partition.isPrimary() && !waitForStableOwnership(fleet)) {
       reportProgress(history, "Ownership is still changing; starting the load regardless");
     }
-    if (partition.count() > 1) {
-      barrier.waitForPartitions("started", BARRIER_TIMEOUT);
-      history.recordEvent(EventType.PARTITIONS_STARTED, "");
-    }
+    barrier.waitForPartitions(Barrier.Phase.LOAD_STARTED);
+    List<String> stepFailures;
     try (var load =
         new LoadGenerator(workload, population, client, history, partition, random.nextLong())) {
-      var runner = new ScenarioRunner(fleet, load, history);
+      var runner = new ScenarioRunner(fleet, load, history, outputDirectory);
       for (Step step : steps) {
         reportProgress(history, "Step " + step.text());
-        runner.runStep(step);
+        if (barrier instanceof Follower follower) {
+          runner.followStep(step, follower);
+        } else {
+          runner.runStep(step);
+        }
       }
+      stepFailures = runner.getFailures();
       if (fleetOptions instanceof FleetOptions.Local) {
         // Writes are still in flight, so an acknowledgement that precedes durability is exposed.
         reportProgress(history, "Killing and restarting every node");
@@ -171,10 +221,11 @@ public record Benchmark(
       }
     }
     // The read-back must not delay the last measured requests of another partition.
-    barrier.waitForPartitions("finished", BARRIER_TIMEOUT);
+    barrier.waitForPartitions(Barrier.Phase.LOAD_ENDED);
     reportProgress(history, "Reading back every cell");
     bulkTransfer.readBackCells();
     history.recordEvent(EventType.READ_BACK_COMPLETED, "");
+    checkState(stepFailures.isEmpty(), "%s", String.join("; ", stepFailures));
   }
 
   private static boolean waitForStableOwnership(Fleet fleet) throws InterruptedException {
@@ -184,7 +235,10 @@ public record Benchmark(
     List<List<String>> previous = List.of();
     for (long round = 0; round < SETTLE_TIMEOUT.dividedBy(SETTLE_INTERVAL); round++) {
       List<List<String>> current =
-          fleet.getNodes().stream().map(node -> node.getStatus().ownedShards()).toList();
+          fleet.getNodes().stream()
+              .filter(NodeMonitor::isReady)
+              .map(node -> node.getStatus().ownedShards())
+              .toList();
       if (current.equals(previous) && current.stream().noneMatch(List::isEmpty)) {
         return true;
       }

@@ -31,6 +31,9 @@ final class CheckCommand implements Callable<Integer> {
     Path nested = directory.resolve("history");
     CheckResult result =
         HistoryChecker.checkHistory(Files.isDirectory(nested) ? nested : directory, _ -> {});
+    if (result.operationCount() == 0) {
+      throw new CommandException("history " + directory + " has no operation");
+    }
     spec.commandLine()
         .getOut()
         .println(

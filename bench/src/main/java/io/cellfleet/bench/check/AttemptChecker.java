@@ -8,8 +8,10 @@ import io.cellfleet.bench.history.Event;
 import io.cellfleet.bench.history.EventLog;
 import io.cellfleet.bench.history.EventType;
 import io.cellfleet.bench.history.Operation;
+import io.cellfleet.bench.history.Operation.Origin;
 import io.cellfleet.client.Outcome.FailureKind;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /** Verifies the status and the duration of each attempt. Thread-safe. */
@@ -23,6 +25,8 @@ final class AttemptChecker {
   private final ListMultimap<String, Downtime> downtimesByNode = ArrayListMultimap.create();
   private final Findings findings;
   private final boolean hasDeadline;
+  private final Set<Origin> sentOrigins = ConcurrentHashMap.newKeySet();
+  private final Set<Origin> servedOrigins = ConcurrentHashMap.newKeySet();
 
   AttemptChecker(EventLog events, Findings findings) {
     this.findings = findings;
@@ -47,7 +51,20 @@ final class AttemptChecker {
     }
   }
 
+  /** A fleet that refuses everything breaks no other rule. Call it after all attempts. */
+  void checkService() {
+    if (!sentOrigins.isEmpty()) {
+      boolean hasLoad = sentOrigins.contains(Origin.LOAD);
+      findings.recordCheck(
+          Rule.SOME_REQUEST_SERVED,
+          hasLoad ? servedOrigins.contains(Origin.LOAD) : !servedOrigins.isEmpty(),
+          "fleet",
+          () -> "no request%s got status 200 or 409".formatted(hasLoad ? " with origin=load" : ""));
+    }
+  }
+
   void checkAttempts(Operation operation) {
+    sentOrigins.add(operation.origin());
     for (AttemptRecord attempt : operation.attempts()) {
       Supplier<String> message =
           () ->
@@ -60,6 +77,7 @@ final class AttemptChecker {
                       (attempt.endUs() - attempt.startUs()) / 1e6);
       Reply reply = attempt.reply();
       if (reply != null) {
+        servedOrigins.add(operation.origin());
         boolean hasHeaders =
             reply.version() >= 0 && reply.generation() >= 0 && !reply.owner().isEmpty();
         findings.recordCheck(
@@ -84,8 +102,10 @@ final class AttemptChecker {
   }
 
   private boolean wasNodeRunning(AttemptRecord attempt) {
-    return downtimesByNode.get(attempt.node()).stream()
-        .noneMatch(downtime ->
-            downtime.startUs() <= attempt.endUs() && attempt.startUs() <= downtime.endUs());
+    // An attempt that the generator itself abandoned has no node.
+    return !attempt.node().isEmpty()
+        && downtimesByNode.get(attempt.node()).stream()
+            .noneMatch(downtime ->
+                downtime.startUs() <= attempt.endUs() && attempt.startUs() <= downtime.endUs());
   }
 }

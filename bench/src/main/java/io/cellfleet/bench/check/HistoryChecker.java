@@ -46,6 +46,7 @@ public final class HistoryChecker {
       new ModelChecker(history, findings).checkResponses(expectsReadBack);
       cellVisitor.accept(operations);
     });
+    attemptChecker.checkService();
     return findings.toResult(operationCount.sum(), cellCount.sum());
   }
 }

@@ -32,7 +32,11 @@ record LifecycleChecker(EventLog events, Findings findings) {
   }
 
   private void checkDrain(Event start, EventType endType) {
-    Optional<Event> end = events.findNext(start, endType, EventType.KILLED);
+    Optional<Event> end =
+        events
+            .findNext(start, endType, EventType.KILLED)
+            // A machine that is lost during its drain never reports the end.
+            .or(() -> events.findNext(start, EventType.UNREACHABLE, EventType.UNRESPONSIVE));
     long durationUs = end.map(Event::timeUs).orElse(events.getEndUs()) - start.timeUs();
     boolean hasFinished = end.isPresent() && end.get().type() == endType;
     if (hasFinished || durationUs > DRAIN_DEADLINE_US) {

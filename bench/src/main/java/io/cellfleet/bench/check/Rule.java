@@ -30,6 +30,8 @@ public enum Rule {
   RESPONSE_DEADLINE(4),
   /** A valid request gets 200, 409, 429, 503 or 504, the first two with the cell headers. */
   PERMITTED_STATUS(4),
+  /** Cell code answers some request of the history, and some request of its load. */
+  SOME_REQUEST_SERVED(4),
   /** After SIGTERM a node releases its cells and exits within 40 s. */
   DRAIN_DEADLINE(5),
   /** A node exits only after SIGTERM, and with code 0. */

@@ -14,16 +14,16 @@ import java.time.Duration;
  *
  * @param authorization the value of the Authorization header, or empty for none
  */
-record ControlClient(URI baseUrl, String authorization) {
+public record ControlClient(URI baseUrl, String authorization) {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
 
-  record Response(int statusCode, String body) {}
+  public record Response(int statusCode, String body) {}
 
-  static ControlClient createForAdminApi(URI adminUrl, String token) {
+  public static ControlClient createForAdminApi(URI adminUrl, String token) {
     return new ControlClient(adminUrl, token.isEmpty() ? "" : "Bearer " + token);
   }
 
-  Response sendRequest(String verb, String path, String body)
+  public Response sendRequest(String verb, String path, String body)
       throws IOException, InterruptedException {
     return sendRequest(verb, path, body, DEFAULT_TIMEOUT);
   }

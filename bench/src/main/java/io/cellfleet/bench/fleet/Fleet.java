@@ -1,9 +1,11 @@
 package io.cellfleet.bench.fleet;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.cellfleet.bench.history.Event;
+import io.cellfleet.bench.history.EventType;
 import io.cellfleet.bench.history.HistoryWriter;
-import io.cellfleet.bench.history.Json;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -13,21 +15,30 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** The load balancer's and the operator's view of a fleet, local or remote. Thread-safe. */
 public final class Fleet implements AutoCloseable {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration FULL_FLEET_TIMEOUT = Duration.ofMinutes(1);
 
-  private final Map<InetSocketAddress, NodeMonitor> monitors = new LinkedHashMap<>();
-  private final List<Thread> probeThreads = new ArrayList<>();
+  private final Map<InetSocketAddress, NodeMonitor> monitors = new ConcurrentHashMap<>();
+
+  /** Unlike {@code monitors}, it omits the nodes that were removed. */
+  private final List<NodeMonitor> nodes = new CopyOnWriteArrayList<>();
+
+  private final Map<NodeMonitor, Thread> probeThreads = new ConcurrentHashMap<>();
+  private final String adminToken;
+  private final Duration probeInterval;
   private final HistoryWriter history;
   private final @Nullable StoreControl store;
   private final @Nullable LocalProcesses processes;
@@ -39,22 +50,33 @@ public final class Fleet implements AutoCloseable {
       HistoryWriter history,
       @Nullable StoreControl store,
       @Nullable LocalProcesses processes,
-      boolean pollsStatus) {
+      boolean probesNodes) {
     this.history = history;
     this.store = store;
     this.processes = processes;
-    for (NodeAddress address : addresses) {
-      monitors.put(
-          address.endpoint(),
-          new NodeMonitor(address, adminToken, history, store, processes == null, pollsStatus));
+    this.adminToken = adminToken;
+    // At most 1,000 probes a second, but at least two within a node's shutdown delay.
+    probeInterval = Duration.ofMillis(Math.clamp(addresses.size(), 250, 1_000));
+    addresses.forEach(this::addMonitor);
+    if (probesNodes) {
+      nodes.forEach(this::startProbes);
     }
-    for (NodeMonitor monitor : monitors.values()) {
-      probeThreads.add(
-          Thread.ofPlatform()
-              .name("probe-" + monitor.getNodeId())
-              .daemon()
-              .start(() -> monitor.runProbes(this::updateReadyEndpoints)));
-    }
+  }
+
+  private NodeMonitor addMonitor(NodeAddress address) {
+    var node = new NodeMonitor(address, adminToken, history, store, processes == null);
+    monitors.put(address.endpoint(), node);
+    nodes.add(node);
+    return node;
+  }
+
+  private void startProbes(NodeMonitor node) {
+    probeThreads.put(
+        node,
+        Thread.ofPlatform()
+            .name("probe-" + node.getNodeId())
+            .daemon()
+            .start(() -> node.runProbes(probeInterval, this::updateReadyEndpoints)));
   }
 
   /** Starts the store and all nodes. Closing the fleet kills them. */
@@ -71,22 +93,20 @@ public final class Fleet implements AutoCloseable {
   }
 
   /**
-   * Asks each node of a running fleet for its id.
+   * Observes a fleet whose nodes may start and stop at any time.
    *
-   * @param pollsStatus whether every probe fetches the node's status, or only one that finds it
-   *     newly ready
+   * @param isPrimary whether to probe the nodes and sample the store, or to rely on {@link
+   *     #applyEvent}
    */
   public static Fleet connectRemote(
-      FleetOptions.Remote options, String adminToken, HistoryWriter history, boolean pollsStatus)
-      throws IOException, InterruptedException {
+      FleetOptions.Remote options, String adminToken, HistoryWriter history, boolean isPrimary) {
     var addresses = new ArrayList<NodeAddress>();
     for (URI adminUrl : options.adminUrls()) {
       URI nodeUrl = options.nodeUrls().get(addresses.size());
-      String status =
-          ControlClient.createForAdminApi(adminUrl, adminToken).fetchBody("GET", "/v1/node", "");
+
       addresses.add(
           new NodeAddress(
-              Json.MAPPER.readValue(status, NodeStatus.class).nodeId(),
+              adminUrl.getAuthority(),
               new InetSocketAddress(nodeUrl.getHost(), nodeUrl.getPort()),
               adminUrl,
               Target.CELLFLEET));
@@ -96,13 +116,61 @@ public final class Fleet implements AutoCloseable {
         addresses,
         adminToken,
         history,
-        storeUrl == null ? null : new StoreControl(storeUrl, null),
+        storeUrl == null || !isPrimary ? null : new StoreControl(storeUrl, null),
         null,
-        pollsStatus);
+        isPrimary);
   }
 
   public List<NodeMonitor> getNodes() {
-    return List.copyOf(monitors.values());
+    return List.copyOf(nodes);
+  }
+
+  /** Updates a node's readiness from an event of the generator that probes it. */
+  public void applyEvent(Event event) {
+    if (event.type() == EventType.READY || event.type() == EventType.UNREADY) {
+      nodes.stream()
+          .filter(node -> node.getAddress().adminUrl().toString().equals(event.detail()))
+          .forEach(node -> node.applyReadiness(event));
+      updateReadyEndpoints();
+    }
+  }
+
+  /** Starts one more local node. */
+  public void addNode(String appVersion) throws IOException {
+    startProbes(addMonitor(getProcesses().startNewNode(monitors.size(), appVersion)));
+  }
+
+  /** Drains and stops the last {@code count} local nodes at once, permanently. */
+  public void removeNodes(int count) throws InterruptedException {
+    checkState(count < nodes.size(), "Cannot remove %s of %s nodes", count, nodes.size());
+    List<NodeMonitor> removed = getNodes().subList(nodes.size() - count, nodes.size());
+    getProcesses().terminateNodes(removed);
+    nodes.removeAll(removed);
+    removed.forEach(node -> requireNonNull(probeThreads.remove(node)).interrupt());
+    updateReadyEndpoints();
+  }
+
+  /** Waits until any {@code count} nodes are ready. After a timeout, 90% of them suffice. */
+  public void waitForReadyCount(int count, Consumer<String> progress) throws InterruptedException {
+    long startUs = history.getTimeUs();
+    while (!Polling.waitAtMost(Duration.ofSeconds(10), () -> readyEndpoints.size() >= count)) {
+      String state =
+          "%d of %d nodes are ready %s"
+              .formatted(
+                  readyEndpoints.size(),
+                  count,
+                  nodes.stream()
+                      .filter(node -> !node.isReady())
+                      .map(NodeMonitor::getLastFailure)
+                      .limit(3)
+                      .toList());
+      progress.accept(state);
+      Duration elapsed = history.getElapsedTime(startUs);
+      if (elapsed.compareTo(FULL_FLEET_TIMEOUT) > 0 && readyEndpoints.size() >= 0.9 * count) {
+        return;
+      }
+      checkState(elapsed.compareTo(READY_TIMEOUT) < 0, "Only %s", state);
+    }
   }
 
   public String getNodeId(InetSocketAddress endpoint) {
@@ -142,13 +210,19 @@ public final class Fleet implements AutoCloseable {
   }
 
   public void waitForRolloutGate() throws InterruptedException {
+    waitForRolloutGate(1);
+  }
+
+  /** Waits until {@code maxUnavailable} nodes may be drained at once. */
+  public void waitForRolloutGate(int maxUnavailable) throws InterruptedException {
     Polling.waitUntil(
         "the rollout gate is open",
         READY_TIMEOUT,
         () -> {
-          NodeMonitor node = monitors.get(selectReadyEndpoint());
+          InetSocketAddress endpoint = selectReadyEndpoint();
+          NodeMonitor node = endpoint == null ? null : monitors.get(endpoint);
           if (node != null) {
-            node.requireOpenRolloutGate();
+            node.requireOpenRolloutGate(maxUnavailable);
           }
           return node != null;
         });
@@ -157,8 +231,8 @@ public final class Fleet implements AutoCloseable {
   /** Returns the current value of each {@link Counter} that this fleet exposes. */
   public Map<String, Long> sampleCounters() throws IOException, InterruptedException {
     var counters = new EnumMap<Counter, Long>(Counter.class);
-    if (store != null) {
-      JsonNode stats = store.fetchCounters();
+    JsonNode stats = store == null ? null : store.fetchCounters().orElse(null);
+    if (stats != null) {
       counters.put(Counter.STORE_WRITES, stats.path("writeCount").asLong());
       counters.put(Counter.STORE_READS, stats.path("readCount").asLong());
       counters.put(Counter.STORE_THROTTLED, stats.path("throttledCount").asLong());
@@ -183,7 +257,7 @@ public final class Fleet implements AutoCloseable {
       counters.put(Counter.HOST_STEAL_TICKS, ticks[7]);
     }
     LongSummaryStatistics memoryPercent =
-        monitors.values().stream()
+        nodes.stream()
             .map(NodeMonitor::getStatus)
             .mapToLong(
                 status -> 100 * status.residentBytes() / Math.max(1, status.memoryLimitBytes()))
@@ -197,7 +271,7 @@ public final class Fleet implements AutoCloseable {
 
   private synchronized void updateReadyEndpoints() {
     readyEndpoints =
-        monitors.values().stream()
+        nodes.stream()
             .filter(NodeMonitor::isReady)
             .map(monitor -> monitor.getAddress().endpoint())
             .toList();
@@ -205,7 +279,7 @@ public final class Fleet implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    probeThreads.forEach(Thread::interrupt);
+    probeThreads.values().forEach(Thread::interrupt);
     if (processes != null) {
       processes.close();
     }

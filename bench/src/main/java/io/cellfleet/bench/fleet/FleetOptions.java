@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Where the fleet runs. */
@@ -51,8 +52,13 @@ public sealed interface FleetOptions {
     }
   }
 
-  /** A fleet that runs already. The two lists name the same nodes in the same order. */
-  record Remote(List<URI> nodeUrls, List<URI> adminUrls, @Nullable URI storeUrl)
+  /**
+   * A fleet that others start. The two lists name the same nodes in the same order.
+   *
+   * @param coordinatorUrl where partition 0 listens, or null with one generator
+   */
+  record Remote(
+      List<URI> nodeUrls, List<URI> adminUrls, @Nullable URI storeUrl, @Nullable URI coordinatorUrl)
       implements FleetOptions {
     public Remote {
       checkArgument(
@@ -60,6 +66,12 @@ public sealed interface FleetOptions {
           "Got %s node URLs and %s admin URLs, expected one of each per node",
           nodeUrls.size(),
           adminUrls.size());
+      checkArgument(
+          coordinatorUrl == null || coordinatorUrl.getPort() > 0,
+          "coordinator=%s has no port",
+          coordinatorUrl);
+      checkArgument(
+          Set.copyOf(nodeUrls).size() == nodeUrls.size(), "The node URLs have a duplicate");
       for (URI url : nodeUrls) {
         checkArgument(
             "http".equalsIgnoreCase(url.getScheme()) && url.getPort() > 0,

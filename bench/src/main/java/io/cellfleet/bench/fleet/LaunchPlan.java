@@ -68,12 +68,15 @@ public final class LaunchPlan {
 
   /** Fails unless every port is free, so that the load cannot reach another program's server. */
   void requireFreePorts() throws IOException {
-    int lastPort = options.basePort() + PORTS_PER_NODE * nodeCount;
+    requireFreePorts(options.basePort(), options.basePort() + PORTS_PER_NODE * nodeCount);
+  }
+
+  private void requireFreePorts(int firstPort, int lastPort) throws IOException {
     checkArgument(
         options.basePort() > 0 && lastPort <= 65_535,
         "base-port=%s gives ports outside 1..65535",
         options.basePort());
-    for (int port = options.basePort(); port <= lastPort; port++) {
+    for (int port = firstPort; port <= lastPort; port++) {
       try (var socket = new ServerSocket()) {
         socket.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), port));
       } catch (IOException e) {
@@ -86,16 +89,23 @@ public final class LaunchPlan {
   }
 
   List<NodeAddress> getNodeAddresses() {
-    return IntStream.range(0, nodeCount)
-        .mapToObj(index -> {
-          int port = options.basePort() + 1 + PORTS_PER_NODE * index;
-          return new NodeAddress(
-              "node" + index,
-              new InetSocketAddress(InetAddress.ofLiteral(HOST), port),
-              formatUrl(port + 2),
-              workerd == null ? Target.CELLFLEET : Target.WORKERD);
-        })
-        .toList();
+    return IntStream.range(0, nodeCount).mapToObj(this::getNodeAddress).toList();
+  }
+
+  /** Returns the address of a node that joins later, whose ports must be free. */
+  NodeAddress allocateNodeAddress(int index) throws IOException {
+    NodeAddress address = getNodeAddress(index);
+    requireFreePorts(address.endpoint().getPort(), address.adminUrl().getPort());
+    return address;
+  }
+
+  private NodeAddress getNodeAddress(int index) {
+    int port = options.basePort() + 1 + PORTS_PER_NODE * index;
+    return new NodeAddress(
+        "node" + index,
+        new InetSocketAddress(InetAddress.ofLiteral(HOST), port),
+        formatUrl(port + 2),
+        workerd == null ? Target.CELLFLEET : Target.WORKERD);
   }
 
   StoreControl createStoreControl() {

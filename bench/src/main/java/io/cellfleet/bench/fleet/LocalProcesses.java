@@ -95,6 +95,12 @@ public final class LocalProcesses implements AutoCloseable {
     return addresses;
   }
 
+  NodeAddress startNewNode(int index, String appVersion) throws IOException {
+    NodeAddress address = plan.allocateNodeAddress(index);
+    startNode(address, appVersion);
+    return address;
+  }
+
   public void startNode(NodeAddress node, String appVersion) throws IOException {
     history.recordEvent(EventType.STARTED, node.nodeId(), appVersion);
     var child = new Child(plan.createNodeCommand(node, appVersion).start());

@@ -3,5 +3,10 @@ package io.cellfleet.bench.fleet;
 import java.net.InetSocketAddress;
 import java.net.URI;
 
-/** A node's id, the address of its cell API and the URL of its admin API. */
+/**
+ * The address of a node's cell API and the URL of its admin API.
+ *
+ * @param nodeId a placeholder for a remote node, whose id {@link NodeMonitor} learns from its
+ *     status
+ */
 public record NodeAddress(String nodeId, InetSocketAddress endpoint, URI adminUrl, Target target) {}

@@ -1,5 +1,6 @@
 package io.cellfleet.bench.fleet;
 
+import com.google.common.base.Throwables;
 import io.cellfleet.bench.history.Event;
 import io.cellfleet.bench.history.EventType;
 import io.cellfleet.bench.history.HistoryWriter;
@@ -17,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeMonitor {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration READY_INTERVAL = Duration.ofMillis(250);
 
   /** The resolution of drain and start-up times. */
   private static final Duration UNREADY_INTERVAL = Duration.ofMillis(50);
@@ -27,7 +27,9 @@ public final class NodeMonitor {
   private final HistoryWriter history;
   private final @Nullable StoreControl store;
   private final boolean isRemote;
-  private final boolean pollsStatus;
+  private volatile String nodeId;
+  private volatile long lastReadyUs;
+  private volatile String lastFailure = "";
   private volatile NodeStatus status = NodeStatus.UNKNOWN;
   private volatile boolean ready;
   private volatile long lastAnswerUs;
@@ -41,14 +43,13 @@ public final class NodeMonitor {
       String adminToken,
       HistoryWriter history,
       @Nullable StoreControl store,
-      boolean isRemote,
-      boolean pollsStatus) {
+      boolean isRemote) {
     this.address = address;
     this.admin = ControlClient.createForAdminApi(address.adminUrl(), adminToken);
     this.history = history;
     this.store = store;
     this.isRemote = isRemote;
-    this.pollsStatus = pollsStatus;
+    nodeId = address.nodeId();
   }
 
   public NodeAddress getAddress() {
@@ -56,7 +57,7 @@ public final class NodeMonitor {
   }
 
   public String getNodeId() {
-    return address.nodeId();
+    return nodeId;
   }
 
   /** Returns the last status that the node reported. */
@@ -66,6 +67,22 @@ public final class NodeMonitor {
 
   public boolean isReady() {
     return ready;
+  }
+
+  /** Returns the time since a probe last found the node ready. */
+  public Duration getUnreadyTime() {
+    return ready ? Duration.ZERO : history.getElapsedTime(lastReadyUs);
+  }
+
+  /** Describes the most recent failed probe, or is empty. */
+  String getLastFailure() {
+    return lastFailure;
+  }
+
+  /** Adopts the result of another generator's probe. */
+  void applyReadiness(Event event) {
+    nodeId = event.node();
+    ready = event.type() == EventType.READY;
   }
 
   /** Returns whether a probe that started after {@code timeUs} found the node ready. */
@@ -85,27 +102,38 @@ public final class NodeMonitor {
   }
 
   /** Throws, with the node's reasons, unless the rollout gate is open. */
-  void requireOpenRolloutGate() throws IOException, InterruptedException {
+  void requireOpenRolloutGate(int maxUnavailable) throws IOException, InterruptedException {
     if (address.target().hasAdminApi()) {
-      admin.fetchBody("GET", "/v1/fleet/rollout-gate", "");
+      admin.fetchBody(
+          "GET",
+          "/v1/fleet/rollout-gate"
+              + (maxUnavailable > 1 ? "?maxUnavailable=" + maxUnavailable : ""),
+          "");
     }
   }
 
   /** Probes until the thread is interrupted. */
-  void runProbes(Runnable onReadinessChange) {
+  void runProbes(Duration interval, Runnable onReadinessChange) {
     try {
       while (true) {
         long startUs = history.getTimeUs();
         boolean isNowReady = probeNode();
+        if (isNowReady) {
+          lastReadyUs = startUs;
+        }
         if (isNowReady != ready) {
-          history.recordEvent(isNowReady ? EventType.READY : EventType.UNREADY, getNodeId());
+          history.recordEvent(
+              isNowReady ? EventType.READY : EventType.UNREADY,
+              getNodeId(),
+              address.adminUrl().toString());
           ready = isNowReady;
           onReadinessChange.run();
         }
         if (reachable) {
           lastAnswerUs = startUs;
         }
-        Thread.sleep(ready ? READY_INTERVAL : UNREADY_INTERVAL);
+        // Hundreds of remote nodes can be absent for the whole run.
+        Thread.sleep(ready || (isRemote && !reachable) ? interval : UNREADY_INTERVAL);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -130,7 +158,7 @@ public final class NodeMonitor {
       boolean isNowReady =
           admin.sendRequest("GET", address.target().readinessPath, "", PROBE_TIMEOUT).statusCode()
               == 200;
-      if (address.target().hasAdminApi() && (pollsStatus || (isNowReady && !ready))) {
+      if (address.target().hasAdminApi()) {
         updateStatus(fetchStatus());
       }
       reachable = true;
@@ -139,6 +167,7 @@ public final class NodeMonitor {
       }
       return isNowReady;
     } catch (IOException e) {
+      lastFailure = address.adminUrl() + ": " + Throwables.getRootCause(e);
       if (isRemote && reachable) {
         EventType type =
             e.getCause() instanceof SocketTimeoutException
@@ -155,6 +184,7 @@ public final class NodeMonitor {
   }
 
   private void updateStatus(NodeStatus current) {
+    nodeId = current.nodeId();
     boolean isNewIncarnation =
         !current.incarnation().isEmpty() && !current.incarnation().equals(recordedIncarnation);
     if (isNewIncarnation) {

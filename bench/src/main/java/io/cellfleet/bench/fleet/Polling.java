@@ -2,6 +2,7 @@ package io.cellfleet.bench.fleet;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /** Waits for conditions that no event announces. */
 public final class Polling {
@@ -14,6 +15,19 @@ public final class Polling {
   }
 
   private Polling() {}
+
+  /** Returns true once {@code condition} is met, or false after {@code timeout}. */
+  public static boolean waitAtMost(Duration timeout, BooleanSupplier condition)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        return false;
+      }
+      Thread.sleep(INTERVAL);
+    }
+    return true;
+  }
 
   /** Returns once {@code condition} is met, or throws {@link IllegalStateException}. */
   public static void waitUntil(String description, Duration timeout, Condition condition)

@@ -37,8 +37,13 @@ public final class StoreControl {
     setFaults(Map.of("accessKeyId", ACCESS_KEY_ID, "minLatencyMs", 0, "maxLatencyMs", 0));
   }
 
-  JsonNode fetchCounters() throws IOException, InterruptedException {
-    return Json.MAPPER.readTree(client.fetchBody("GET", "/_control/stats", ""));
+  /** Returns empty when the store does not answer, which costs a step only its store figures. */
+  Optional<JsonNode> fetchCounters() throws InterruptedException {
+    try {
+      return Optional.of(Json.MAPPER.readTree(client.fetchBody("GET", "/_control/stats", "")));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
   }
 
   /** Returns whether the lease exists, or empty when the store does not say. */

@@ -23,4 +23,8 @@ public record Event(
     detail = requireNonNullElse(detail, "");
     counters = requireNonNullElse(counters, Map.of());
   }
+
+  public Event shiftTime(long offsetUs) {
+    return new Event(timeUs + offsetUs, type, node, detail, counters);
+  }
 }

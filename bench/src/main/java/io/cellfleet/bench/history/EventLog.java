@@ -1,5 +1,6 @@
 package io.cellfleet.bench.history;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -19,16 +20,21 @@ public record EventLog(List<Event> events) {
 
   /** Returns the first event of the given types after {@code start}, on its node or fleet-wide. */
   public Optional<Event> findNext(Event start, EventType... types) {
-    return findAll(types).stream()
-        .filter(event -> event.timeUs() > start.timeUs())
-        .filter(event -> event.node().isEmpty() || event.node().equals(start.node()))
+    return events.stream()
+        .filter(event ->
+            event.timeUs() > start.timeUs()
+                && (event.node().isEmpty() || event.node().equals(start.node()))
+                && Arrays.asList(types).contains(event.type()))
         .findFirst();
   }
 
   /** Returns the last event of the given types on {@code node} up to {@code timeUs}. */
   public Optional<Event> findLatest(String node, long timeUs, EventType... types) {
-    return findAll(types).reversed().stream()
-        .filter(event -> event.timeUs() <= timeUs && event.node().equals(node))
+    return events.reversed().stream()
+        .filter(event ->
+            event.timeUs() <= timeUs
+                && event.node().equals(node)
+                && Arrays.asList(types).contains(event.type()))
         .findFirst();
   }
 
@@ -48,16 +54,7 @@ public record EventLog(List<Event> events) {
   /** Returns the events with times relative to {@link #findOriginUs}. */
   public EventLog shiftToOrigin() {
     long originUs = findOriginUs();
-    return new EventLog(
-        events.stream()
-            .map(event ->
-                new Event(
-                    event.timeUs() - originUs,
-                    event.type(),
-                    event.node(),
-                    event.detail(),
-                    event.counters()))
-            .toList());
+    return new EventLog(events.stream().map(event -> event.shiftTime(-originUs)).toList());
   }
 
   /** Returns the time of the last event. */

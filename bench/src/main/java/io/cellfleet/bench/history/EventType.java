@@ -27,6 +27,7 @@ public enum EventType {
   /** The store fails a share of all requests. */
   STORE_DEGRADED,
   STORE_RESTORED,
+  /** The detail of both is the node's admin URL. */
   READY,
   UNREADY,
   /** A probe of a remote node lost its connection. The time is that of its last answer. */

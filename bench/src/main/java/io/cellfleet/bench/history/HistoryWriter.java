@@ -37,7 +37,8 @@ public final class HistoryWriter implements AutoCloseable {
   private final OutputStream events;
   private final Thread writerThread;
   private volatile boolean closed;
-  private volatile @Nullable IOException writeFailure;
+  private volatile @Nullable Exception writeFailure;
+  private final List<Event> recordedEvents = new ArrayList<>();
 
   public HistoryWriter(Path directory) throws IOException {
     Files.createDirectories(directory);
@@ -53,6 +54,15 @@ public final class HistoryWriter implements AutoCloseable {
   /** Returns the current time on the history's clock. */
   public long getTimeUs() {
     return toTimeUs(System.nanoTime());
+  }
+
+  public Duration getElapsedTime(long startUs) {
+    return Duration.ofNanos(1_000 * (getTimeUs() - startUs));
+  }
+
+  /** Returns the events from {@code startIndex} on, in the order in which they were recorded. */
+  public synchronized List<Event> getEvents(int startIndex) {
+    return List.copyOf(recordedEvents.subList(startIndex, recordedEvents.size()));
   }
 
   /** Converts a {@link System#nanoTime} value to the history's clock. */
@@ -76,6 +86,7 @@ public final class HistoryWriter implements AutoCloseable {
   public synchronized void recordEvent(Event event) {
     if (!closed) {
       writeLine(events, event);
+      recordedEvents.add(event);
     }
   }
 
@@ -97,7 +108,7 @@ public final class HistoryWriter implements AutoCloseable {
     try {
       stream.write(Json.MAPPER.writeValueAsBytes(value));
       stream.write('\n');
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       writeFailure = e;
     }
   }

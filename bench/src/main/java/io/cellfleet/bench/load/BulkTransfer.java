@@ -8,9 +8,11 @@ import io.cellfleet.bench.history.AttemptRecord;
 import io.cellfleet.bench.history.Json;
 import io.cellfleet.bench.history.Operation;
 import io.cellfleet.bench.history.Operation.Origin;
+import java.time.Duration;
 import java.util.Collections;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -22,20 +24,41 @@ import tools.jackson.databind.node.ObjectNode;
 /** The closed-loop phases of a run: writing every cell before the load, and reading it after. */
 public final class BulkTransfer {
   private static final int PAGE_ENTRIES = 128;
+  private static final long OVERLOAD_LATENCY_US = 3_000_000;
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
+
+  /** The checker accepts unknown outcomes, so a few missing entries need not end a long run. */
+  private static final double MAX_UNANSWERED_PRELOAD_SHARE = 0.001;
 
   private final CellPopulation population;
   private final RecordingClient client;
   private final int[] cellIndexes;
-  private final int concurrency;
+  private final ConcurrencyLimit concurrency;
+  private final Consumer<String> progress;
 
   public BulkTransfer(
       CellPopulation population, RecordingClient client, int nodeCount, Partition partition) {
+    this(population, client, partition, getDefaultConcurrency(nodeCount, partition), _ -> {});
+  }
+
+  public BulkTransfer(
+      CellPopulation population,
+      RecordingClient client,
+      Partition partition,
+      int maxConcurrency,
+      Consumer<String> progress) {
     this.population = population;
+    this.progress = progress;
     this.client = client;
     cellIndexes =
         IntStream.range(0, population.getCellCount()).filter(partition::containsCell).toArray();
-    concurrency =
-        Math.ceilDiv(Math.clamp(4_096, 32 * nodeCount, 128 * nodeCount), partition.count());
+    concurrency = new ConcurrencyLimit(maxConcurrency);
+  }
+
+  /** Returns one generator's share of 32 to 128 requests per node. */
+  public static int getDefaultConcurrency(int nodeCount, Partition partition) {
+    return Math.ceilDiv(
+        Math.clamp(4_096, 32 * nodeCount, 128 * nodeCount), partition.countSenders());
   }
 
   /** Writes all entries in random order, so that a large cell is not one burst on one node. */
@@ -49,12 +72,22 @@ public final class BulkTransfer {
             .toArray();
     Collections.shuffle(Longs.asList(entries), random);
     var requests = new RequestFactory(population, random);
+    var unansweredCount = new AtomicInteger();
     runTasks(
         entries.length,
         index -> {
           Request command =
               requests.createPreloadCommand((int) entries[index], (int) (entries[index] >> 32));
-          return () -> fetchOutput(command, Origin.PRELOAD);
+          return () -> {
+            Operation operation = sendRequest(command, Origin.PRELOAD);
+            int status = operation.attempts().getLast().status();
+            boolean isUnanswered = status == 0 || status == 429 || status >= 500;
+            if (!isUnanswered
+                || unansweredCount.incrementAndGet()
+                    > MAX_UNANSWERED_PRELOAD_SHARE * entries.length) {
+              requireOutput(operation);
+            }
+          };
         });
   }
 
@@ -68,10 +101,8 @@ public final class BulkTransfer {
       case CART -> readPages(cellIndex, "listItems", "items", "sku");
       case CALENDAR -> readPages(cellIndex, "listBookings", "bookings", "slot");
       case INVENTORY -> {
-        fetchOutput(
-            new Request(cellIndex, "getStock", null, Json.createObject()), Origin.READ_BACK);
-        fetchOutput(
-            new Request(cellIndex, "getDescription", null, Json.createObject()), Origin.READ_BACK);
+        fetchOutput(new Request(cellIndex, "getStock", null, Json.createObject()));
+        fetchOutput(new Request(cellIndex, "getDescription", null, Json.createObject()));
       }
     }
   }
@@ -79,9 +110,7 @@ public final class BulkTransfer {
   private void readPages(int cellIndex, String method, String arrayName, String keyName) {
     ObjectNode input = Json.createObject().put("limit", PAGE_ENTRIES);
     while (true) {
-      JsonNode page =
-          fetchOutput(new Request(cellIndex, method, null, input), Origin.READ_BACK)
-              .path(arrayName);
+      JsonNode page = fetchOutput(new Request(cellIndex, method, null, input)).path(arrayName);
       String lastKey = page.path(PAGE_ENTRIES - 1).path(keyName).asString("");
       if (lastKey.compareTo(input.path("from").asString("")) <= 0) {
         return;
@@ -90,13 +119,24 @@ public final class BulkTransfer {
     }
   }
 
-  private JsonNode fetchOutput(Request request, Origin origin) {
+  private JsonNode fetchOutput(Request query) {
+    return requireOutput(sendRequest(query, Origin.READ_BACK));
+  }
+
+  private Operation sendRequest(Request request, Origin origin) {
     Operation operation = client.sendRequest(request, origin).join();
+    concurrency.recordAnswer(
+        operation.attempts().size() > 1 || operation.getLatencyUs() > OVERLOAD_LATENCY_US,
+        operation.attempts().getLast().endUs());
+    return operation;
+  }
+
+  private static JsonNode requireOutput(Operation operation) {
     AttemptRecord last = operation.attempts().getLast();
     checkState(
         last.status() == 200,
         "%s: %s on cell=%s ended with '%s' from node=%s after %s attempts",
-        origin,
+        operation.origin(),
         operation.method(),
         operation.cell(),
         last.describeOutcome(),
@@ -108,10 +148,16 @@ public final class BulkTransfer {
   /** Creates the tasks on this thread and runs them on virtual threads, until one fails. */
   private void runTasks(int taskCount, IntFunction<Runnable> taskFactory)
       throws InterruptedException {
-    var permits = new Semaphore(concurrency);
+    long reportedNanos = System.nanoTime();
     var failure = new AtomicReference<@Nullable RuntimeException>();
     for (int index = 0; index < taskCount && failure.get() == null; index++) {
-      permits.acquire();
+      concurrency.acquirePermit();
+      if (System.nanoTime() - reportedNanos > PROGRESS_INTERVAL.toNanos()) {
+        reportedNanos = System.nanoTime();
+        progress.accept(
+            "%,d of %,d started, concurrency %d"
+                .formatted(index, taskCount, concurrency.getLimit()));
+      }
       Runnable task = taskFactory.apply(index);
       Thread.startVirtualThread(() -> {
         try {
@@ -119,11 +165,11 @@ public final class BulkTransfer {
         } catch (RuntimeException e) {
           failure.compareAndSet(null, e);
         } finally {
-          permits.release();
+          concurrency.releasePermit();
         }
       });
     }
-    permits.acquire(concurrency);
+    concurrency.waitUntilIdle();
     RuntimeException firstFailure = failure.get();
     if (firstFailure != null) {
       throw firstFailure;

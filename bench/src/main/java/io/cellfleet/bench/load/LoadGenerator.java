@@ -8,14 +8,15 @@ import io.cellfleet.bench.fleet.Polling;
 import io.cellfleet.bench.history.AttemptRecord;
 import io.cellfleet.bench.history.AttemptRecord.Reply;
 import io.cellfleet.bench.history.HistoryWriter;
+import io.cellfleet.bench.history.Operation;
 import io.cellfleet.bench.history.Operation.Origin;
 import io.cellfleet.client.ClientOptions;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.LockSupport;
@@ -43,6 +44,12 @@ public final class LoadGenerator implements AutoCloseable {
   /** Long enough to span a handoff or a recovery. */
   private static final long REPEAT_DELAY_US = 10_000_000;
 
+  /** Exceeds the retry timeout plus the last backoff or attempt. */
+  private static final Duration COMPLETION_TIMEOUT =
+      ClientOptions.MAX_RETRY_TIMEOUT.plusSeconds(30);
+
+  private static final long MAX_BACKLOG_US = 2_000_000;
+
   private record Repeat(Request request, long dueUs) {}
 
   private final double writeFraction;
@@ -54,8 +61,10 @@ public final class LoadGenerator implements AutoCloseable {
   private final AtomicReferenceArray<String> lastOwners;
   private final Queue<Repeat> repeats = new ArrayBlockingQueue<>(10_000);
   private final Semaphore permits = new Semaphore(MAX_REQUESTS_IN_FLIGHT);
-  private final AtomicReference<AtomicInteger> inFlightCount =
-      new AtomicReference<>(new AtomicInteger());
+  private final AtomicReference<RequestCounts> currentCounts =
+      new AtomicReference<>(new RequestCounts());
+  private final double requestRate;
+  private final boolean hasCells;
   private final Thread thread;
   private volatile long nextScheduledUs;
   private volatile double rateMultiplier = 1;
@@ -73,6 +82,8 @@ public final class LoadGenerator implements AutoCloseable {
       Partition partition,
       long seed) {
     writeFraction = workload.writeFraction();
+    requestRate = workload.sumRates() / partition.countSenders();
+    hasCells = partition.hasCells();
     this.client = client;
     this.history = history;
     random = new SplittableRandom(seed + 1 + partition.index());
@@ -96,19 +107,25 @@ public final class LoadGenerator implements AutoCloseable {
     directTarget = node;
   }
 
+  /** Returns whether more than two seconds of the schedule are unsent or unanswered. */
+  public boolean hasBacklog() {
+    return history.getTimeUs() - nextScheduledUs > MAX_BACKLOG_US
+        || requireNonNull(currentCounts.get()).countInFlight()
+            > requestRate * rateMultiplier * MAX_BACKLOG_US / 1e6;
+  }
+
   /** Waits until the requests that are now in flight have ended, while the load goes on. */
-  public void waitForEarlierRequests() throws InterruptedException {
+  public RequestCounts waitForEarlierRequests() throws InterruptedException {
     // Requests that are due but not yet sent count too.
     long nowUs = history.getTimeUs();
     Polling.waitUntil(
         "the schedule has caught up",
         ClientOptions.MAX_RETRY_TIMEOUT,
         () -> nextScheduledUs > nowUs || !thread.isAlive());
-    AtomicInteger earlierCount = inFlightCount.getAndSet(new AtomicInteger());
+    RequestCounts earlier = requireNonNull(currentCounts.getAndSet(new RequestCounts()));
     Polling.waitUntil(
-        "all measured requests have ended",
-        ClientOptions.MAX_RETRY_TIMEOUT.multipliedBy(2),
-        () -> earlierCount.get() == 0);
+        "all measured requests have ended", COMPLETION_TIMEOUT, () -> earlier.countInFlight() == 0);
+    return earlier;
   }
 
   /** Schedules no more requests. Those in flight are still retried. */
@@ -119,12 +136,16 @@ public final class LoadGenerator implements AutoCloseable {
 
   private void runSchedule() {
     long startUs = history.getTimeUs();
-    while (!stopped) {
+    long awaitedUs = startUs;
+    while (hasCells && !stopped) {
       ArrivalSchedule.Arrival arrival = schedule.sampleArrival(rateMultiplier);
       long scheduledUs = startUs + schedule.getElapsedUs();
-      nextScheduledUs = scheduledUs;
       // Another partition's request needs no wake-up, but the schedule must not run far ahead.
-      sleepUntil(arrival == null ? scheduledUs - MAX_SLEEP_US : scheduledUs);
+      if (arrival != null || scheduledUs - awaitedUs > MAX_SLEEP_US) {
+        nextScheduledUs = scheduledUs;
+        awaitedUs = scheduledUs;
+        sleepUntil(scheduledUs);
+      }
       if (arrival != null && !stopped) {
         sendScheduledRequest(createRequest(arrival.cellIndex()), scheduledUs);
         sendDirectRequest(arrival.cellIndex(), scheduledUs);
@@ -155,7 +176,7 @@ public final class LoadGenerator implements AutoCloseable {
     releasePermitAfter(
         client
             .sendRequest(request, Origin.LOAD, scheduledUs)
-            .thenAccept(operation -> {
+            .thenApply(operation -> {
               AttemptRecord last = operation.attempts().getLast();
               Reply reply = last.reply();
               // Owners are frozen during a fault, so that the target still gets requests after a
@@ -171,6 +192,7 @@ public final class LoadGenerator implements AutoCloseable {
                   && operation.getLatencyUs() < REPEAT_DELAY_US) {
                 repeats.offer(new Repeat(request, scheduledUs + REPEAT_DELAY_US));
               }
+              return operation;
             }));
   }
 
@@ -196,15 +218,15 @@ public final class LoadGenerator implements AutoCloseable {
     }
   }
 
-  private void releasePermitAfter(CompletableFuture<?> completion) {
-    AtomicInteger count = requireNonNull(inFlightCount.get());
-    count.incrementAndGet();
+  private void releasePermitAfter(CompletableFuture<Operation> completion) {
+    RequestCounts counts = requireNonNull(currentCounts.get());
+    counts.recordStart();
     var _ =
-        completion.whenComplete((_, error) -> {
+        completion.whenComplete((operation, error) -> {
           if (error != null) {
             failure = error;
           }
-          count.decrementAndGet();
+          counts.recordEnd(operation);
           permits.release();
         });
   }
@@ -213,7 +235,15 @@ public final class LoadGenerator implements AutoCloseable {
   @Override
   public void close() {
     stopSchedule();
-    permits.acquireUninterruptibly(MAX_REQUESTS_IN_FLIGHT);
+    if (!Uninterruptibles.tryAcquireUninterruptibly(
+        permits, MAX_REQUESTS_IN_FLIGHT, COMPLETION_TIMEOUT)) {
+      // Closing the client then records them with an unknown outcome.
+      throw new IllegalStateException(
+          "%d requests have not ended %d s after the load stopped"
+              .formatted(
+                  MAX_REQUESTS_IN_FLIGHT - permits.availablePermits(),
+                  COMPLETION_TIMEOUT.toSeconds()));
+    }
     permits.release(MAX_REQUESTS_IN_FLIGHT);
     if (failure != null) {
       throw new IllegalStateException("The load generator failed: " + failure, failure);

@@ -40,6 +40,8 @@ public final class RecordingClient implements AutoCloseable {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(12);
 
   private static final int MAX_LITERAL_TEXT_LENGTH = 32;
+  private static final int MAX_CONNECTIONS = 65_536;
+
   private static final int MAX_DIRECT_CONNECTIONS = 1_000;
   private static final int REQUEST_RATE_PER_THREAD = 5_000;
 
@@ -57,15 +59,31 @@ public final class RecordingClient implements AutoCloseable {
       Fleet fleet,
       HistoryWriter history,
       String apiToken) {
+    this(workload.sumRates(), population, fleet, history, apiToken);
+  }
+
+  /** {@code peakRate} is the highest rate that this generator sends, in requests per second. */
+  public RecordingClient(
+      double peakRate,
+      CellPopulation population,
+      Fleet fleet,
+      HistoryWriter history,
+      String apiToken) {
     this.population = population;
     this.fleet = fleet;
     this.history = history;
     long fileLimit =
         ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
             .getMaxFileDescriptorCount();
-    int connectionsPerNode = Math.clamp(fileLimit * 85 / 100 / workload.nodeCount(), 8, 8_192);
+    int nodeCount = fleet.getNodes().size();
+    long connectionLimit = Math.min(MAX_CONNECTIONS, fileLimit * 85 / 100 - nodeCount);
+    int connectionsPerNode = Math.clamp(connectionLimit / nodeCount, 8, 8_192);
+    // Each thread has its own connections, and a busier thread handles more of them per wake-up.
     int threadCount =
-        Math.clamp((long) Math.ceil(workload.sumRates() / REQUEST_RATE_PER_THREAD), 2, 32);
+        Math.clamp(
+            (long) Math.ceil(peakRate / REQUEST_RATE_PER_THREAD),
+            2,
+            Math.max(2, Runtime.getRuntime().availableProcessors() / 3));
     client =
         new CellClient(
             new ClientOptions(
@@ -101,11 +119,6 @@ public final class RecordingClient implements AutoCloseable {
     return sendAndRecord(directClient, selector, request, Origin.DIRECT, history.getTimeUs());
   }
 
-  /** Sends a request that is no part of the workload or the history. */
-  Outcome sendUnrecordedRequest(CellRequest request) {
-    return directClient.sendRequest(request, _ -> fleet.selectReadyEndpoint(), _ -> {}).join();
-  }
-
   /** Records a scheduled request that the generator had no capacity to send. */
   void recordDroppedRequest(Request request, long scheduledUs) {
     long nowUs = history.getTimeUs();
@@ -122,9 +135,25 @@ public final class RecordingClient implements AutoCloseable {
       Origin origin,
       long scheduledUs) {
     var attempts = new ArrayList<AttemptRecord>(1);
+    long submitUs = history.getTimeUs();
     return sender
         .sendRequest(encodeRequest(request), selector, attempt -> attempts.add(toRecord(attempt)))
-        .thenApply(_ -> recordOperation(request, origin, scheduledUs, attempts));
+        .handle((_, error) -> {
+          if (error != null) {
+            // The request was cancelled or the client failed, so an attempt may have been sent.
+            long startUs = attempts.isEmpty() ? submitUs : attempts.getLast().endUs();
+            attempts.add(
+                new AttemptRecord(
+                    "",
+                    startUs,
+                    history.getTimeUs(),
+                    0,
+                    Outcome.FailureKind.CONNECTION_LOST,
+                    error.toString(),
+                    null));
+          }
+          return recordOperation(request, origin, scheduledUs, attempts);
+        });
   }
 
   private CellRequest encodeRequest(Request request) {

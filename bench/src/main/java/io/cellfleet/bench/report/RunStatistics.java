@@ -72,6 +72,14 @@ public final class RunStatistics {
     }
   }
 
+  /** Reduces the size of a partition's summary. Call it once, after the last {@link #addCell}. */
+  public void mergeMinorTailGroups() {
+    for (RequestStatistics step : measurements.steps.values()) {
+      step.writeTail().mergeMinorGroups(step.writes().toLatency());
+      step.readTail().mergeMinorGroups(step.reads().toLatency());
+    }
+  }
+
   public Measurements getMeasurements() {
     return measurements;
   }

@@ -83,7 +83,8 @@ public record RunSummary(
   /**
    * Writes the report of a whole run. The figures of nodes and of the store are partition 0's.
    *
-   * @param directories the output directory of every partition, in any order
+   * @param directories the output directory of each partition, in any order. Without some of them
+   *     the report is marked as incomplete
    */
   public static Report writeMergedReport(List<Path> directories, Path outputDirectory)
       throws IOException {
@@ -92,6 +93,11 @@ public record RunSummary(
     var statistics = new RunStatistics(primary.events);
     var checks = new ArrayList<CheckResult>();
     var failures = new ArrayList<String>();
+    if (directories.size() < primary.partition.count()) {
+      failures.add(
+          "the figures cover only %d of %d partitions"
+              .formatted(directories.size(), primary.partition.count()));
+    }
     for (Path directory : sortedDirectories) {
       RunSummary summary = readFile(directory);
       checkArgument(
@@ -102,6 +108,12 @@ public record RunSummary(
           summary.workload,
           primary.seed,
           primary.workload);
+      checkArgument(
+          summary.partition.count() == primary.partition.count(),
+          "%s is one of %s partitions, expected %s",
+          directory,
+          summary.partition.count(),
+          primary.partition.count());
       statistics.addPartition(new RunStatistics(summary.events, summary.measurements));
       checks.add(summary.check);
       if (summary.failure != null) {
@@ -123,12 +135,7 @@ public record RunSummary(
     var directoriesByIndex = new TreeMap<Integer, Path>();
     for (Path directory : directories) {
       Partition partition = readFile(directory).partition;
-      checkArgument(
-          partition.count() == directories.size(),
-          "%s is one of %s partitions, but the number of directories is %s",
-          directory,
-          partition.count(),
-          directories.size());
+
       Path duplicate = directoriesByIndex.put(partition.index(), directory);
       checkArgument(
           duplicate == null,
@@ -137,6 +144,7 @@ public record RunSummary(
           directory,
           partition.index());
     }
+    checkArgument(directoriesByIndex.containsKey(0), "No directory holds partition 0");
     return List.copyOf(directoriesByIndex.values());
   }
 

@@ -82,6 +82,12 @@ final class StepStatistics {
     List<ShardMove> moves = allMoves.stream().filter(move -> containsTime(move.timeUs())).toList();
     long unexpectedIncarnationCount =
         events.findAll(EventType.INCARNATION).stream()
+            // The first incarnation of a node that joins is expected.
+
+            .filter(event ->
+                allEvents
+                    .findLatest(event.node(), event.timeUs() - 1, EventType.SHARDS)
+                    .isPresent())
             .filter(event ->
                 events
                     .findLatest(
@@ -146,7 +152,8 @@ final class StepStatistics {
   }
 
   private boolean hasCounter(Counter counter) {
-    return end.counters().containsKey(counter.getKey());
+    return start.counters().containsKey(counter.getKey())
+        && end.counters().containsKey(counter.getKey());
   }
 
   private long getIncrease(Counter counter) {

@@ -23,7 +23,7 @@ import java.util.function.Function;
 public final class ScenarioParser {
   /** The syntax of every step. */
   public static final String SYNTAX =
-      "warmup:TIME, steady:TIME, rate:FACTOR:TIME, deploy[:NODES], kill[:NODES[:DOWNTIME]], terminate[:NODES], pause:TIME, kill-writer[:DOWNTIME], pause-writer:TIME, cut:TIME, outage:TIME, errors:SHARE:TIME, lost-responses:SHARE:TIME, observe-deploy[:TIMEOUT], observe-restart[:TIMEOUT]";
+      "warmup:TIME, steady:TIME, rate:FACTOR:TIME, find-peak:FACTOR:TIME, deploy[:NODES[:BATCH]], add:NODES[:TIME], remove:NODES[:TIME], kill[:NODES[:DOWNTIME]], terminate[:NODES], pause:TIME, kill-writer[:DOWNTIME], pause-writer:TIME, cut:TIME, outage:TIME, errors:SHARE:TIME, lost-responses:SHARE:TIME, observe:NAME:TIME, observe-deploy[:TIMEOUT[:NODE_TIMEOUT]], observe-restart[:TIMEOUT]";
 
   private final Queue<String> tokens;
   private final Function<String, Duration> durationParser;
@@ -64,7 +64,8 @@ public final class ScenarioParser {
     switch (fleet) {
       case FleetOptions.Remote remote -> {
         checkArgument(
-            !(action instanceof Step.ProcessAction), "it needs a local fleet, without --node-urls");
+            !(action instanceof Step.ProcessAction || action instanceof Step.FindPeak),
+            "it needs a local fleet, without --node-urls");
         checkArgument(
             !(action instanceof Step.StoreFault) || remote.storeUrl() != null,
             "it needs --store-url");
@@ -84,7 +85,10 @@ public final class ScenarioParser {
     return switch (tokens.remove()) {
       case "warmup", "steady" -> new Step.Load(1, parseDuration(""));
       case "rate" -> new Step.Load(parseNumber(1_000), parseDuration(""));
-      case "deploy" -> new Step.Deploy(parseNodeCount("all"));
+      case "find-peak" -> new Step.FindPeak(parseNumber(1_000), parseDuration(""));
+      case "deploy" -> new Step.Deploy(parseNodeCount("all"), parseNodeCount("1"));
+      case "add" -> new Step.AddNodes(parseExplicitNodeCount(), parseDuration("20s"));
+      case "remove" -> new Step.RemoveNodes(parseExplicitNodeCount(), parseDuration("20s"));
       case "kill" -> new Step.Kill(LARGEST_OWNERS, parseNodeCount("1"), parseDuration("5s"));
       case "kill-writer" -> new Step.Kill(LOG_WRITERS, 1, parseDuration("5s"));
       case "terminate" -> new Step.Terminate(parseNodeCount("1"));
@@ -95,7 +99,8 @@ public final class ScenarioParser {
           new Step.StoreFault(EventType.STORE_CUT, Map.of("unavailable", true), parseDuration(""));
       case "errors" -> parsePartialFault("errorRate");
       case "lost-responses" -> parsePartialFault("lostResponseRate");
-      case "observe-deploy" -> new Step.ObserveDeploy(parseDuration("30m"));
+      case "observe" -> new Step.Observe(parseName(), parseDuration(""));
+      case "observe-deploy" -> new Step.ObserveDeploy(parseDuration("30m"), parseDuration("60s"));
       case "observe-restart" -> new Step.ObserveRestart(parseDuration("30m"));
       default -> throw new IllegalArgumentException("expected one of " + SYNTAX);
     };
@@ -104,6 +109,20 @@ public final class ScenarioParser {
   private Step.Action parsePartialFault(String faultName) {
     return new Step.StoreFault(
         EventType.STORE_DEGRADED, Map.of(faultName, parseNumber(1)), parseDuration(""));
+  }
+
+  private String parseName() {
+    String name = requireNonNullElse(tokens.poll(), "");
+    checkArgument(
+        name.matches("[\\w-]+"),
+        "name='%s' must consist of letters, digits, hyphens and underscores",
+        name);
+    return name;
+  }
+
+  private int parseExplicitNodeCount() {
+    checkArgument(!"all".equals(tokens.peek()), "the node count must be a number");
+    return parseNodeCount("");
   }
 
   private Duration parseDuration(String defaultText) {

@@ -2,24 +2,27 @@ package io.cellfleet.bench.scenario;
 
 import static io.cellfleet.bench.scenario.Step.NodeSelection.LARGEST_OWNERS;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import io.cellfleet.bench.coordination.Follower;
 import io.cellfleet.bench.fleet.Fleet;
 import io.cellfleet.bench.fleet.NodeAddress;
 import io.cellfleet.bench.fleet.NodeMonitor;
-import io.cellfleet.bench.fleet.NodeStatus;
 import io.cellfleet.bench.fleet.Polling;
 import io.cellfleet.bench.history.Event;
 import io.cellfleet.bench.history.EventType;
 import io.cellfleet.bench.history.HistoryWriter;
 import io.cellfleet.bench.load.LoadGenerator;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /** Runs steps against a fleet under load and records their boundaries. Owned by one thread. */
 public final class ScenarioRunner {
@@ -35,9 +38,18 @@ public final class ScenarioRunner {
   private final Fleet fleet;
   private final LoadGenerator load;
   private final HistoryWriter history;
+  private final Path markerDirectory;
+  private final List<String> failures = new ArrayList<>();
   private int appVersionNumber = 1;
 
   public ScenarioRunner(Fleet fleet, LoadGenerator load, HistoryWriter history) {
+    this(fleet, load, history, Path.of(""));
+  }
+
+  /** A file {@code NAME.done} in {@code markerDirectory} ends the observing step of that name. */
+  public ScenarioRunner(
+      Fleet fleet, LoadGenerator load, HistoryWriter history, Path markerDirectory) {
+    this.markerDirectory = markerDirectory;
     this.fleet = fleet;
     this.load = load;
     this.history = history;
@@ -54,37 +66,110 @@ public final class ScenarioRunner {
     fleet.waitUntilReady(nodes);
   }
 
+  /** Describes the observed steps that did not complete. The scenario continues after those. */
+  public List<String> getFailures() {
+    return List.copyOf(failures);
+  }
+
   public void runStep(Step step) throws IOException, InterruptedException {
-    Map<NodeMonitor, NodeStatus> initialStatuses =
-        fleet.getNodes().stream().collect(Collectors.toMap(node -> node, NodeMonitor::getStatus));
-    if (step.action() instanceof Step.ObserveDeploy(Duration timeout)) {
-      Polling.waitUntil(
-          "a node turns unready",
-          timeout,
-          () -> !fleet.getNodes().stream().allMatch(NodeMonitor::isReady));
-    } else if (step.action() instanceof Step.ObserveRestart) {
-      load.close();
-    } else if (!(step.action() instanceof Step.Load)) {
-      // Otherwise the fault would delay the previous step's last requests and distort its tail.
-      load.waitForEarlierRequests();
-    }
-    recordBoundary(EventType.STEP_STARTED, step);
-    try {
-      runAction(step.action(), initialStatuses);
-    } finally {
-      recordBoundary(EventType.STEP_ENDED, step);
+    switch (step.action()) {
+      case Step.Observation observation -> observeFleet(step.text(), observation);
+      case Step.FindPeak search -> findPeak(search);
+      case Step.ControlledAction action -> {
+        if (!(action instanceof Step.Load)) {
+          // Otherwise the fault would delay the previous step's last requests and distort its tail.
+          load.waitForEarlierRequests();
+        }
+        try (var _ = recordStep(step.text())) {
+          runAction(action);
+        }
+      }
     }
   }
 
-  private void runAction(Step.Action action, Map<NodeMonitor, NodeStatus> initialStatuses)
+  /** Takes part in a step that partition 0 runs. */
+  public void followStep(Step step, Follower follower) throws IOException, InterruptedException {
+    copyBoundary(follower.waitForStepBoundary());
+    if (step.action() instanceof Step.Load(double rateMultiplier, Duration _)) {
+      load.setRateMultiplier(rateMultiplier);
+    } else if (step.action() instanceof Step.ObserveRestart) {
+      load.stopSchedule();
+    }
+    try {
+      copyBoundary(follower.waitForStepBoundary());
+    } catch (IllegalStateException e) {
+      recordBoundary(EventType.STEP_ENDED, step.text());
+      throw e;
+    }
+    load.setRateMultiplier(1);
+  }
+
+  private void observeFleet(String text, Step.Observation observation)
       throws IOException, InterruptedException {
+    var observer = new FleetObserver(fleet, markerDirectory.resolve(observation.name() + ".done"));
+    long startUs = history.getTimeUs();
+    if (observation instanceof Step.ObserveDeploy deploy) {
+      observer.waitForFirstDrain(deploy.timeout());
+    } else if (observation instanceof Step.ObserveRestart) {
+      load.close();
+    }
+    try (var _ = recordStep(text)) {
+      boolean isComplete =
+          switch (observation) {
+            case Step.Observe observe -> {
+              observer.waitForMarkerFile(observe.duration());
+              yield true;
+            }
+            case Step.ObserveDeploy deploy ->
+                observer.waitForDeploy(
+                    deploy.timeout().minus(history.getElapsedTime(startUs)), deploy.nodeTimeout());
+            case Step.ObserveRestart restart -> observer.waitForRestart(restart.timeout());
+          };
+      if (!isComplete) {
+        failures.add(
+            "Step %s timed out with unready nodes %s".formatted(text, observer.listUnreadyNodes()));
+      }
+    }
+    observer.deleteMarkerFile();
+  }
+
+  /** Records each stage as a step. Between stages, a low rate lets the fleet clear its backlog. */
+  private void findPeak(Step.FindPeak action) throws IOException, InterruptedException {
+    var search = new PeakSearch(action.initialMultiplier());
+    while (!search.isFinished()) {
+      fleet.waitUntilReady(fleet.getNodes());
+      load.waitForEarlierRequests();
+      boolean hasBacklog;
+      try (var _ = recordStep(String.format(Locale.ROOT, "peak:%.2f", search.getMultiplier()))) {
+        load.setRateMultiplier(search.getMultiplier());
+        hasBacklog = Polling.waitAtMost(action.stageDuration(), load::hasBacklog);
+        load.setRateMultiplier(search.getMultiplier() / 20);
+      }
+      search.recordVerdict(load.waitForEarlierRequests().isSustained() && !hasBacklog);
+    }
+    load.setRateMultiplier(Math.min(1, search.getMultiplier()));
+  }
+
+  private void runAction(Step.ControlledAction action) throws IOException, InterruptedException {
     switch (action) {
       case Step.Load(double rateMultiplier, Duration duration) -> {
         load.setRateMultiplier(rateMultiplier);
         Thread.sleep(duration);
         load.setRateMultiplier(1);
       }
-      case Step.Deploy(int nodeCount) -> deployNodes(nodeCount);
+      case Step.Deploy(int nodeCount, int batchSize) -> deployNodes(nodeCount, batchSize);
+      case Step.AddNodes(int nodeCount, Duration settleTime) -> {
+        for (int index = 0; index < nodeCount; index++) {
+          fleet.addNode("v" + appVersionNumber);
+        }
+        fleet.waitUntilReady(fleet.getNodes());
+        Thread.sleep(settleTime);
+      }
+      case Step.RemoveNodes(int nodeCount, Duration settleTime) -> {
+        fleet.waitForRolloutGate(nodeCount);
+        fleet.removeNodes(nodeCount);
+        Thread.sleep(settleTime);
+      }
       case Step.Kill(Step.NodeSelection selection, int nodeCount, Duration downtime) -> {
         List<NodeMonitor> nodes = selectNodes(selection, nodeCount);
         fleet.getProcesses().killNodes(nodes);
@@ -118,20 +203,19 @@ public final class ScenarioRunner {
         injectStoreFault("", fault);
         waitForRecovery();
       }
-      case Step.ObserveDeploy(Duration timeout) ->
-          waitUntilAllChange("appVersion", NodeStatus::appVersion, initialStatuses, timeout);
-      case Step.ObserveRestart(Duration timeout) ->
-          waitUntilAllChange("incarnation", NodeStatus::incarnation, initialStatuses, timeout);
     }
   }
 
-  private void deployNodes(int nodeCount) throws IOException, InterruptedException {
+  private void deployNodes(int nodeCount, int batchSize) throws IOException, InterruptedException {
     appVersionNumber++;
-    for (NodeMonitor node : fleet.getNodes().stream().limit(nodeCount).toList()) {
-      fleet.waitForRolloutGate();
-      fleet.getProcesses().terminateNodes(List.of(node));
-      fleet.getProcesses().startNode(node.getAddress(), "v" + appVersionNumber);
-      fleet.waitUntilReady(List.of(node));
+    for (List<NodeMonitor> batch :
+        Lists.partition(fleet.getNodes().stream().limit(nodeCount).toList(), batchSize)) {
+      fleet.waitForRolloutGate(batch.size());
+      fleet.getProcesses().terminateNodes(batch);
+      for (NodeMonitor node : batch) {
+        fleet.getProcesses().startNode(node.getAddress(), "v" + appVersionNumber);
+      }
+      fleet.waitUntilReady(batch);
     }
   }
 
@@ -157,22 +241,6 @@ public final class ScenarioRunner {
     fleet.waitUntilReady(fleet.getNodes());
     fleet.waitForRolloutGate();
     Thread.sleep(RECOVERY_INTERVAL);
-  }
-
-  private static void waitUntilAllChange(
-      String memberName,
-      Function<NodeStatus, String> member,
-      Map<NodeMonitor, NodeStatus> initialStatuses,
-      Duration timeout)
-      throws InterruptedException {
-    Polling.waitUntil(
-        "every node is ready with a new " + memberName,
-        timeout,
-        () ->
-            initialStatuses.entrySet().stream()
-                .allMatch(entry ->
-                    !member.apply(entry.getKey().getStatus()).equals(member.apply(entry.getValue()))
-                        && entry.getKey().isReady()));
   }
 
   private List<NodeMonitor> selectNodes(Step.NodeSelection selection, int nodeCount)
@@ -203,7 +271,26 @@ public final class ScenarioRunner {
     return counts;
   }
 
-  private void recordBoundary(EventType type, Step step) throws IOException, InterruptedException {
+  /** Records the start of a step. Closing the result records its end. */
+  private Closeable recordStep(String text) throws IOException, InterruptedException {
+    recordBoundary(EventType.STEP_STARTED, text);
+    return () -> {
+      try {
+        recordBoundary(EventType.STEP_ENDED, text);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+    };
+  }
+
+  private void copyBoundary(Event boundary) throws IOException, InterruptedException {
+    history.recordEvent(
+        new Event(
+            boundary.timeUs(), boundary.type(), "", boundary.detail(), fleet.sampleCounters()));
+  }
+
+  private void recordBoundary(EventType type, String text)
+      throws IOException, InterruptedException {
     // The step includes the time that sampling takes.
     long startUs = history.getTimeUs();
     Map<String, Long> counters = fleet.sampleCounters();
@@ -212,7 +299,7 @@ public final class ScenarioRunner {
             type == EventType.STEP_STARTED ? startUs : history.getTimeUs(),
             type,
             "",
-            step.text(),
+            text,
             counters));
   }
 }

@@ -214,13 +214,23 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsFleetThatRefusesEveryRequest() throws Exception {
+    addStock("a", 5, createError(0, 1, 503));
+    assertViolations(Rule.SOME_REQUEST_SERVED);
+    getStock(Origin.READ_BACK, createSuccess(2, 3, 0, 0));
+    assertViolations(Rule.SOME_REQUEST_SERVED);
+  }
+
+  @Test
   void detectsForbiddenStatus() throws Exception {
+    getStock(Origin.LOAD, createSuccess(0, 1, 0, 0));
     getStock(Origin.LOAD, createError(0, 1, 500));
     assertViolations(Rule.PERMITTED_STATUS);
   }
 
   @Test
   void acceptsLateAnswerOnlyWhileEntryNodeIsPaused() throws Exception {
+    getStock(Origin.LOAD, createSuccess(0, 1, 0, 0));
     addEvent(1, EventType.PAUSED, "");
     addEvent(11, EventType.RESUMED, "");
     getStock(Origin.LOAD, createError(0, 12, 503));
@@ -231,6 +241,7 @@ class HistoryCheckerTest {
 
   @Test
   void detectsConnectionThatRunningNodeDropped() throws Exception {
+    getStock(Origin.LOAD, createSuccess(0, 1, 0, 0));
     getStock(
         Origin.LOAD, new AttemptRecord("node0", 0, 1, 0, FailureKind.CONNECTION_LOST, null, null));
     assertViolations(Rule.RESPONSE_DEADLINE);

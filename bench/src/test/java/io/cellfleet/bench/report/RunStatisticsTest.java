@@ -130,8 +130,8 @@ class RunStatisticsTest {
     Path second = writeSummary(directory, new Partition(1, 2), List.of(violation));
     assertThat(RunSummary.writeMergedReport(List.of(first, second), directory).isSuccessful())
         .isFalse();
-    assertThatThrownBy(() -> RunSummary.writeMergedReport(List.of(first), directory))
-        .hasMessageContaining("one of 2 partitions");
+    assertThat(RunSummary.writeMergedReport(List.of(first), directory).failure())
+        .contains("only 1 of 2 partitions");
     assertThatThrownBy(() -> RunSummary.writeMergedReport(List.of(first, first), directory))
         .hasMessageContaining("both hold partition 0");
   }

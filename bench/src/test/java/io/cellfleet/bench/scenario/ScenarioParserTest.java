@@ -24,7 +24,7 @@ class ScenarioParserTest {
         .extracting(Step::action)
         .containsExactly(
             new Step.Load(2, Duration.ofSeconds(10)),
-            new Step.Deploy(3),
+            new Step.Deploy(3, 1),
             new Step.Kill(Step.NodeSelection.LARGEST_OWNERS, 1, Duration.ofSeconds(5)),
             new Step.Kill(Step.NodeSelection.LARGEST_OWNERS, Integer.MAX_VALUE, Duration.ZERO),
             new Step.Kill(Step.NodeSelection.LOG_WRITERS, 1, Duration.ofSeconds(5)),
@@ -37,7 +37,9 @@ class ScenarioParserTest {
         "restart",
         "pause",
         "deploy:0",
-        "deploy:1:2",
+        "deploy:1:2:3",
+        "add:all",
+        "observe:../name:5s",
         "errors:30:5s",
         "rate:nan:5s",
         "observe-deploy"
@@ -49,7 +51,7 @@ class ScenarioParserTest {
 
   @Test
   void rejectsProcessControlOnRemoteFleet() {
-    var remote = new FleetOptions.Remote(List.of(), List.of(), null);
+    var remote = new FleetOptions.Remote(List.of(), List.of(), null, null);
     assertThatThrownBy(() -> parseScenario("kill", remote))
         .hasMessageContaining("needs a local fleet");
   }

@@ -1,0 +1,93 @@
+package io.cellfleet.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import io.cellfleet.bench.load.Workload;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/**
+ * The options of {@code bench} that define the workload. One without a value keeps the preset's.
+ */
+final class BenchWorkloadOptions {
+  @Option(
+      names = "--workload",
+      paramLabel = "NAME",
+      description = "tenth, rumbold, throttled, heavy, memory or growth.")
+  String workloadName = "tenth";
+
+  @Option(names = "--nodes", paramLabel = "COUNT", description = "Number of nodes.")
+  @Nullable Integer nodeCount;
+
+  @Option(names = "--cells", paramLabel = "COUNT", description = "Number of cells.")
+  @Nullable Integer cellCount;
+
+  @Option(names = "--rate", paramLabel = "RATE", description = "Requests per second.")
+  @Nullable Double requestRate;
+
+  @Option(
+      names = "--hot-cell-rate",
+      paramLabel = "RATE",
+      description = "Further requests per second, all to one cell.")
+  @Nullable Double hotCellRate;
+
+  @Option(
+      names = "--write-fraction",
+      paramLabel = "SHARE",
+      description = "Share of requests that are commands.")
+  @Nullable Double writeFraction;
+
+  @Option(
+      names = "--size-scale",
+      paramLabel = "FACTOR",
+      description = "Multiplies the size of every cell.")
+  @Nullable Double sizeScale;
+
+  @Option(
+      names = "--memory-fill",
+      paramLabel = "FACTOR",
+      description = "Sets the memory limit to the state per node divided by FACTOR.")
+  @Nullable Double memoryFill;
+
+  @Option(
+      names = "--write-rate",
+      paramLabel = "RATE",
+      description = "Writes per second that the store allows.")
+  @Nullable Integer storeWriteRate;
+
+  @Option(
+      names = "--read-rate",
+      paramLabel = "RATE",
+      description = "Reads per second that the store allows.")
+  @Nullable Integer storeReadRate;
+
+  @Option(
+      names = "--max-cell-rate",
+      paramLabel = "RATE",
+      description = "The most requests per second to one cell; 0 is unlimited.")
+  @Nullable Double maxCellRate;
+
+  /** {@code nodeUrlCount} is 0 for a local fleet. */
+  Workload createWorkload(int nodeUrlCount) {
+    Workload preset = Workload.getPreset(workloadName);
+    checkArgument(
+        nodeUrlCount == 0 || nodeCount == null || nodeCount <= nodeUrlCount,
+        "--nodes=%s exceeds the %s node URLs",
+        nodeCount,
+        nodeUrlCount);
+    return new Workload(
+        preset.name(),
+        requireNonNullElse(nodeCount, nodeUrlCount == 0 ? preset.nodeCount() : nodeUrlCount),
+        requireNonNullElse(cellCount, preset.cellCount()),
+        requireNonNullElse(requestRate, preset.requestRate()),
+        requireNonNullElse(maxCellRate, preset.maxCellRate()),
+        requireNonNullElse(hotCellRate, preset.hotCellRate()),
+        requireNonNullElse(writeFraction, preset.writeFraction()),
+        requireNonNullElse(sizeScale, preset.sizeScale()),
+        preset.largestCellsPerNode(),
+        requireNonNullElse(memoryFill, preset.memoryFill()),
+        requireNonNullElse(storeWriteRate, preset.storeWriteRate()),
+        requireNonNullElse(storeReadRate, preset.storeReadRate()));
+  }
+}
