@@ -9,12 +9,12 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** The objects of one bucket, with S3's semantics. As in S3, equal bodies have equal ETags. */
-final class Bucket {
+public final class Bucket {
   private final NavigableMap<String, StoreResult.Found> objects = new TreeMap<>();
   private final int pageSize;
   private long dateOffsetSeconds;
 
-  Bucket(int pageSize) {
+  public Bucket(int pageSize) {
     this.pageSize = pageSize;
   }
 
@@ -28,7 +28,7 @@ final class Bucket {
   }
 
   /** Applies {@code request} atomically. */
-  StoreResult applyRequest(StoreRequest request) {
+  public StoreResult applyRequest(StoreRequest request) {
     return switch (request) {
       case StoreRequest.Get(String key) -> readRange(key, 0, Integer.MAX_VALUE);
       case StoreRequest.GetRange(String key, long offset, int length) ->

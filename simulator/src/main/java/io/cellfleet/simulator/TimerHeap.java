@@ -6,18 +6,18 @@ import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Tasks in order of their deadlines, and in order of submission at equal deadlines. */
-final class TimerHeap {
+public final class TimerHeap {
   private final PriorityQueue<PendingTask> tasks = new PriorityQueue<>();
   private long submittedCount;
 
-  Scheduler.Timer addTask(long deadlineNanos, Runnable task) {
+  public Scheduler.Timer addTask(long deadlineNanos, Runnable task) {
     var pending = new PendingTask(deadlineNanos, submittedCount++, task);
     tasks.add(pending);
     return pending;
   }
 
   /** Returns the earliest deadline, or {@link Long#MAX_VALUE} if there is no task. */
-  long getNextDeadlineNanos() {
+  public long getNextDeadlineNanos() {
     while (!tasks.isEmpty() && tasks.element().task == null) {
       tasks.remove();
     }
@@ -25,7 +25,7 @@ final class TimerHeap {
   }
 
   /** Runs the task whose deadline {@link #getNextDeadlineNanos} has just returned. */
-  void runNextTask() {
+  public void runNextTask() {
     Objects.requireNonNull(tasks.remove().task).run();
   }
 

@@ -1,0 +1,57 @@
+package io.cellfleet.simulator.scale;
+
+import io.cellfleet.core.config.Tuning;
+import picocli.CommandLine.Option;
+
+/** The parameters of a run. They do not change once the command line is parsed. */
+final class ScaleOptions {
+  /** The request rate per node for which {@link Tuning#DEFAULT} applies unchanged. */
+  private static final int FULL_REQUEST_RATE = 500;
+
+  @Option(names = "--nodes", description = "The initial number of nodes.")
+  int nodeCount = 60;
+
+  @Option(
+      names = "--rate",
+      description =
+          "Requests/s per initial node, half of them writes. The byte rate per shared log is scaled by RATE/500, so that the fleet has as many logs as at 500.")
+  int requestRate = 20;
+
+  @Option(names = "--cells", description = "Cells per initial node.")
+  int cellsPerNode = 100;
+
+  @Option(
+      names = "--max-unavailable",
+      description = "The number of nodes that drain or restart at once.")
+  int maxUnavailable = 1;
+
+  @Option(names = "--steady-seconds", description = "The simulated duration of the steady phase.")
+  int steadySeconds = 60;
+
+  @Option(
+      names = "--timeout-seconds",
+      description = "The simulated time after which a wait fails its phase.")
+  int timeoutSeconds = 1_200;
+
+  @Option(
+      names = "--history-days",
+      description = "Start with the retired leases and seals of this many daily deploys.")
+  int historyDays;
+
+  @Option(names = "--seed", description = "Determines every event of the run.")
+  long seed;
+
+  Tuning buildTuning() {
+    Tuning defaults = Tuning.DEFAULT;
+    return new Tuning(
+        defaults.shardsPerNode(),
+        defaults.maxShardCells(),
+        defaults.maxShardBytes(),
+        defaults.maxCellBytes(),
+        defaults.blockBytes(),
+        defaults.largeRecordBytes(),
+        defaults.checkpointBytes(),
+        defaults.checkpointInterval(),
+        defaults.sharedLogBytesPerSecond() * requestRate / FULL_REQUEST_RATE);
+  }
+}

@@ -1,0 +1,132 @@
+package io.cellfleet.simulator.scale;
+
+import io.cellfleet.core.bucket.Frames;
+import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LeaseState;
+import io.cellfleet.core.proto.Segment;
+import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.spi.StoreResponse;
+import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.simulator.Bucket;
+import io.cellfleet.simulator.Nanos;
+import java.util.HexFormat;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * A bucket with 20 to 150 ms of uniform latency that admits 3,500 writes and 5,500 reads per
+ * second, with bursts of one second's worth. The controller owns it.
+ */
+final class ThrottledStore {
+  private static final long START_DATE_SECONDS = 1_800_000_000L;
+  private static final int PAGE_SIZE = 1_000;
+
+  private final Actor controller;
+  private final RandomGenerator random;
+  private final Supplier<Measurements> measurements;
+  private final OwnershipObserver ownership;
+  private final Bucket bucket = new Bucket(PAGE_SIZE);
+  private final RateLimit writeLimit = new RateLimit(3_500);
+  private final RateLimit readLimit = new RateLimit(5_500);
+
+  ThrottledStore(
+      Actor controller,
+      RandomGenerator random,
+      Supplier<Measurements> measurements,
+      OwnershipObserver ownership) {
+    this.controller = controller;
+    this.random = random;
+    this.measurements = measurements;
+    this.ownership = ownership;
+  }
+
+  /** Adds the retired leases of {@code incarnationCount} incarnations, and a seal for each. */
+  void addRetiredIncarnations(int incarnationCount) {
+    for (int index = 0; index < incarnationCount; index++) {
+      String incarnation = HexFormat.of().toHexDigits(random.nextLong());
+      String leaseKey = "leases/" + incarnation;
+      String sealKey = "logs/" + incarnation + "-0/000000000001";
+      Lease lease =
+          Lease.newBuilder().setIncarnation(incarnation).setState(LeaseState.RETIRED).build();
+      Segment seal = Segment.newBuilder().setSeal(true).build();
+      bucket.applyRequest(new StoreRequest.Create(leaseKey, Frames.encode(leaseKey, lease)));
+      bucket.applyRequest(new StoreRequest.Create(sealKey, Frames.encode(sealKey, seal)));
+    }
+  }
+
+  /** Called on the thread of {@code client}, on which {@code callback} runs too. */
+  void sendRequest(Actor client, StoreRequest request, Consumer<StoreResponse> callback) {
+    client.sendTask(
+        controller,
+        () -> {
+          long oneWayNanos =
+              random.nextLong(10 * Nanos.MILLISECOND, 75 * Nanos.MILLISECOND)
+                  - ActorSystem.STEP_NANOS;
+          controller.scheduleTask(
+              oneWayNanos,
+              () -> {
+                var response =
+                    new StoreResponse(
+                        serveRequest(request),
+                        START_DATE_SECONDS + controller.readNanos() / Nanos.SECOND);
+                controller.scheduleTask(
+                    oneWayNanos,
+                    () -> controller.sendTask(client, () -> callback.accept(response)));
+              });
+        });
+  }
+
+  private StoreResult serveRequest(StoreRequest request) {
+    String label = classifyRequest(request);
+    boolean isRead = label.startsWith("GET") || label.startsWith("LIST");
+    Measurements current = measurements.get();
+    if (!(isRead ? readLimit : writeLimit).tryAcquire(controller.readNanos())) {
+      current.throttledRequests.addAmount(label, 1);
+      return new StoreResult.Throttled();
+    }
+    (isRead ? current.storeReads : current.storeWrites).addAmount(label, 1);
+    StoreResult result = bucket.applyRequest(request);
+    if (result instanceof StoreResult.Stored) {
+      if (request instanceof StoreRequest.Create create) {
+        ownership.observeWrite(create.key(), create.body());
+      } else if (request instanceof StoreRequest.Replace replace) {
+        ownership.observeWrite(replace.key(), replace.body());
+      }
+    }
+    return result;
+  }
+
+  private static String classifyRequest(StoreRequest request) {
+    return switch (request) {
+      case StoreRequest.Get get -> "GET:" + getPrefix(get.key());
+      case StoreRequest.GetRange get -> "GET:" + getPrefix(get.key());
+      case StoreRequest.ListKeys list -> "LIST:" + getPrefix(list.prefix());
+      case StoreRequest.Create put -> "PUT:" + getPrefix(put.key());
+      case StoreRequest.Replace put -> "PUT:" + getPrefix(put.key());
+      case StoreRequest.Delete delete -> "DELETE:" + getPrefix(delete.keys().getFirst());
+    };
+  }
+
+  private static String getPrefix(String key) {
+    return key.substring(0, key.indexOf('/'));
+  }
+
+  /** The generic cell rate algorithm, which is equivalent to a token bucket. */
+  private static final class RateLimit {
+    private final long intervalNanos;
+    private long theoreticalArrivalNanos;
+
+    RateLimit(int ratePerSecond) {
+      intervalNanos = Nanos.SECOND / ratePerSecond;
+    }
+
+    boolean tryAcquire(long nowNanos) {
+      if (theoreticalArrivalNanos - nowNanos >= Nanos.SECOND) {
+        return false;
+      }
+      theoreticalArrivalNanos = Math.max(theoreticalArrivalNanos, nowNanos) + intervalNanos;
+      return true;
+    }
+  }
+}
