@@ -28,6 +28,9 @@ record ThrottleSynchronizer(
   }
 
   private void exchangeTokens() {
+    if (eventLoop.isShuttingDown()) {
+      return;
+    }
     var body = new RequestBody(0);
     body.appendBytes(
         Unpooled.wrappedBuffer(

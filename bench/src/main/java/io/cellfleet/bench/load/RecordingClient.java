@@ -1,5 +1,6 @@
 package io.cellfleet.bench.load;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -42,6 +43,7 @@ public final class RecordingClient implements AutoCloseable {
   private static final int MAX_LITERAL_TEXT_LENGTH = 32;
   private static final int MAX_CONNECTIONS = 65_536;
 
+  private static final int MIN_CONNECTIONS_PER_NODE = 8;
   private static final int MAX_DIRECT_CONNECTIONS = 1_000;
   private static final int REQUEST_RATE_PER_THREAD = 5_000;
 
@@ -77,7 +79,12 @@ public final class RecordingClient implements AutoCloseable {
             .getMaxFileDescriptorCount();
     int nodeCount = fleet.getNodes().size();
     long connectionLimit = Math.min(MAX_CONNECTIONS, fileLimit * 85 / 100 - nodeCount);
-    int connectionsPerNode = Math.clamp(connectionLimit / nodeCount, 8, 8_192);
+    int connectionsPerNode = Math.clamp(connectionLimit / nodeCount, 0, 8_192);
+    checkArgument(
+        connectionsPerNode >= MIN_CONNECTIONS_PER_NODE,
+        "The limit of %s open files is too low for %s nodes; raise ulimit -n",
+        fileLimit,
+        nodeCount);
     // Each thread has its own connections, and a busier thread handles more of them per wake-up.
     int threadCount =
         Math.clamp(
