@@ -21,6 +21,7 @@
     <module>simulator</module>
     <module>store</module>
     <module>examples</module>
+    <module>executor</module>
     <module>server</module>
     <module>client</module>
     <module>bench</module>
@@ -40,10 +41,11 @@
     <cellfleet-simulator.allowed>*:cellfleet-api,*:cellfleet-core</cellfleet-simulator.allowed>
     <cellfleet-store.allowed>none</cellfleet-store.allowed>
     <cellfleet-examples.allowed>*:cellfleet-api</cellfleet-examples.allowed>
-    <cellfleet-server.allowed>*:cellfleet-api,*:cellfleet-core</cellfleet-server.allowed>
+    <cellfleet-executor.allowed>*:cellfleet-api,*:cellfleet-core</cellfleet-executor.allowed>
+    <cellfleet-server.allowed>*:cellfleet-core,*:cellfleet-executor</cellfleet-server.allowed>
     <cellfleet-client.allowed>*:cellfleet-api</cellfleet-client.allowed>
     <cellfleet-bench.allowed>*:cellfleet-api,*:cellfleet-client</cellfleet-bench.allowed>
-    <cellfleet-cli.allowed>*:cellfleet-api,*:cellfleet-core,*:cellfleet-server,*:cellfleet-client,*:cellfleet-store,*:cellfleet-bench</cellfleet-cli.allowed>
+    <cellfleet-cli.allowed>*:cellfleet-api,*:cellfleet-core,*:cellfleet-executor,*:cellfleet-server,*:cellfleet-client,*:cellfleet-store,*:cellfleet-bench</cellfleet-cli.allowed>
     <!-- Maven cannot nest property references, so the enforcer's configuration builds one with this. -->
     <dollar>$</dollar>
   </properties>
@@ -73,6 +75,11 @@
       <dependency>
         <groupId>io.cellfleet</groupId>
         <artifactId>cellfleet-examples</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cellfleet</groupId>
+        <artifactId>cellfleet-executor</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

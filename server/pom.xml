@@ -10,12 +10,12 @@
   </parent>
 
   <artifactId>cellfleet-server</artifactId>
-  <description>HTTP, peer transport, S3 client, cell hosting and wiring.</description>
+  <description>HTTP, peer transport, S3 client and wiring.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.cellfleet</groupId>
-      <artifactId>cellfleet-api</artifactId>
+      <artifactId>cellfleet-executor</artifactId>
     </dependency>
     <dependency>
       <groupId>io.cellfleet</groupId>

@@ -7,8 +7,8 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Declares a cell type: a class with {@link Command} and {@link Query} methods and a constructor
- * that takes a {@link CellContext}.
+ * Declares a cell type: a class with {@link Command}, {@link Query} and {@link Handler} methods and
+ * a constructor that takes a {@link CellContext}.
  *
  * <p>The runtime creates a new instance for every request, so only what is written to a {@link
  * StoredValue} or {@link StoredMap} outlives a method call.

@@ -1,5 +1,8 @@
 package io.cellfleet.api;
 
+import java.time.Instant;
+import java.util.Optional;
+
 /**
  * A cell's access to the runtime. It and the state that it opens are valid for one request, on the
  * calling thread.
@@ -12,6 +15,9 @@ package io.cellfleet.api;
  * int}, {@code long}, {@code double}, {@code BigDecimal}, {@code UUID}, {@code Instant}, {@code
  * LocalDate}, {@code Duration} and enums. A record component may also be an {@code Optional}, a
  * {@code List} or a {@code Map} with string keys. No value is ever null.
+ *
+ * <p>Alarms, messages and deletion are writes: they commit or roll back with the command, and a
+ * query cannot make them.
  */
 public interface CellContext {
   /** Returns the id of this cell, which is unique within its type. */
@@ -27,4 +33,53 @@ public interface CellContext {
    *     order
    */
   <K, V> StoredMap<K, V> openMap(String name, Class<K> keyType, Class<V> valueType);
+
+  /**
+   * Returns the object store's date, in whole seconds, when this request entered the fleet. It is
+   * constant during a call, and may be a few seconds earlier than in the cell's previous call.
+   */
+  Instant getCurrentTime();
+
+  /**
+   * Sets the alarm {@code name}, replacing any with that name. It calls {@code method} of this cell
+   * once {@link #getCurrentTime} has reached {@code time}, rounded up to a whole second. An alarm
+   * is removed before its method runs, so the method can set it again.
+   *
+   * @throws InvalidArgumentException unless {@code name} has 1 to 256 bytes of UTF-8, and {@code
+   *     argument} satisfies its {@link Range} bounds and has at most 256 KiB of JSON
+   * @throws IllegalArgumentException unless {@code method} is a handler or command of this cell's
+   *     type
+   */
+  <C, A extends Record> void setAlarm(
+      String name, Instant time, MethodReference<C, A> method, A argument);
+
+  /** Sets an alarm that calls a method without a parameter. */
+  <C> void setAlarm(String name, Instant time, MethodReference.WithoutArgument<C> method);
+
+  /** Returns the time of the alarm {@code name}, if it is set. */
+  Optional<Instant> getAlarmTime(String name);
+
+  /** Removes the alarm {@code name}, and returns whether it was set. */
+  boolean cancelAlarm(String name);
+
+  /**
+   * Calls {@code method} of the cell {@code cellId} after this command has committed. The message
+   * takes effect exactly once, after this cell's earlier messages to the same cell. The method's
+   * result or rejection is discarded, so a receiver replies with a message of its own.
+   *
+   * @throws InvalidArgumentException unless {@code cellId} has 1 to 256 bytes of UTF-8, and {@code
+   *     argument} satisfies its {@link Range} bounds and has at most 256 KiB of JSON
+   * @throws IllegalArgumentException unless {@code method} is a handler or command of a loaded cell
+   *     type
+   */
+  <C, A extends Record> void sendMessage(String cellId, MethodReference<C, A> method, A argument);
+
+  /** Sends a message to a method without a parameter. */
+  <C> void sendMessage(String cellId, MethodReference.WithoutArgument<C> method);
+
+  /**
+   * Deletes all state and alarms of this cell, which then reads like a new one and can be written
+   * again. Its type, id and version remain, and the messages that it has sent are still delivered.
+   */
+  void deleteCell();
 }

@@ -1,8 +1,8 @@
 package io.cellfleet.cli;
 
+import io.cellfleet.executor.Application;
 import io.cellfleet.server.FleetNodeFactory;
 import io.cellfleet.server.NodeServer;
-import io.cellfleet.server.app.Application;
 import io.cellfleet.server.http.ApiCertificate;
 import io.cellfleet.server.warmup.WarmUp;
 import io.cellfleet.store.FaultSettings;

@@ -2,8 +2,8 @@ package io.cellfleet.cli;
 
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.config.Tuning;
+import io.cellfleet.executor.Application;
 import io.cellfleet.server.FleetNodeFactory;
-import io.cellfleet.server.app.Application;
 import io.cellfleet.server.s3.BucketLocation;
 import io.cellfleet.server.s3.S3ObjectStore;
 import java.io.IOException;

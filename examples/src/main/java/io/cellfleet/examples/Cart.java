@@ -3,14 +3,22 @@ package io.cellfleet.examples;
 import io.cellfleet.api.Cell;
 import io.cellfleet.api.CellContext;
 import io.cellfleet.api.Command;
+import io.cellfleet.api.Handler;
 import io.cellfleet.api.Query;
 import io.cellfleet.api.Range;
 import io.cellfleet.api.RejectionException;
 import io.cellfleet.api.StoredMap;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** A shopping cart, with one line per SKU. */
+/**
+ * A shopping cart, with one line per SKU.
+ *
+ * <p>A checkout asks the {@link Inventory} of each SKU for stock by message. If any of them has too
+ * little, the cart releases what the others have reserved.
+ */
 @Cell("cart")
 public final class Cart {
   public record Addition(String sku, @Range(min = 1) long quantity, Optional<String> note) {}
@@ -23,6 +31,16 @@ public final class Cart {
 
   public record Items(List<Item> items) {}
 
+  public record OrderId(String orderId) {}
+
+  public record Orders(List<Order> orders) {}
+
+  public record LineUpdate(String orderId, String sku, Order.LineState state) {}
+
+  public record Timeout(@Range(min = 0) int seconds) {}
+
+  public record Expiry(Optional<Instant> expiresAt) {}
+
   private record Line(long quantity, Optional<String> note) {
     static final Line EMPTY = new Line(0, Optional.empty());
 
@@ -31,9 +49,16 @@ public final class Cart {
     }
   }
 
+  private static final String EXPIRY_ALARM = "expiry";
+
+  /** An order is one value, which each reply rewrites. */
+  private static final int MAX_ORDER_LINES = 100;
+
+  private final CellContext context;
   private final StoredMap<String, Line> lines;
 
   public Cart(CellContext context) {
+    this.context = context;
     lines = context.openMap("lines", String.class, Line.class);
   }
 
@@ -62,5 +87,130 @@ public final class Cart {
   public Items listItems(Page page) {
     return new Items(
         page.scanEntries(lines).stream().map(entry -> entry.value().toItem(entry.key())).toList());
+  }
+
+  /** Moves every line to a new order, whose outcome {@link #getOrder} reports. */
+  @Command
+  public Order startCheckout(OrderId request) {
+    if (openOrders().containsKey(request.orderId())) {
+      throw new RejectionException("order_exists", "The cart has an order with this orderId");
+    }
+    if (lines.size() == 0) {
+      throw new RejectionException("cart_empty", "The cart has no items");
+    }
+    if (lines.size() > MAX_ORDER_LINES) {
+      throw new RejectionException(
+          "too_many_items",
+          "The cart has %d items, expected at most %d".formatted(lines.size(), MAX_ORDER_LINES));
+    }
+    List<Order.Line> orderLines = new ArrayList<>();
+    for (StoredMap.Entry<String, Line> entry : lines.scanFirst(MAX_ORDER_LINES)) {
+      var line = new Order.Line(entry.key(), entry.value().quantity(), Order.LineState.RESERVING);
+      context.sendMessage(
+          line.sku(), Inventory::reserveForOrder, createReservation(request.orderId(), line));
+      lines.remove(line.sku());
+      orderLines.add(line);
+    }
+    return saveOrder(Order.fromLines(request.orderId(), orderLines));
+  }
+
+  /** Receives the reply of an inventory. */
+  @Handler
+  public void updateOrderLine(LineUpdate update) {
+    List<Order.Line> orderLines =
+        new ArrayList<>(openOrders().get(update.orderId()).orElseThrow().lines());
+    orderLines.replaceAll(
+        line -> line.sku().equals(update.sku()) ? line.withState(update.state()) : line);
+    if (Order.containsState(orderLines, Order.LineState.UNAVAILABLE)) {
+      orderLines.replaceAll(line -> releaseIfReserved(update.orderId(), line));
+    }
+    saveOrder(Order.fromLines(update.orderId(), orderLines));
+  }
+
+  @Query
+  public Order getOrder(OrderId request) {
+    return openOrders()
+        .get(request.orderId())
+        .orElseThrow(() ->
+            new RejectionException("order_not_found", "The cart has no order with this orderId"));
+  }
+
+  @Query
+  public Orders listOrders(Page page) {
+    return new Orders(page.scanEntries(openOrders()).stream().map(StoredMap.Entry::value).toList());
+  }
+
+  /** Schedules the cart's deletion, replacing an earlier schedule. */
+  @Command
+  public Expiry setExpiry(Timeout timeout) {
+    context.setAlarm(
+        EXPIRY_ALARM, context.getCurrentTime().plusSeconds(timeout.seconds()), Cart::expireCart);
+    return getExpiry();
+  }
+
+  @Command
+  public void cancelExpiry() {
+    if (!context.cancelAlarm(EXPIRY_ALARM)) {
+      throw new RejectionException("expiry_not_set", "The cart has no expiry time");
+    }
+  }
+
+  @Query
+  public Expiry getExpiry() {
+    return new Expiry(context.getAlarmTime(EXPIRY_ALARM));
+  }
+
+  @Handler
+  public void expireCart() {
+    if (hasPendingOrder()) {
+      setExpiry(new Timeout(1));
+    } else {
+      context.deleteCell();
+    }
+  }
+
+  /** Deletes the items, the orders and the expiry time. */
+  @Command
+  public void deleteCart() {
+    if (hasPendingOrder()) {
+      throw new RejectionException("checkout_in_progress", "The cart has a pending order");
+    }
+    context.deleteCell();
+  }
+
+  /** Deleting a pending order would leak the stock that it still has to release. */
+  private boolean hasPendingOrder() {
+    return openPendingOrderIds().size() > 0;
+  }
+
+  private Order saveOrder(Order order) {
+    openOrders().put(order.orderId(), order);
+    if (order.status() == Order.Status.PENDING) {
+      openPendingOrderIds().put(order.orderId(), true);
+    } else {
+      openPendingOrderIds().remove(order.orderId());
+    }
+    return order;
+  }
+
+  private Order.Line releaseIfReserved(String orderId, Order.Line line) {
+    if (line.state() != Order.LineState.RESERVED) {
+      return line;
+    }
+    context.sendMessage(line.sku(), Inventory::releaseForOrder, createReservation(orderId, line));
+    return line.withState(Order.LineState.RELEASING);
+  }
+
+  private Inventory.Reservation createReservation(String orderId, Order.Line line) {
+    return new Inventory.Reservation(context.getCellId(), orderId, line.quantity());
+  }
+
+  /** Opened on demand, because most requests need only the lines. */
+  private StoredMap<String, Order> openOrders() {
+    return context.openMap("orders", String.class, Order.class);
+  }
+
+  private StoredMap<String, Boolean> openPendingOrderIds() {
+    return context.openMap("pendingOrderIds", String.class, Boolean.class);
   }
 }

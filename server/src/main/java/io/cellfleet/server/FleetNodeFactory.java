@@ -5,8 +5,8 @@ import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerTransport;
-import io.cellfleet.server.app.Application;
-import io.cellfleet.server.app.ApplicationExecutor;
+import io.cellfleet.executor.Application;
+import io.cellfleet.executor.ApplicationExecutor;
 import io.cellfleet.server.eventloop.FatalErrors;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.s3.S3ObjectStore;
@@ -48,7 +48,7 @@ public record FleetNodeFactory(
             });
     return new NodeServer.HostedNode(
         new FleetNode(configForPorts.apply(ports), environment),
-        application::findMethodKind,
+        application,
         () -> {
           executor.close();
           store.close();

@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.cellfleet.core.Node;
 import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.spi.PeerTransport;
+import io.cellfleet.executor.Application;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.http.AdminApi;
@@ -44,8 +45,8 @@ public final class NodeServer implements AutoCloseable {
         throws IOException;
   }
 
-  /** A node, the methods of its application, and the action that frees its resources. */
-  public record HostedNode(Node node, CellApi.MethodResolver methods, Runnable cleanup) {}
+  /** A node, its application, and the action that frees its resources. */
+  public record HostedNode(Node node, Application application, Runnable cleanup) {}
 
   /** From the start of shutdown. It leaves 10 s for the requests that were accepted last. */
   static final Duration DRAIN_DEADLINE = Duration.ofSeconds(26);
@@ -127,7 +128,7 @@ public final class NodeServer implements AutoCloseable {
     hosted = nodeFactory.createNode(loop, detector, new TcpPeerTransport(loop, detector), ports);
     metrics = metricsFuture.join();
     nodeFuture.complete(hosted.node());
-    cellApi.complete(new CellApi(hosted.node(), hosted.methods(), config.apiToken()));
+    cellApi.complete(new CellApi(hosted.node(), hosted.application(), loop, config.apiToken()));
   }
 
   public InetSocketAddress getCellAddress() {

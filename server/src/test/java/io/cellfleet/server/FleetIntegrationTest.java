@@ -7,7 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.config.Tuning;
 import io.cellfleet.examples.Inventory;
-import io.cellfleet.server.app.Application;
+import io.cellfleet.executor.Application;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.http.BearerToken;
 import io.cellfleet.server.s3.BucketLocation;

@@ -186,7 +186,7 @@ final class NodeServerTest {
 
   private NodeServer.HostedNode hostNode(NodeEventLoop eventLoop) {
     loop = eventLoop;
-    return new NodeServer.HostedNode(node, FakeNode::findMethodKind, () -> {});
+    return new NodeServer.HostedNode(node, FakeNode.APPLICATION, () -> {});
   }
 
   private static ServerConfig createConfig(InetSocketAddress cell, InetSocketAddress admin) {

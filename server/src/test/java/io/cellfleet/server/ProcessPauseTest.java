@@ -118,7 +118,7 @@ final class ProcessPauseTest {
       NodeServer.NodeFactory factory =
           (_, _, _, ports) -> {
             node.peerAddress = createPeerAddress(ports.peerPort());
-            return new NodeServer.HostedNode(node, FakeNode::findMethodKind, () -> {});
+            return new NodeServer.HostedNode(node, FakeNode.APPLICATION, () -> {});
           };
       var config = TestConfigs.createServerConfig(BearerToken.NONE, Duration.ZERO, THRESHOLD);
       try (var server = NodeServer.bind(config, factory)) {

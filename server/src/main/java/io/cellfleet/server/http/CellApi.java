@@ -3,13 +3,18 @@ package io.cellfleet.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Splitter;
-import com.google.common.base.Utf8;
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.Node;
 import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
-import io.cellfleet.server.app.MethodKind;
+import io.cellfleet.core.proto.NodeDescription;
+import io.cellfleet.core.spi.Scheduler;
+import io.cellfleet.executor.Application;
+import io.cellfleet.executor.CellMethod;
+import io.cellfleet.executor.MethodKind;
+import io.cellfleet.executor.Names;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
@@ -17,20 +22,20 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import tools.jackson.databind.json.JsonMapper;
 
-/** Translates {@code /v1/cells/{type}/{id}/{method}} to and from the node's messages. */
+/**
+ * Translates {@code /v1/cells/{type}/{id}/{method}} to and from the node's messages, and tells
+ * clients which methods and owners exist.
+ */
 public final class CellApi implements HttpApi {
-  /** Tells commands from queries. */
-  @FunctionalInterface
-  public interface MethodResolver {
-    Optional<MethodKind> findMethodKind(String type, String method);
-  }
-
   private static final String PATH_PREFIX = "/v1/cells/";
   private static final Splitter SEGMENT_SPLITTER = Splitter.on('/');
-  private static final int MAX_ID_BYTES = 256;
+
   private static final int MAX_IDEMPOTENCY_KEY_BYTES = 256;
 
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
@@ -40,12 +45,16 @@ public final class CellApi implements HttpApi {
   private static final AsciiString CELL_HANDOFF = AsciiString.cached("Cell-Handoff");
 
   private final Node node;
-  private final MethodResolver methods;
+  private final Application application;
+  private final Supplier<byte[]> openApiJson;
+  private final Scheduler scheduler;
   private final BearerToken token;
 
-  public CellApi(Node node, MethodResolver methods, BearerToken token) {
+  public CellApi(Node node, Application application, Scheduler scheduler, BearerToken token) {
     this.node = node;
-    this.methods = methods;
+    this.application = application;
+    this.openApiJson = Suppliers.memoize(() -> OpenApiDocument.encodeDocument(application));
+    this.scheduler = scheduler;
     this.token = token;
   }
 
@@ -55,6 +64,37 @@ public final class CellApi implements HttpApi {
       return BearerToken.UNAUTHORIZED;
     }
     var target = RequestTarget.parse(request.uri());
+    if (target.path().equals("/v1/routes")) {
+      return routeGet(request, target, _ -> listRoutes());
+    }
+    if (target.path().equals("/v1/openapi.json")) {
+      return routeGet(request, target, _ -> encodeInBackground(openApiJson));
+    }
+    return routeCell(request, target);
+  }
+
+  private static Route routeGet(
+      HttpRequest request, RequestTarget target, Route.Endpoint endpoint) {
+    return request.method().equals(HttpMethod.GET)
+        ? endpoint
+        : Problem.forWrongMethod(target.path(), request.method(), HttpMethod.GET);
+  }
+
+  private CompletableFuture<FullHttpResponse> listRoutes() {
+    record NodeRoutes(String nodeId, String url, List<String> shards) {}
+    List<NodeRoutes> nodes =
+        node.listRoutes().stream()
+            .map(owner -> new NodeRoutes(owner.nodeId(), owner.cellUrl(), owner.shards()))
+            .toList();
+    return encodeInBackground(() -> JsonMapper.shared().writeValueAsBytes(Map.of("nodes", nodes)));
+  }
+
+  private CompletableFuture<FullHttpResponse> encodeInBackground(Supplier<byte[]> json) {
+    return scheduler.compute(
+        () -> Responses.createJson(HttpResponseStatus.OK, Unpooled.wrappedBuffer(json.get())));
+  }
+
+  private Route routeCell(HttpRequest request, RequestTarget target) {
     List<String> segments =
         target.path().startsWith(PATH_PREFIX)
             ? SEGMENT_SPLITTER.splitToList(target.path().substring(PATH_PREFIX.length()))
@@ -77,12 +117,11 @@ public final class CellApi implements HttpApi {
           "invalid_path",
           "Expected a path of percent-encoded UTF-8: " + e.getMessage());
     }
-    int idBytes = Utf8.encodedLength(cellRequest.getId());
-    if (idBytes == 0 || idBytes > MAX_ID_BYTES) {
+    try {
+      Names.checkId("cell id", cellRequest.getId());
+    } catch (IllegalArgumentException e) {
       return new Problem(
-          HttpResponseStatus.BAD_REQUEST,
-          "invalid_id",
-          "The cell id has %d bytes, expected 1 to %d".formatted(idBytes, MAX_ID_BYTES));
+          HttpResponseStatus.BAD_REQUEST, "invalid_id", String.valueOf(e.getMessage()));
     }
     return routeMethod(request, cellRequest, target.query());
   }
@@ -90,12 +129,22 @@ public final class CellApi implements HttpApi {
   private Route routeMethod(HttpRequest request, CellRequest.Builder cellRequest, String query) {
     String type = cellRequest.getType();
     String method = cellRequest.getMethod();
-    Optional<MethodKind> kind = methods.findMethodKind(type, method);
-    if (kind.isEmpty()) {
-      return new Problem(
-          HttpResponseStatus.NOT_FOUND,
-          "unknown_method",
-          "The application has no cell type '%s' with a method '%s'".formatted(type, method));
+    Optional<MethodKind> kind = application.findMethod(type, method).map(CellMethod::getKind);
+    if (kind.isEmpty() || kind.get() == MethodKind.HANDLER) {
+      return (Route.Endpoint)
+          _ ->
+              node.describeFleet()
+                  .thenApply(fleet ->
+                      describeUnknownMethod(
+                              type,
+                              method,
+                              kind.isEmpty()
+                                  && fleet.stream()
+                                          .map(NodeDescription::getAppVersion)
+                                          .distinct()
+                                          .count()
+                                      > 1)
+                          .toResponse());
     }
     boolean isCommand = kind.get() == MethodKind.COMMAND;
     HttpMethod allowed = isCommand ? HttpMethod.POST : HttpMethod.GET;
@@ -105,6 +154,18 @@ public final class CellApi implements HttpApi {
     return isCommand
         ? routeCommand(request, cellRequest)
         : (Route.Endpoint) _ -> callCell(cellRequest, ByteString.copyFrom(query, ISO_8859_1));
+  }
+
+  private static Problem describeUnknownMethod(String type, String method, boolean retryable) {
+    String detail =
+        "The application has no cell type '%s' with a command or query '%s'"
+            .formatted(type, method);
+    return retryable
+        ? new Problem(
+            HttpResponseStatus.SERVICE_UNAVAILABLE,
+            "method_unavailable",
+            detail + " on this node, but other nodes run another version")
+        : new Problem(HttpResponseStatus.NOT_FOUND, "unknown_method", detail);
   }
 
   private Route routeCommand(HttpRequest request, CellRequest.Builder cellRequest) {

@@ -1,7 +1,7 @@
 package io.cellfleet.server.warmup;
 
 import io.cellfleet.core.proto.CellRequest;
-import io.cellfleet.server.app.Application;
+import io.cellfleet.executor.Application;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;

@@ -4,10 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.config.Tuning;
+import io.cellfleet.executor.Application;
 import io.cellfleet.server.FleetNodeFactory;
 import io.cellfleet.server.NodeServer;
 import io.cellfleet.server.ServerConfig;
-import io.cellfleet.server.app.Application;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.http.BearerToken;
 import io.cellfleet.server.s3.BucketLocation;

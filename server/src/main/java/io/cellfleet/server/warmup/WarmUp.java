@@ -2,7 +2,7 @@ package io.cellfleet.server.warmup;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.cellfleet.server.app.Application;
+import io.cellfleet.executor.Application;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

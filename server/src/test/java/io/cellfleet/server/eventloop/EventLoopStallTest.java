@@ -35,7 +35,7 @@ final class EventLoopStallTest {
   @Test
   void dropsSecondClientRequest() throws IOException {
     node.clientHandler = _ -> pauseAndReturn(FakeNode.createReply(ByteString.EMPTY));
-    var api = new CellApi(node, FakeNode::findMethodKind, BearerToken.NONE);
+    var api = new CellApi(node, FakeNode.APPLICATION, loop, BearerToken.NONE);
     var server =
         new HttpServer(loop, detector, ANY_PORT, null, api, HttpLimits.DEFAULT, (_, _, _) -> {});
 

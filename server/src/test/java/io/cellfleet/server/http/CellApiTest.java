@@ -144,4 +144,36 @@ final class CellApiTest extends HttpServerFixture {
 
     assertProblem(fetchResponse(COMMAND, "{}"), 504, "internal_error");
   }
+
+  @Test
+  void hidesHandlerFromClients() throws IOException {
+    assertProblem(fetchResponse("POST /v1/cells/cart/c1/expire", "{}"), 404, "unknown_method");
+    assertThat(node.clientRequests).isEmpty();
+  }
+
+  @Test
+  void listsRoutes() throws IOException {
+    assertThat(fetchResponse("GET /v1/routes", "").body().replace('"', '\''))
+        .isEqualTo("{'nodes':[{'nodeId':'n1','url':'http://n1:8080','shards':['s0','s10']}]}");
+    assertProblem(fetchResponse("POST /v1/routes", ""), 405, "method_not_allowed");
+  }
+
+  @Test
+  void describesCommandsAndQueriesInOpenApi() throws IOException {
+    var document = fetchResponse("GET /v1/openapi.json", "").parseJson();
+    var paths = document.get("paths");
+
+    assertThat(paths.propertyNames())
+        .containsExactly("/v1/cells/cart/{id}/add", "/v1/cells/cart/{id}/get");
+    assertThat(
+            paths.get("/v1/cells/cart/{id}/get").at("/get/parameters").findValuesAsString("name"))
+        .containsExactly("sku", "quantity");
+    assertThat(document.at("/components/schemas/CartItem").toString().replace('"', '\''))
+        .isEqualTo(
+            "{'properties':{'quantity':{'format':'int32','minimum':1,'type':'integer'},"
+                + "'sku':{'type':'string'}},'required':['sku'],'type':'object'}");
+    assertThat(document.findValuesAsString("$ref"))
+        .isNotEmpty()
+        .allMatch(reference -> document.at(reference.substring(1)).isObject());
+  }
 }

@@ -38,7 +38,7 @@ abstract class HttpServerFixture {
             TestConfigs.createPauseDetector(loop),
             RawHttpClient.ANY_PORT,
             certificate,
-            new CellApi(node, FakeNode::findMethodKind, token),
+            new CellApi(node, FakeNode.APPLICATION, loop, token),
             limits,
             (_, _, _) -> {});
   }

@@ -3,6 +3,12 @@ package io.cellfleet.server.testing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.api.Cell;
+import io.cellfleet.api.CellContext;
+import io.cellfleet.api.Command;
+import io.cellfleet.api.Handler;
+import io.cellfleet.api.Query;
+import io.cellfleet.api.Range;
 import io.cellfleet.core.Node;
 import io.cellfleet.core.NodeReport;
 import io.cellfleet.core.OwnerRoutes;
@@ -11,7 +17,7 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.spi.PeerAddress;
-import io.cellfleet.server.app.MethodKind;
+import io.cellfleet.executor.Application;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +28,8 @@ import java.util.function.Function;
 
 /** Records its requests and, by default, echoes them. Its fields may be used from any thread. */
 public final class FakeNode implements Node {
+  public static final Application APPLICATION = Application.fromClasses(List.of(Cart.class));
+
   public final Queue<CellRequest> clientRequests = new ConcurrentLinkedQueue<>();
   public final Queue<ByteString> peerRequests = new ConcurrentLinkedQueue<>();
   public final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -40,10 +48,21 @@ public final class FakeNode implements Node {
     return CellResponse.newBuilder().setReply(reply).build();
   }
 
-  /** The application has one type, {@code cart}, with the methods {@code add} and {@code get}. */
-  public static Optional<MethodKind> findMethodKind(String type, String method) {
-    var kinds = Map.of("cart.add", MethodKind.COMMAND, "cart.get", MethodKind.QUERY);
-    return Optional.ofNullable(kinds.get(type + "." + method));
+  /** Declares the routes of the cell API. The node never runs its methods. */
+  @Cell("cart")
+  record Cart(CellContext context) {
+    record Item(String sku, @Range(min = 1) Optional<Integer> quantity) {}
+
+    @Command
+    public void add(Item item) {}
+
+    @Query
+    public Item get(Item item) {
+      return item;
+    }
+
+    @Handler
+    public void expire() {}
   }
 
   @Override
@@ -88,7 +107,7 @@ public final class FakeNode implements Node {
 
   @Override
   public List<OwnerRoutes> listRoutes() {
-    return List.of();
+    return List.of(new OwnerRoutes("n1", "http://n1:8080", List.of("s0", "s10")));
   }
 
   @Override

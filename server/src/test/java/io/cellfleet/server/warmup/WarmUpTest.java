@@ -4,34 +4,28 @@ import static io.cellfleet.server.testing.RawHttpClient.ANY_PORT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.cellfleet.server.app.Application;
-import io.cellfleet.server.app.TestJars;
+import io.cellfleet.examples.Calendar;
+import io.cellfleet.examples.Cart;
+import io.cellfleet.examples.Inventory;
+import io.cellfleet.executor.Application;
 import io.cellfleet.store.FaultSettings;
 import io.cellfleet.store.LatencyDistribution;
 import io.cellfleet.store.LocalStore;
 import io.cellfleet.store.LocalStoreConfig;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 final class WarmUpTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final Duration UNLIMITED = Duration.ofDays(1);
 
-  private static Application application;
+  private final Application application =
+      Application.fromClasses(List.of(Calendar.class, Cart.class, Inventory.class));
 
   private final CompletableFuture<ThreadGroup> threadGroup = new CompletableFuture<>();
-
-  @BeforeAll
-  static void loadApplication(@TempDir Path directory) throws IOException {
-    application =
-        Application.load(List.of(TestJars.createJar(directory, "io.cellfleet.examples.")));
-  }
 
   @Test
   void runsCellCodeUntilClosedAndThenEndsEveryThread() {

@@ -1,0 +1,22 @@
+package io.cellfleet.api;
+
+import java.lang.annotation.Documented;
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/**
+ * Marks a command that alarms and messages can call and HTTP clients cannot. The method is public,
+ * takes one record or nothing, and returns nothing.
+ *
+ * <p>If it returns, its writes commit together with the consumption of the alarm or message, so it
+ * takes effect exactly once. If it throws {@link RejectionException}, its writes are rolled back
+ * and the alarm or message is consumed. If it throws anything else, it is retried with backoff.
+ *
+ * <p>Pending alarms and messages store the method's name, so keep the method while any exist.
+ */
+@Documented
+@Retention(RetentionPolicy.RUNTIME)
+@Target(ElementType.METHOD)
+public @interface Handler {}

@@ -1,0 +1,112 @@
+package io.cellfleet.executor;
+
+import io.cellfleet.api.Cell;
+import io.cellfleet.core.proto.CellRequest;
+import java.io.Serializable;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** The cell types that a node serves. Immutable and thread-safe. */
+public final class Application {
+  /** Few enough that repeated samples meet existing state as well as new cells. */
+  private static final int SAMPLE_CELL_COUNT = 64;
+
+  static final Application EMPTY = new Application(Map.of());
+
+  private final Map<String, CellType> types;
+
+  private Application(Map<String, CellType> types) {
+    this.types = new LinkedHashMap<>(types);
+  }
+
+  /**
+   * Loads every {@link Cell} class in {@code jars}, which share one class loader.
+   *
+   * @throws ApplicationLoadException if a JAR is unreadable, a cell class is invalid, or there is
+   *     none
+   */
+  public static Application load(List<Path> jars) {
+    List<Class<?>> cellClasses = ApplicationClassLoader.loadCellClasses(jars);
+    if (cellClasses.isEmpty()) {
+      throw new ApplicationLoadException("No class is annotated with @Cell in " + jars);
+    }
+    return fromClasses(cellClasses);
+  }
+
+  /**
+   * Uses classes that are already loaded, and so have no cancellation checks.
+   *
+   * @throws ApplicationLoadException if a cell class is invalid
+   */
+  public static Application fromClasses(List<Class<?>> cellClasses) {
+    Map<String, CellType> types = new TreeMap<>();
+    for (Class<?> cellClass : cellClasses) {
+      CellType type = CellType.fromClass(cellClass);
+      CellType duplicate = types.put(type.name(), type);
+      if (duplicate != null) {
+        throw new ApplicationLoadException(
+            "Cell type '%s' is declared by both %s and %s"
+                .formatted(type.name(), duplicate.cellClass().getName(), cellClass.getName()));
+      }
+    }
+    return new Application(types);
+  }
+
+  /** Returns the commands and queries, ordered by type and then by name. */
+  public List<CellMethod> listClientMethods() {
+    return types.values().stream()
+        .flatMap(type -> type.methods().values().stream())
+        .filter(method -> method.getKind() != MethodKind.HANDLER)
+        .toList();
+  }
+
+  /** Returns a method of any kind, or nothing if the type or the method is unknown. */
+  public Optional<CellMethod> findMethod(String type, String method) {
+    CellType cellType = types.get(type);
+    return Optional.ofNullable(cellType == null ? null : cellType.methods().get(method));
+  }
+
+  /**
+   * Returns the method that a method reference such as {@code Cart::addItem} names.
+   *
+   * @throws IllegalArgumentException if that is not a method of one of this application's types
+   */
+  public CellMethod resolveReference(Serializable reference) {
+    ReferencedMethod target = ReferencedMethod.of(reference);
+    return findMethod(getTypeName(target.cellClass()), target.name())
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "%s::%s is not annotated with @Command, @Query or @Handler"
+                    .formatted(target.cellClass().getName(), target.name())));
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if {@code cellClass} is not one of this application's.
+   */
+  public String getTypeName(Class<?> cellClass) {
+    for (CellType type : types.values()) {
+      if (type.cellClass() == cellClass) {
+        return type.name();
+      }
+    }
+    throw new IllegalArgumentException(
+        "%s is not the class of any of the loaded cell types %s"
+            .formatted(cellClass.getName(), types.keySet()));
+  }
+
+  /**
+   * Returns one synthetic request per command and query, for JVM warm-up on temporary state. Each
+   * call draws new ids and arguments. Cell code may reject them.
+   */
+  public List<CellRequest> createSampleRequests(RandomGenerator random) {
+    return listClientMethods().stream()
+        .map(method ->
+            method.createSampleRequest("sample-" + random.nextInt(SAMPLE_CELL_COUNT), random))
+        .toList();
+  }
+}

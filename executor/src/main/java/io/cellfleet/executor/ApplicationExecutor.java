@@ -1,0 +1,215 @@
+package io.cellfleet.executor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.RateLimiter;
+import io.cellfleet.api.InvalidArgumentException;
+import io.cellfleet.api.RejectionException;
+import io.cellfleet.core.proto.CellError;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.spi.CellExecutor;
+import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.spi.StateSnapshot;
+import io.cellfleet.core.state.Table;
+import io.cellfleet.core.state.Transaction;
+import java.net.URLEncoder;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs an application's cell code on worker threads, and quarantines cells that exceed a limit.
+ *
+ * <p>Invariant: every future completes on the event loop, in a later task than {@link #execute} and
+ * within a bounded number of watchdog ticks, whatever the cell code does. No application code runs
+ * on the event loop.
+ *
+ * <p>Owned by the event loop, except that any thread may call {@link #close}.
+ */
+public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ApplicationExecutor.class);
+  private static final RateLimiter STACK_TRACE_LIMITER = RateLimiter.create(1);
+  private static final int MAX_QUARANTINED_CELLS = 10_000;
+  private static final ExecutionResult CLOSED =
+      Failure.EXECUTOR_CLOSED.createResult("The node is shutting down");
+
+  private final TransactionRunner runner;
+  private final ScheduledExecutorService eventLoop;
+  private final ExecutionLimits limits;
+  private final Watchdog watchdog;
+  private final WorkerPool workers;
+  private final Cache<Invocation.CellKey, ExecutionResult> quarantine;
+  private boolean tickScheduled;
+  private volatile boolean closed;
+
+  /**
+   * Creates an executor that is called on, and completes on, the single-threaded {@code eventLoop}.
+   */
+  public ApplicationExecutor(Application application, ScheduledExecutorService eventLoop) {
+    this(application, eventLoop, ExecutionLimits.DEFAULT);
+  }
+
+  ApplicationExecutor(
+      Application application, ScheduledExecutorService eventLoop, ExecutionLimits limits) {
+    runner = new TransactionRunner(application, ApplicationExecutor::logException);
+    this.eventLoop = eventLoop;
+    this.limits = limits;
+    watchdog = new Watchdog(limits);
+    quarantine =
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(MAX_QUARANTINED_CELLS)
+            .expireAfterWrite(limits.quarantineDuration())
+            .build();
+    workers =
+        new WorkerPool(
+            eventLoop,
+            (invocation, result) -> submitTask(() -> finishInvocation(invocation, result)));
+  }
+
+  @Override
+  public CompletableFuture<ExecutionResult> execute(CellRequest request, StateSnapshot state) {
+    return submitInvocation(request, state, _ -> {});
+  }
+
+  @Override
+  public CompletableFuture<List<ExecutionResult>> executeCommands(
+      List<CellRequest> commands, Table state) {
+    var batch = new CommandBatch(runner, commands, state);
+    return submitInvocation(commands.getFirst(), state, batch::runLaterCommands)
+        .thenApply(batch::collectResults);
+  }
+
+  private CompletableFuture<ExecutionResult> submitInvocation(
+      CellRequest request, StateSnapshot state, Consumer<ExecutionResult> continuation) {
+    Invocation invocation = new Invocation(runner, request, state, continuation);
+    ExecutionResult refusal = findRefusal(invocation.getCell());
+    if (refusal != null) {
+      return refuseRequest(refusal);
+    }
+    watchdog.addInvocation(invocation);
+    workers.submitInvocation(invocation);
+    scheduleTick();
+    return invocation.getFuture();
+  }
+
+  private @Nullable ExecutionResult findRefusal(Invocation.CellKey cell) {
+    if (closed) {
+      return CLOSED;
+    }
+    if (watchdog.getPendingCount() >= limits.maxPendingCount()) {
+      return Failure.EXECUTOR_OVERLOADED.createResult(
+          "The node has reached its limit of %d pending invocations"
+              .formatted(limits.maxPendingCount()));
+    }
+    return quarantine.getIfPresent(cell);
+  }
+
+  private CompletableFuture<ExecutionResult> refuseRequest(ExecutionResult refusal) {
+    CompletableFuture<ExecutionResult> future = new CompletableFuture<>();
+    submitTask(() -> future.complete(refusal));
+    return future;
+  }
+
+  private void finishInvocation(Invocation invocation, ExecutionResult result) {
+    watchdog.removeInvocation(invocation);
+    workers.releaseInvocation(invocation);
+    completeInvocation(invocation, result);
+  }
+
+  private void abortInvocation(Invocation invocation, ExecutionResult result) {
+    // In this order, so that a batch cannot include a command that caught its cancellation.
+    completeInvocation(invocation, result);
+    invocation.cancelExecution();
+  }
+
+  /** The first result wins, so whatever an aborted invocation returns later is discarded. */
+  private void completeInvocation(Invocation invocation, ExecutionResult result) {
+    if (invocation.getFuture().isDone()) {
+      return;
+    }
+    // The quarantine comes first, because completion may submit the cell's next command.
+    if (result instanceof ExecutionResult.Failed(CellError error)
+        && Failure.requiresQuarantine(error)) {
+      quarantineCell(invocation, error);
+    }
+    invocation.getFuture().complete(result);
+  }
+
+  private void quarantineCell(Invocation failed, CellError cause) {
+    Invocation.CellKey cell = failed.getCell();
+    String detail =
+        "The cell is quarantined for %d s because %s"
+            .formatted(limits.quarantineDuration().toSeconds(), cause.getDetail());
+    LOGGER.warn("{}: type={} id={}", detail, cell.type(), URLEncoder.encode(cell.id(), UTF_8));
+    ExecutionResult refusal = Failure.CELL_QUARANTINED.createResult(detail);
+    quarantine.put(cell, refusal);
+    for (Invocation invocation : watchdog.listInvocations()) {
+      if (!invocation.equals(failed) && invocation.getCell().equals(cell)) {
+        abortInvocation(invocation, refusal);
+      }
+    }
+  }
+
+  /** Each tick schedules the next, so ticks never accumulate during a pause or run while idle. */
+  private void scheduleTick() {
+    if (!tickScheduled && !closed && watchdog.getPendingCount() > 0) {
+      tickScheduled = true;
+      var _ =
+          eventLoop.schedule(this::runTick, Watchdog.TICK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void runTick() {
+    tickScheduled = false;
+    scheduleTick();
+    Watchdog.Report report = watchdog.countTick();
+    report.violations().forEach(this::abortInvocation);
+    report.unresponsiveCells().forEach(this::extendQuarantine);
+    workers.resizePool(report.slowCount());
+  }
+
+  /** Prevents a cell that ignores cancellation from taking more workers after each quarantine. */
+  private void extendQuarantine(Invocation.CellKey cell) {
+    ExecutionResult refusal = quarantine.getIfPresent(cell);
+    if (refusal != null) {
+      quarantine.put(cell, refusal);
+    }
+  }
+
+  private static void logException(CellRequest request, Throwable thrown) {
+    boolean expected =
+        thrown instanceof RejectionException
+            || thrown instanceof InvalidArgumentException
+            || thrown instanceof InvocationAbortedError
+            || thrown instanceof Transaction.LimitExceededError;
+    if (!expected && STACK_TRACE_LIMITER.tryAcquire()) {
+      LOGGER.warn("Cell method {} threw", TransactionRunner.formatMethod(request), thrown);
+    }
+  }
+
+  private void submitTask(Runnable task) {
+    try {
+      eventLoop.execute(task);
+    } catch (RejectedExecutionException e) {
+      LOGGER.debug("Discarded a completion because the event loop has stopped", e);
+    }
+  }
+
+  /** Stops the workers and fails the pending invocations. Call it before the event loop stops. */
+  @Override
+  public void close() {
+    closed = true;
+    submitTask(() ->
+        watchdog.listInvocations().forEach(invocation -> abortInvocation(invocation, CLOSED)));
+    workers.stopWorkers();
+  }
+}

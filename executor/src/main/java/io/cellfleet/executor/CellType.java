@@ -1,0 +1,95 @@
+package io.cellfleet.executor;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.cellfleet.api.Cell;
+import io.cellfleet.api.CellContext;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.state.CellState;
+import io.cellfleet.core.state.Transaction;
+import io.cellfleet.executor.codec.Handles;
+import java.lang.invoke.MethodHandle;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** A validated {@link Cell} class and its methods, in name order. Immutable. */
+record CellType(String name, Class<?> cellClass, Map<String, CellMethod> methods) {
+  /** Throws {@link ApplicationLoadException} if {@code cellClass} is not a valid cell class. */
+  static CellType fromClass(Class<?> cellClass) {
+    try {
+      checkArgument(cellClass.isAnnotationPresent(Cell.class), "expected the annotation @Cell");
+      String name = cellClass.getAnnotation(Cell.class).value();
+      Names.checkName(name);
+      MethodHandle constructor = findConstructor(cellClass);
+      checkConstructorRuns(constructor);
+      checkStaticFields(cellClass);
+      return new CellType(name, cellClass, findMethods(name, cellClass, constructor));
+    } catch (IllegalArgumentException e) {
+      throw new ApplicationLoadException(
+          "Invalid cell class %s: %s".formatted(cellClass.getName(), e.getMessage()), e);
+    }
+  }
+
+  private static MethodHandle findConstructor(Class<?> cellClass) {
+    checkArgument(!Modifier.isAbstract(cellClass.getModifiers()), "expected a concrete class");
+    try {
+      return Handles.createHandle(cellClass.getDeclaredConstructor(CellContext.class));
+    } catch (NoSuchMethodException e) {
+      throw new IllegalArgumentException(
+          "expected a constructor whose only parameter is a CellContext", e);
+    }
+  }
+
+  /** Finds invalid state names and types at start-up instead of at the first request. */
+  private static void checkConstructorRuns(MethodHandle constructor) {
+    try {
+      var _ =
+          constructor.invoke(
+              new TransactionContext(
+                  Application.EMPTY,
+                  CellRequest.newBuilder().setId("sample-0").build(),
+                  new Transaction(CellState.EMPTY.data())));
+    } catch (Throwable e) {
+      throw new IllegalArgumentException("the constructor threw " + e, e);
+    }
+  }
+
+  private static void checkStaticFields(Class<?> cellClass) {
+    for (Field field : cellClass.getDeclaredFields()) {
+      int modifiers = field.getModifiers();
+      checkArgument(
+          field.isSynthetic() || !Modifier.isStatic(modifiers) || Modifier.isFinal(modifiers),
+          "static field %s is not final; keep state in a StoredValue or StoredMap",
+          field.getName());
+    }
+  }
+
+  private static Map<String, CellMethod> findMethods(
+      String typeName, Class<?> cellClass, MethodHandle constructor) {
+    // Non-public methods are included so that an annotation on one is reported, not ignored.
+    Set<Method> candidates = new HashSet<>(List.of(cellClass.getMethods()));
+    candidates.addAll(List.of(cellClass.getDeclaredMethods()));
+    candidates.removeIf(method -> !CellMethod.isAnnotated(method));
+    checkArgument(
+        !candidates.isEmpty(), "expected at least one @Command, @Query or @Handler method");
+    Map<String, CellMethod> methods = new TreeMap<>();
+    for (Method method : candidates) {
+      try {
+        checkArgument(!methods.containsKey(method.getName()), "cell methods cannot be overloaded");
+        methods.put(method.getName(), new CellMethod(typeName, method, constructor));
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            "method %s: %s".formatted(method.getName(), e.getMessage()), e);
+      }
+    }
+    return Collections.unmodifiableMap(new LinkedHashMap<>(methods));
+  }
+}

@@ -1,0 +1,62 @@
+package io.cellfleet.executor;
+
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.state.Table;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+
+/**
+ * Runs a cell's further commands on the worker that has just run the first.
+ *
+ * <p>Invariant: only the first result can be a failure. A later command that fails, or that the
+ * {@link Watchdog} finds slow, ends the batch and runs again as the first of the next, where it has
+ * the full limits and can quarantine the cell.
+ */
+final class CommandBatch {
+  /** No further command starts after this time. */
+  private static final Duration MAX_DURATION = Duration.ofMillis(2);
+
+  private final TransactionRunner runner;
+  private final List<CellRequest> commands;
+  private final Table initialState;
+
+  /** Appended to by the worker, and read by the event loop, possibly before the batch has ended. */
+  private final Queue<ExecutionResult> laterResults = new ConcurrentLinkedQueue<>();
+
+  CommandBatch(TransactionRunner runner, List<CellRequest> commands, Table initialState) {
+    this.runner = runner;
+    this.commands = commands;
+    this.initialState = initialState;
+  }
+
+  void runLaterCommands(ExecutionResult firstResult) {
+    if (commands.size() == 1 || firstResult instanceof ExecutionResult.Failed) {
+      return;
+    }
+    long startNanos = System.nanoTime();
+    Table state = initialState;
+    ExecutionResult result = firstResult;
+    for (CellRequest command : commands.subList(1, commands.size())) {
+      state = state.applyResult(result);
+      result = runner.runTransaction(command, state);
+      if (result instanceof ExecutionResult.Failed) {
+        return;
+      }
+      laterResults.add(result);
+      if (System.nanoTime() - startNanos > MAX_DURATION.toNanos()) {
+        return;
+      }
+    }
+  }
+
+  /** Returns the results of the commands that have finished. */
+  List<ExecutionResult> collectResults(ExecutionResult firstResult) {
+    return firstResult instanceof ExecutionResult.Failed || laterResults.isEmpty()
+        ? List.of(firstResult)
+        : Stream.concat(Stream.of(firstResult), laterResults.stream()).toList();
+  }
+}

@@ -1,0 +1,28 @@
+package io.cellfleet.executor;
+
+import java.time.Duration;
+
+/**
+ * The resources that cell code may use.
+ *
+ * @param runTimeout how long one invocation may run, counted in watchdog ticks
+ * @param queueTimeout how long one invocation may wait for a worker, counted in watchdog ticks
+ * @param quarantineDuration how long a cell is refused after it exceeded a limit
+ * @param maxAllocatedBytes how much one invocation may allocate, garbage included
+ * @param maxPendingCount how many invocations may be queued or running
+ */
+record ExecutionLimits(
+    Duration runTimeout,
+    Duration queueTimeout,
+    Duration quarantineDuration,
+    long maxAllocatedBytes,
+    int maxPendingCount) {
+  /** The two timeouts together stay below the 10 s request deadline. */
+  static final ExecutionLimits DEFAULT =
+      new ExecutionLimits(
+          Duration.ofSeconds(3),
+          Duration.ofSeconds(4),
+          Duration.ofSeconds(30),
+          Math.max(256 << 20, Runtime.getRuntime().maxMemory() / 4),
+          32_768);
+}

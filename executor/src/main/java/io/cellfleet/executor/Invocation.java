@@ -1,0 +1,115 @@
+package io.cellfleet.executor;
+
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.spi.StateSnapshot;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request on its way from the event loop to a worker and back.
+ *
+ * <p>Invariant: a cancellation reaches a worker only while it runs this invocation. The monitor
+ * guards {@code worker} and {@code cancelled}, and is never held while cell code runs.
+ */
+final class Invocation {
+  /** The identity of a cell. */
+  record CellKey(String type, String id) {}
+
+  private final CellKey cell;
+  private final TransactionRunner runner;
+  private final CellRequest request;
+  private final StateSnapshot state;
+  private final CompletableFuture<ExecutionResult> future = new CompletableFuture<>();
+
+  /**
+   * Runs on the worker after this invocation's method. Cancelling it does not change the result.
+   */
+  private final Consumer<ExecutionResult> continuation;
+
+  private volatile @Nullable ExecutionResult methodResult;
+  private @Nullable WorkerThread worker;
+  private boolean cancelled;
+
+  Invocation(
+      TransactionRunner runner,
+      CellRequest request,
+      StateSnapshot state,
+      Consumer<ExecutionResult> continuation) {
+    this.continuation = continuation;
+    cell = new CellKey(request.getType(), request.getId());
+    this.runner = runner;
+    this.request = request;
+    this.state = state;
+  }
+
+  CellKey getCell() {
+    return cell;
+  }
+
+  boolean isCommand() {
+    return request.getCommand();
+  }
+
+  String formatMethod() {
+    return TransactionRunner.formatMethod(request);
+  }
+
+  /** Returns the future of the result, which only the event loop completes. */
+  CompletableFuture<ExecutionResult> getFuture() {
+    return future;
+  }
+
+  /** Returns the method's result, which is known before the continuation starts. */
+  Optional<ExecutionResult> getMethodResult() {
+    return Optional.ofNullable(methodResult);
+  }
+
+  /** Runs the cell code on the calling {@link WorkerThread}, unless it has been cancelled. */
+  ExecutionResult runOnWorker() {
+    try {
+      attachWorker();
+      ExecutionResult result = runner.runTransaction(request, state);
+      methodResult = result;
+      continuation.accept(result);
+      return result;
+    } catch (Throwable thrown) {
+      // Describing an application's exception runs application code, which can throw again.
+      return getMethodResult()
+          .orElseGet(() ->
+              Failure.CELL_EXCEPTION.createResult(
+                  formatMethod() + " threw " + thrown.getClass().getName()));
+    } finally {
+      detachWorker();
+    }
+  }
+
+  private synchronized void attachWorker() {
+    if (cancelled) {
+      throw new InvocationAbortedError();
+    }
+    worker = (WorkerThread) Thread.currentThread();
+  }
+
+  private synchronized void detachWorker() {
+    if (worker != null) {
+      worker.clearCancellation();
+      worker = null;
+    }
+  }
+
+  /** Returns the thread that is running the cell code, or null before and after. */
+  synchronized @Nullable WorkerThread getWorker() {
+    return worker;
+  }
+
+  /** Prevents the cell code from starting, or interrupts it and aborts it at its next check. */
+  synchronized void cancelExecution() {
+    cancelled = true;
+    if (worker != null) {
+      worker.requestCancellation();
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.cellfleet.executor;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.Serializable;
+import java.lang.invoke.MethodType;
+import java.lang.invoke.SerializedLambda;
+import java.lang.reflect.Method;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** The two parts of a method reference such as {@code Cart::addItem}. */
+record ReferencedMethod(Class<?> cellClass, String name) {
+  private static final String EXPECTED_REFERENCE =
+      "Expected a method reference of the form CellClass::method, got a lambda or another object";
+
+  /** Each method reference expression has a class of its own, so it is analyzed once. */
+  private static final ClassValue<AtomicReference<ReferencedMethod>> CACHE =
+      new ClassValue<>() {
+        @Override
+        protected AtomicReference<ReferencedMethod> computeValue(Class<?> type) {
+          return new AtomicReference<>();
+        }
+      };
+
+  static ReferencedMethod of(Serializable reference) {
+    return CACHE
+        .get(reference.getClass())
+        .updateAndGet(cached -> cached == null ? analyzeReference(reference) : cached);
+  }
+
+  private static ReferencedMethod analyzeReference(Serializable reference) {
+    SerializedLambda lambda;
+    try {
+      Method writeReplace = reference.getClass().getDeclaredMethod("writeReplace");
+      writeReplace.setAccessible(true);
+      lambda = (SerializedLambda) writeReplace.invoke(reference);
+    } catch (ReflectiveOperationException | ClassCastException e) {
+      throw new IllegalArgumentException(EXPECTED_REFERENCE, e);
+    }
+    checkArgument(!lambda.getImplMethodName().startsWith("lambda$"), EXPECTED_REFERENCE);
+    // The receiver's type, because the declaring class of an inherited method is not the cell
+    // class.
+    MethodType type =
+        MethodType.fromMethodDescriptorString(
+            lambda.getInstantiatedMethodType(), reference.getClass().getClassLoader());
+    return new ReferencedMethod(type.parameterType(0), lambda.getImplMethodName());
+  }
+}

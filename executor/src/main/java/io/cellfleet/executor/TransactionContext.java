@@ -1,0 +1,150 @@
+package io.cellfleet.executor;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkNotNull;
+
+import com.google.common.primitives.Primitives;
+import com.google.protobuf.ByteString;
+import io.cellfleet.api.CellContext;
+import io.cellfleet.api.MethodReference;
+import io.cellfleet.api.StoredMap;
+import io.cellfleet.api.StoredValue;
+import io.cellfleet.core.proto.Alarm;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.OutboxEntry;
+import io.cellfleet.core.state.Alarms;
+import io.cellfleet.core.state.Outbox;
+import io.cellfleet.core.state.Transaction;
+import io.cellfleet.executor.codec.ValueCodec;
+import java.io.Serializable;
+import java.time.Instant;
+import java.util.Optional;
+
+/** The cell API over one {@link Transaction}, owned by the same thread. */
+final class TransactionContext implements CellContext {
+  private final Application application;
+  private final CellRequest request;
+  private final Transaction transaction;
+
+  TransactionContext(Application application, CellRequest request, Transaction transaction) {
+    this.application = application;
+    this.request = request;
+    this.transaction = transaction;
+  }
+
+  @Override
+  public String getCellId() {
+    return request.getId();
+  }
+
+  @Override
+  public <T> StoredValue<T> openValue(String name, Class<T> type, T defaultValue) {
+    checkNotNull(defaultValue, "The defaultValue of state '%s' is null", name);
+    ByteString key = StateKeys.createValueKey(name);
+    ValueCodec<T> codec = new ValueCodec<>(type);
+    return new StoredValue<>() {
+      @Override
+      public T get() {
+        ByteString json = transaction.readKey(key);
+        return json == null ? defaultValue : codec.decodeValue(json, name);
+      }
+
+      @Override
+      public void set(T value) {
+        transaction.writeKey(key, codec.encodeValue(value, transaction.readKey(key)));
+      }
+
+      @Override
+      public void clear() {
+        transaction.deleteKey(key);
+      }
+    };
+  }
+
+  @Override
+  public <K, V> StoredMap<K, V> openMap(String name, Class<K> keyType, Class<V> valueType) {
+    return new TransactionMap<>(transaction, name, Primitives.wrap(keyType), valueType);
+  }
+
+  @Override
+  public Instant getCurrentTime() {
+    return Instant.ofEpochSecond(request.getDateSeconds());
+  }
+
+  @Override
+  public <C, A extends Record> void setAlarm(
+      String name, Instant time, MethodReference<C, A> method, A argument) {
+    storeAlarm(name, time, resolveTarget(method), argument);
+  }
+
+  @Override
+  public <C> void setAlarm(String name, Instant time, MethodReference.WithoutArgument<C> method) {
+    storeAlarm(name, time, resolveTarget(method), new Empty());
+  }
+
+  private void storeAlarm(String name, Instant time, CellMethod target, Record argument) {
+    Names.checkId("alarm name", name);
+    checkArgument(
+        target.getTypeName().equals(request.getType()),
+        "An alarm of a cell of type '%s' cannot call %s; send a message from a handler instead",
+        request.getType(),
+        target);
+    long dateSeconds = time.getEpochSecond() + (time.getNano() == 0 ? 0 : 1);
+    Alarms.setAlarm(
+        transaction,
+        Alarm.newBuilder()
+            .setName(name)
+            .setDateSeconds(Math.min(dateSeconds, Instant.MAX.getEpochSecond()))
+            .setMethod(target.getName())
+            .setArgument(target.encodeStoredArgument(argument))
+            .build());
+  }
+
+  @Override
+  public Optional<Instant> getAlarmTime(String name) {
+    return Alarms.findAlarm(transaction, name)
+        .map(alarm -> Instant.ofEpochSecond(alarm.getDateSeconds()));
+  }
+
+  @Override
+  public boolean cancelAlarm(String name) {
+    return Alarms.cancelAlarm(transaction, name);
+  }
+
+  @Override
+  public <C, A extends Record> void sendMessage(
+      String cellId, MethodReference<C, A> method, A argument) {
+    storeMessage(cellId, resolveTarget(method), argument);
+  }
+
+  @Override
+  public <C> void sendMessage(String cellId, MethodReference.WithoutArgument<C> method) {
+    storeMessage(cellId, resolveTarget(method), new Empty());
+  }
+
+  private void storeMessage(String cellId, CellMethod target, Record argument) {
+    Names.checkId("id of the receiving " + target.getTypeName() + " cell", cellId);
+    Outbox.addMessage(
+        transaction,
+        OutboxEntry.newBuilder()
+            .setType(target.getTypeName())
+            .setId(cellId)
+            .setMethod(target.getName())
+            .setArgument(target.encodeStoredArgument(argument)));
+  }
+
+  private CellMethod resolveTarget(Serializable reference) {
+    transaction.checkWritable();
+    CellMethod target = application.resolveReference(reference);
+    checkArgument(
+        target.getKind() != MethodKind.QUERY,
+        "%s is a @Query; an alarm or message must call a @Handler or @Command",
+        target);
+    return target;
+  }
+
+  @Override
+  public void deleteCell() {
+    transaction.deleteCell();
+  }
+}

@@ -1,0 +1,125 @@
+package io.cellfleet.executor;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkNotNull;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.api.StoredMap;
+import io.cellfleet.core.state.Transaction;
+import io.cellfleet.executor.codec.ValueCodec;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stored map over one {@link Transaction}, owned by the same thread.
+ *
+ * <p>Invariant: the size key holds the number of entry keys, and is absent when there are none.
+ */
+final class TransactionMap<K, V> implements StoredMap<K, V> {
+  private final Transaction transaction;
+  private final String name;
+  private final Class<K> keyType;
+  private final StateKeys.KeyFormat keyFormat;
+  private final ByteString entryPrefix;
+  private final ValueCodec<V> codec;
+
+  TransactionMap(Transaction transaction, String name, Class<K> keyType, Class<V> valueType) {
+    this.transaction = transaction;
+    this.name = name;
+    this.keyType = keyType;
+    keyFormat = StateKeys.KeyFormat.forType(keyType);
+    entryPrefix = keyFormat.createEntryPrefix(name);
+    codec = new ValueCodec<>(valueType);
+  }
+
+  @Override
+  public Optional<V> get(K key) {
+    return Optional.ofNullable(transaction.readKey(encodeKey(key)))
+        .map(json -> codec.decodeValue(json, name));
+  }
+
+  @Override
+  public boolean containsKey(K key) {
+    return transaction.readKey(encodeKey(key)) != null;
+  }
+
+  @Override
+  public void put(K key, V value) {
+    ByteString entryKey = encodeKey(key);
+    ByteString previous = transaction.readKey(entryKey);
+    transaction.writeKey(entryKey, codec.encodeValue(value, previous));
+    if (previous == null) {
+      writeSize(size() + 1);
+    }
+  }
+
+  @Override
+  public boolean remove(K key) {
+    transaction.checkWritable();
+    ByteString entryKey = encodeKey(key);
+    if (transaction.readKey(entryKey) == null) {
+      return false;
+    }
+    transaction.deleteKey(entryKey);
+    writeSize(size() - 1);
+    return true;
+  }
+
+  @Override
+  public int size() {
+    ByteString size = transaction.readKey(keyFormat.createSizeKey(name));
+    return size == null ? 0 : Integer.parseInt(size.toStringUtf8());
+  }
+
+  private void writeSize(int size) {
+    ByteString sizeKey = keyFormat.createSizeKey(name);
+    if (size == 0) {
+      transaction.deleteKey(sizeKey);
+    } else {
+      transaction.writeKey(sizeKey, ByteString.copyFromUtf8(Integer.toString(size)));
+    }
+  }
+
+  @Override
+  public List<Entry<K, V>> scanFirst(int limit) {
+    return scanEntries(entryPrefix, null, limit);
+  }
+
+  @Override
+  public List<Entry<K, V>> scanFrom(K fromKey, int limit) {
+    return scanEntries(encodeKey(fromKey), null, limit);
+  }
+
+  @Override
+  public List<Entry<K, V>> scanRange(K fromKey, K toKey, int limit) {
+    return scanEntries(encodeKey(fromKey), encodeKey(toKey), limit);
+  }
+
+  private List<Entry<K, V>> scanEntries(ByteString fromKey, @Nullable ByteString toKey, int limit) {
+    checkArgument(limit >= 0, "Cannot scan state '%s': limit=%s is negative", name, limit);
+    List<Entry<K, V>> entries = new ArrayList<>();
+    Iterator<Map.Entry<ByteString, ByteString>> iterator = transaction.scanFrom(fromKey);
+    while (entries.size() < limit && iterator.hasNext()) {
+      Map.Entry<ByteString, ByteString> stored = iterator.next();
+      ByteString entryKey = stored.getKey();
+      if (!entryKey.startsWith(entryPrefix)
+          || (toKey != null
+              && ByteString.unsignedLexicographicalComparator().compare(entryKey, toKey) >= 0)) {
+        break;
+      }
+      K key = keyType.cast(keyFormat.decodeKey(entryKey.substring(entryPrefix.size())));
+      entries.add(new Entry<>(key, codec.decodeValue(stored.getValue(), name)));
+    }
+    return Collections.unmodifiableList(entries);
+  }
+
+  private ByteString encodeKey(K key) {
+    return entryPrefix.concat(
+        keyFormat.encodeKey(checkNotNull(key, "A key of state '%s' is null", name)));
+  }
+}

@@ -1,0 +1,90 @@
+package io.cellfleet.executor;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.api.InvalidArgumentException;
+import io.cellfleet.api.RejectionException;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.spi.StateSnapshot;
+import io.cellfleet.core.state.Transaction;
+import io.cellfleet.executor.codec.Json;
+import java.util.function.BiConsumer;
+
+/**
+ * Runs a method as a transaction on the calling thread, and converts its outcome to a result.
+ *
+ * <p>Invariant: mutations leave only if the method returned and its result was encoded.
+ */
+public final class TransactionRunner {
+  private final Application application;
+  private final BiConsumer<CellRequest, Throwable> exceptionListener;
+
+  /** {@code exceptionListener} receives everything that a method throws, rejections included. */
+  public TransactionRunner(
+      Application application, BiConsumer<CellRequest, Throwable> exceptionListener) {
+    this.application = application;
+    this.exceptionListener = exceptionListener;
+  }
+
+  /** Returns the result of {@code request} on {@code state}. Any thread may call it. */
+  public ExecutionResult runTransaction(CellRequest request, StateSnapshot state) {
+    CellMethod method = application.findMethod(request.getType(), request.getMethod()).orElse(null);
+    if (method == null || !method.acceptsRequest(request)) {
+      // The entry node or the sender has checked the method, so it runs another version.
+      return Failure.METHOD_UNAVAILABLE.createResult(
+          "The application version of the cell's owner has no %s %s"
+              .formatted(request.getCommand() ? "command" : "query", formatMethod(request)));
+    }
+    Transaction transaction = new Transaction(state);
+    ExecutionResult result;
+    try {
+      ByteString body = method.invokeMethod(application, request, transaction);
+      result = new ExecutionResult.Returned(body, transaction.takeMutations());
+    } catch (Throwable thrown) {
+      exceptionListener.accept(request, thrown);
+      result = convertThrowable(thrown, request);
+    }
+    return transaction.isLimitExceeded()
+        ? Failure.CELL_MEMORY_EXCEEDED.createResult(
+            "%s buffered more than %d bytes of writes"
+                .formatted(formatMethod(request), Transaction.MAX_BUFFERED_BYTES))
+        : result;
+  }
+
+  static String formatMethod(CellRequest request) {
+    return request.getType() + "." + request.getMethod();
+  }
+
+  private static ExecutionResult convertThrowable(Throwable thrown, CellRequest request) {
+    return switch (thrown) {
+      case RejectionException rejection -> new ExecutionResult.Rejected(encodeProblem(rejection));
+      case InvalidArgumentException _ ->
+          Failure.INVALID_ARGUMENT.createResult(String.valueOf(thrown.getMessage()));
+      case StackOverflowError _ -> describeFailure(Failure.CELL_STACK_OVERFLOW, thrown, request);
+      case OutOfMemoryError _ -> describeFailure(Failure.CELL_MEMORY_EXCEEDED, thrown, request);
+      case Json.DocumentTooLargeException _ ->
+          describeFailure(Failure.CELL_VALUE_TOO_LARGE, thrown, request);
+      default -> describeFailure(Failure.CELL_EXCEPTION, thrown, request);
+    };
+  }
+
+  private static ExecutionResult describeFailure(
+      Failure failure, Throwable thrown, CellRequest request) {
+    return failure.createResult(formatMethod(request) + " threw " + thrown);
+  }
+
+  /** Returns the RFC 9457 document of a rejection. */
+  private static ByteString encodeProblem(RejectionException rejection) {
+    return Json.writeDocument(generator ->
+        generator
+            .writeStartObject()
+            .writeStringProperty("type", "about:blank")
+            .writeStringProperty("title", "Conflict")
+            .writeNumberProperty("status", 409)
+            .writeStringProperty(
+                "detail", Failure.sanitizeDetail(String.valueOf(rejection.getMessage())))
+            .writeStringProperty("code", rejection.getCode())
+            .writeBooleanProperty("retryable", false)
+            .writeEndObject());
+  }
+}

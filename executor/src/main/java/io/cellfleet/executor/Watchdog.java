@@ -1,0 +1,144 @@
+package io.cellfleet.executor;
+
+import com.sun.management.ThreadMXBean;
+import io.cellfleet.core.spi.ExecutionResult;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks the pending invocations and finds those that exceed a limit. Owned by the event loop.
+ *
+ * <p>Invariant: time is counted in ticks and never read from a clock. A pause of the process,
+ * however long, counts as one tick, so it cannot time out an invocation.
+ */
+final class Watchdog {
+  static final Duration TICK_INTERVAL = Duration.ofMillis(20);
+
+  /** Bounds how long a finished command waits for a later one of its {@link CommandBatch}. */
+  private static final int MAX_CONTINUATION_TICKS = 10;
+
+  /**
+   * The outcome of a tick.
+   *
+   * @param slowCount the number of invocations that have been running since the previous tick
+   * @param violations the invocations to cancel, each with its result
+   * @param unresponsiveCells the cells whose code is still running although it was cancelled
+   */
+  record Report(
+      int slowCount,
+      Map<Invocation, ExecutionResult> violations,
+      Set<Invocation.CellKey> unresponsiveCells) {}
+
+  private static final class Usage {
+    int queuedTicks;
+    int runningTicks;
+    int continuationTicks;
+    long initialAllocatedBytes;
+  }
+
+  private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+  private final Map<Invocation, Usage> pending = new LinkedHashMap<>();
+  private final ExecutionLimits limits;
+  private final long maxRunningTicks;
+  private final long maxQueuedTicks;
+
+  Watchdog(ExecutionLimits limits) {
+    this.limits = limits;
+    maxRunningTicks = limits.runTimeout().dividedBy(TICK_INTERVAL);
+    maxQueuedTicks = limits.queueTimeout().dividedBy(TICK_INTERVAL);
+  }
+
+  void addInvocation(Invocation invocation) {
+    pending.put(invocation, new Usage());
+  }
+
+  /** Called when {@code invocation} has left its worker, which may be long after it timed out. */
+  void removeInvocation(Invocation invocation) {
+    pending.remove(invocation);
+  }
+
+  int getPendingCount() {
+    return pending.size();
+  }
+
+  List<Invocation> listInvocations() {
+    return List.copyOf(pending.keySet());
+  }
+
+  Report countTick() {
+    int slowCount = 0;
+    Set<Invocation.CellKey> unresponsiveCells = new HashSet<>();
+    Map<Invocation, ExecutionResult> violations = new LinkedHashMap<>();
+    for (Map.Entry<Invocation, Usage> entry : pending.entrySet()) {
+      Invocation invocation = entry.getKey();
+      Usage usage = entry.getValue();
+      WorkerThread worker = invocation.getWorker();
+      if (worker == null) {
+        usage.queuedTicks++;
+      } else if (++usage.runningTicks > 1) {
+        slowCount++;
+      }
+      if (!invocation.getFuture().isDone()) {
+        checkLimits(invocation, usage, worker)
+            .ifPresent(result -> violations.put(invocation, result));
+      } else if (worker != null) {
+        // Cell code may have caught the previous interrupt and blocked again.
+        invocation.cancelExecution();
+        unresponsiveCells.add(invocation.getCell());
+      }
+    }
+    return new Report(slowCount, violations, unresponsiveCells);
+  }
+
+  private Optional<? extends ExecutionResult> checkLimits(
+      Invocation invocation, Usage usage, @Nullable WorkerThread worker) {
+    Optional<ExecutionResult.Failed> failure =
+        worker == null ? checkQueued(invocation, usage) : checkRunning(invocation, usage, worker);
+    Optional<ExecutionResult> methodResult = invocation.getMethodResult();
+    if (methodResult.isEmpty()) {
+      return failure;
+    }
+    return failure.isPresent() || ++usage.continuationTicks > MAX_CONTINUATION_TICKS
+        ? methodResult
+        : Optional.empty();
+  }
+
+  private Optional<ExecutionResult.Failed> checkQueued(Invocation invocation, Usage usage) {
+    if (usage.queuedTicks <= maxQueuedTicks) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Failure.EXECUTOR_OVERLOADED.createResult(
+            "%s waited more than %d ms for a worker"
+                .formatted(invocation.formatMethod(), limits.queueTimeout().toMillis())));
+  }
+
+  private Optional<ExecutionResult.Failed> checkRunning(
+      Invocation invocation, Usage usage, WorkerThread worker) {
+    if (usage.runningTicks > maxRunningTicks) {
+      return Optional.of(
+          Failure.CELL_TIMEOUT.createResult(
+              "%s ran for more than %d ms"
+                  .formatted(invocation.formatMethod(), limits.runTimeout().toMillis())));
+    }
+    // Counting starts at the first tick, so invocations that no tick observes pay nothing.
+    long allocatedBytes = threads.getThreadAllocatedBytes(worker.threadId());
+    if (usage.runningTicks == 1) {
+      usage.initialAllocatedBytes = allocatedBytes;
+    }
+    if (allocatedBytes - usage.initialAllocatedBytes <= limits.maxAllocatedBytes()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Failure.CELL_MEMORY_EXCEEDED.createResult(
+            "%s allocated more than %d bytes"
+                .formatted(invocation.formatMethod(), limits.maxAllocatedBytes())));
+  }
+}

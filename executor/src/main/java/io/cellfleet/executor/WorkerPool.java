@@ -1,0 +1,131 @@
+package io.cellfleet.executor;
+
+import static com.google.common.base.Preconditions.checkNotNull;
+
+import io.cellfleet.core.spi.ExecutionResult;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+
+/**
+ * Assigns invocations to worker threads. Owned by the event loop.
+ *
+ * <p>Invariant: one cell's queries occupy at most {@link #MAX_QUERIES_PER_CELL} workers, so a cell
+ * that hangs under heavy traffic cannot exhaust the pool. The core already serializes commands.
+ *
+ * <p>A thread wakeup costs more than a typical method, so the invocations of one event loop
+ * iteration share one. Those behind a slow invocation get another worker at the next wakeup or
+ * {@link #resizePool} call.
+ */
+final class WorkerPool {
+  /** Typical methods take microseconds, so more threads would only add wakeups. */
+  private static final int BASE_WORKER_COUNT = 2;
+
+  private static final int MAX_WORKER_COUNT = 256;
+  private static final int MAX_QUERIES_PER_CELL = 8;
+
+  private static final class CellQueries {
+    final Queue<Invocation> waiting = new ArrayDeque<>(0);
+    int dispatchedCount;
+  }
+
+  private final Map<Invocation.CellKey, CellQueries> queriesByCell = new HashMap<>();
+  private final Executor eventLoop;
+  private final BiConsumer<Invocation, ExecutionResult> resultHandler;
+
+  /** {@link ApplicationExecutor} bounds the number of invocations, and so this queue. */
+  private final Queue<Invocation> runQueue = new ConcurrentLinkedQueue<>();
+
+  private final ThreadPoolExecutor threads =
+      new ThreadPoolExecutor(
+          BASE_WORKER_COUNT,
+          BASE_WORKER_COUNT,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(MAX_WORKER_COUNT),
+          WorkerThread::new,
+          new ThreadPoolExecutor.DiscardPolicy());
+
+  private boolean wakeupScheduled;
+
+  /** {@code resultHandler} is called on a worker, once per invocation, even a cancelled one. */
+  WorkerPool(Executor eventLoop, BiConsumer<Invocation, ExecutionResult> resultHandler) {
+    this.eventLoop = eventLoop;
+    this.resultHandler = resultHandler;
+  }
+
+  void submitInvocation(Invocation invocation) {
+    if (!invocation.isCommand()) {
+      CellQueries queries =
+          queriesByCell.computeIfAbsent(invocation.getCell(), _ -> new CellQueries());
+      if (queries.dispatchedCount == MAX_QUERIES_PER_CELL) {
+        queries.waiting.add(invocation);
+        return;
+      }
+      queries.dispatchedCount++;
+    }
+    dispatchInvocation(invocation);
+  }
+
+  /** Records that {@code invocation} has left its worker, and dispatches the cell's next query. */
+  void releaseInvocation(Invocation invocation) {
+    if (invocation.isCommand()) {
+      return;
+    }
+    CellQueries queries = checkNotNull(queriesByCell.get(invocation.getCell()));
+    if (!queries.waiting.isEmpty()) {
+      dispatchInvocation(queries.waiting.remove());
+    } else if (--queries.dispatchedCount == 0) {
+      queriesByCell.remove(invocation.getCell());
+    }
+  }
+
+  private void dispatchInvocation(Invocation invocation) {
+    runQueue.add(invocation);
+    if (!wakeupScheduled && !threads.isShutdown()) {
+      wakeupScheduled = true;
+      eventLoop.execute(this::wakeWorker);
+    }
+  }
+
+  private void wakeWorker() {
+    wakeupScheduled = false;
+    threads.execute(this::drainRunQueue);
+  }
+
+  private void drainRunQueue() {
+    Invocation invocation;
+    while (!threads.isShutdown() && (invocation = runQueue.poll()) != null) {
+      resultHandler.accept(invocation, invocation.runOnWorker());
+    }
+  }
+
+  /**
+   * Sizes the pool for {@code slowCount} workers that are blocked or busy for long. Each is
+   * replaced twice, so the pool outgrows a burst of hanging invocations in a logarithmic number of
+   * ticks.
+   */
+  void resizePool(int slowCount) {
+    int size = Math.min(BASE_WORKER_COUNT + 3 * slowCount, MAX_WORKER_COUNT);
+    if (size > threads.getCorePoolSize()) {
+      threads.setMaximumPoolSize(size);
+      threads.setCorePoolSize(size);
+    } else if (size < threads.getCorePoolSize()) {
+      threads.setCorePoolSize(size);
+      threads.setMaximumPoolSize(size);
+    }
+    runQueue.stream().limit(size).forEach(_ -> threads.execute(this::drainRunQueue));
+  }
+
+  /** Interrupts the workers and discards queued and later invocations. Any thread may call it. */
+  void stopWorkers() {
+    threads.shutdownNow();
+  }
+}

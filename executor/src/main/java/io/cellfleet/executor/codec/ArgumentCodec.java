@@ -1,0 +1,117 @@
+package io.cellfleet.executor.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
+import io.cellfleet.api.InvalidArgumentException;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.random.RandomGenerator;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+
+/**
+ * Decodes and validates a method's argument record. Immutable and thread-safe.
+ *
+ * <p>Invalid input causes an {@link InvalidArgumentException} that names the member and the cause.
+ */
+public final class ArgumentCodec {
+  private final RecordCodec codec;
+  private final boolean queryString;
+
+  private ArgumentCodec(Class<?> recordType, boolean queryString) {
+    codec = new RecordCodec(recordType, List.of());
+    this.queryString = queryString;
+    if (queryString) {
+      codec.checkMembersAreScalar();
+    }
+  }
+
+  /** Returns a codec for a JSON object. A blank body counts as an empty object. */
+  public static ArgumentCodec forJsonBody(Class<?> recordType) {
+    return new ArgumentCodec(recordType, false);
+  }
+
+  /** Returns a codec for a percent-encoded query string. */
+  public static ArgumentCodec forQueryString(Class<?> recordType) {
+    return new ArgumentCodec(recordType, true);
+  }
+
+  /** Returns the record that a client's {@code argument} encodes. */
+  public Object decodeArgument(ByteString argument) {
+    return decodeFromSource(argument, TypeCodec.Source.REQUEST);
+  }
+
+  /** Returns the record of an alarm or message, which any application version may have stored. */
+  public Object decodeStoredArgument(ByteString argument) {
+    return decodeFromSource(argument, TypeCodec.Source.TRIGGER);
+  }
+
+  /** Encodes {@code argument} as a client would, without validating it. */
+  public ByteString encodeArgument(Object argument) {
+    return convertJson(Json.writeDocument(generator -> codec.writeValue(generator, argument)));
+  }
+
+  private Object decodeFromSource(ByteString argument, TypeCodec.Source source) {
+    try {
+      return queryString
+          ? codec.readParameters(parseQueryString(argument.toStringUtf8()))
+          : Json.readDocument(argument, parser -> readBody(parser, source));
+    } catch (DecodingException e) {
+      throw new InvalidArgumentException(String.valueOf(e.getMessage()));
+    } catch (JacksonException e) {
+      throw new InvalidArgumentException("The body is not valid JSON: " + e.getOriginalMessage());
+    }
+  }
+
+  private Object readBody(JsonParser parser, TypeCodec.Source source) {
+    if (!parser.hasCurrentToken()) {
+      return codec.readParameters(List.of());
+    }
+    Object argument = codec.readValue(parser, source);
+    if (parser.nextToken() != null) {
+      throw DecodingException.forToken("the end of the body", parser);
+    }
+    return argument;
+  }
+
+  private static List<Map.Entry<String, String>> parseQueryString(String query) {
+    List<Map.Entry<String, String>> parameters = new ArrayList<>();
+    for (String parameter : Splitter.on('&').omitEmptyStrings().split(query)) {
+      String[] parts = parameter.split("=", 2);
+      try {
+        String value = parts.length == 2 ? URLDecoder.decode(parts[1], UTF_8) : "";
+        parameters.add(Map.entry(URLDecoder.decode(parts[0], UTF_8), value));
+      } catch (IllegalArgumentException _) {
+        throw DecodingException.forText("valid percent-encoding", parameter);
+      }
+    }
+    return parameters;
+  }
+
+  /** Returns an encoded argument that satisfies the component types and their ranges. */
+  public ByteString createSample(RandomGenerator random) {
+    return convertJson(Json.writeDocument(generator -> codec.writeSample(generator, random)));
+  }
+
+  private ByteString convertJson(ByteString json) {
+    return queryString ? Json.readDocument(json, ArgumentCodec::toQueryString) : json;
+  }
+
+  private static ByteString toQueryString(JsonParser parser) {
+    StringJoiner query = new StringJoiner("&");
+    Json.forEachMember(
+        parser,
+        name ->
+            query.add(
+                URLEncoder.encode(name, UTF_8)
+                    + "="
+                    + URLEncoder.encode(parser.getString(), UTF_8)));
+    return ByteString.copyFromUtf8(query.toString());
+  }
+}

@@ -1,0 +1,123 @@
+package io.cellfleet.executor.codec;
+
+import com.google.common.base.Utf8;
+import com.google.protobuf.ByteString;
+import java.io.OutputStream;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.json.JsonFactory;
+
+/** Reads and writes JSON documents of bounded size. */
+public final class Json {
+  /** Twice the default cell size limit, so that a query can return a whole cell. */
+  private static final int MAX_DOCUMENT_BYTES = 64 << 20;
+
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxStringLength(MAX_DOCUMENT_BYTES).build())
+          .build();
+
+  /** A document exceeded the size limit while it was written. */
+  public static final class DocumentTooLargeException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private DocumentTooLargeException() {
+      super("A result or stored value exceeds %d bytes of JSON".formatted(MAX_DOCUMENT_BYTES));
+    }
+  }
+
+  private static final class BoundedOutput extends OutputStream {
+    private ByteString content = ByteString.EMPTY;
+
+    /** The generator buffers, so a small document arrives in one call and is copied once. */
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+      if (length > MAX_DOCUMENT_BYTES - content.size()) {
+        throw new DocumentTooLargeException();
+      }
+      content = content.concat(ByteString.copyFrom(bytes, offset, length));
+    }
+
+    @Override
+    public void write(int value) {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+  }
+
+  private Json() {}
+
+  /** Returns the UTF-8 document that {@code writer} generates. */
+  public static ByteString writeDocument(Consumer<JsonGenerator> writer) {
+    BoundedOutput output = new BoundedOutput();
+    try (JsonGenerator generator = FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
+      writer.accept(generator);
+    }
+    return output.content;
+  }
+
+  static <T> T readDocument(ByteString json, Function<JsonParser, T> reader) {
+    try (JsonParser parser = openParser(json)) {
+      return reader.apply(parser);
+    }
+  }
+
+  /** Returns a parser at the first token of {@code json}. */
+  static JsonParser openParser(ByteString json) {
+    JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), json.toByteArray());
+    parser.nextToken();
+    return parser;
+  }
+
+  /**
+   * Calls {@code reader} with each member name of an object, with the parser at that member's
+   * value.
+   */
+  static void forEachMember(JsonParser parser, Consumer<String> reader) {
+    if (!parser.isExpectedStartObjectToken()) {
+      throw DecodingException.forToken("an object", parser);
+    }
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      parser.nextToken();
+      try {
+        reader.accept(name);
+      } catch (DecodingException e) {
+        throw e.prependPath(name);
+      }
+    }
+  }
+
+  /** Copies one value without rounding its decimals. */
+  static void copyValue(JsonParser parser, JsonGenerator generator) {
+    int depth = 0;
+    do {
+      JsonToken token = parser.currentToken();
+      if (token.isNumeric()) {
+        generator.writeNumber(parser.getString());
+      } else {
+        generator.copyCurrentEvent(parser);
+      }
+      if (token.isStructStart()) {
+        depth++;
+      } else if (token.isStructEnd()) {
+        depth--;
+      }
+    } while (depth > 0 && parser.nextToken() != null);
+  }
+
+  /** Throws if a parser would refuse the member {@code name} for its length or encoding. */
+  static void checkMemberName(String name) {
+    FACTORY.streamReadConstraints().validateNameLength(Utf8.encodedLength(name));
+  }
+
+  /** Throws if a parser would refuse the number {@code text} for its length. */
+  static void checkNumberLength(String text) {
+    FACTORY.streamReadConstraints().validateFPLength(text.length());
+  }
+}

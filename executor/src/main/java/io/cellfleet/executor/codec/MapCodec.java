@@ -1,0 +1,77 @@
+package io.cellfleet.executor.codec;
+
+import static com.google.common.base.Preconditions.checkNotNull;
+
+import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+
+/** A {@code Map} with string keys, as a JSON object in iteration order. */
+record MapCodec(TypeCodec valueCodec) implements TypeCodec {
+  @Override
+  public Object readValue(JsonParser parser, Source source) {
+    Map<String, Object> entries = new LinkedHashMap<>();
+    Json.forEachMember(
+        parser,
+        key -> {
+          if (entries.put(key, valueCodec.readValue(parser, source)) != null) {
+            throw new DecodingException("given more than once");
+          }
+        });
+    return Collections.unmodifiableMap(entries);
+  }
+
+  @Override
+  public void writeValue(JsonGenerator generator, Object value) {
+    writeEntries(generator, (Map<?, ?>) value, Map.of());
+  }
+
+  @Override
+  public void rewriteValue(JsonGenerator generator, Object value, JsonParser previous) {
+    Map<String, ByteString> previousJson = new HashMap<>();
+    if (valueCodec instanceof ScalarCodec || !previous.isExpectedStartObjectToken()) {
+      previous.skipChildren();
+    } else {
+      Json.forEachMember(
+          previous,
+          key -> previousJson.put(key, Json.writeDocument(copy -> Json.copyValue(previous, copy))));
+    }
+    writeEntries(generator, (Map<?, ?>) value, previousJson);
+  }
+
+  private void writeEntries(
+      JsonGenerator generator, Map<?, ?> entries, Map<String, ByteString> previousJson) {
+    generator.writeStartObject();
+    for (Map.Entry<?, ?> entry : entries.entrySet()) {
+      String key = (String) entry.getKey();
+      Object value = checkNotNull(entry.getValue(), "The value of map key '%s' is null", key);
+      Json.checkMemberName(key);
+      generator.writeName(key);
+      valueCodec.replaceValue(generator, value, previousJson.get(key));
+    }
+    generator.writeEndObject();
+  }
+
+  @Override
+  public Optional<Object> findZeroValue() {
+    return Optional.of(Map.of());
+  }
+
+  @Override
+  public void writeSample(JsonGenerator generator, RandomGenerator random) {
+    generator.writeStartObject().writeName("sample");
+    valueCodec.writeSample(generator, random);
+    generator.writeEndObject();
+  }
+
+  @Override
+  public Map<String, Object> describeSchema(SchemaRegistry schemas) {
+    return Map.of("type", "object", "additionalProperties", valueCodec.describeSchema(schemas));
+  }
+}

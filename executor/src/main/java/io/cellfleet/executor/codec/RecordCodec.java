@@ -1,0 +1,195 @@
+package io.cellfleet.executor.codec;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkNotNull;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+
+/** A record, as a JSON object with one member per component. */
+final class RecordCodec implements TypeCodec {
+  private final Class<?> type;
+  private final Map<String, RecordMember> members = new LinkedHashMap<>();
+
+  /** The canonical constructor, taking an array of the components. */
+  private final MethodHandle constructor;
+
+  RecordCodec(Class<?> type, List<Class<?>> enclosingRecords) {
+    checkArgument(!enclosingRecords.contains(type), "record %s contains itself", type.getName());
+    this.type = type;
+    List<Class<?>> records = new ArrayList<>(enclosingRecords);
+    records.add(type);
+    RecordComponent[] components = type.getRecordComponents();
+    Class<?>[] parameterTypes = new Class<?>[components.length];
+    for (int index = 0; index < components.length; index++) {
+      members.put(components[index].getName(), new RecordMember(index, components[index], records));
+      parameterTypes[index] = components[index].getType();
+    }
+    try {
+      constructor =
+          Handles.createHandle(type.getDeclaredConstructor(parameterTypes))
+              .asSpreader(Object[].class, components.length)
+              .asType(MethodType.genericMethodType(1));
+    } catch (NoSuchMethodException e) {
+      throw new IllegalArgumentException(type.getName() + " has no canonical constructor", e);
+    }
+  }
+
+  void checkMembersAreScalar() {
+    members.forEach((name, member) ->
+        checkArgument(
+            member.isScalar(),
+            "query parameter %s is a record, List or Map; expected a scalar",
+            name));
+  }
+
+  @Override
+  public Object readValue(JsonParser parser, Source source) {
+    Object[] values = new Object[members.size()];
+    Json.forEachMember(
+        parser,
+        name -> {
+          if (source == Source.STORAGE && !members.containsKey(name)) {
+            parser.skipChildren();
+          } else {
+            RecordMember member = getUnsetMember(name, values);
+            values[member.getIndex()] = member.readValue(parser, source);
+          }
+        });
+    return createRecord(values, source);
+  }
+
+  /** Builds the record from the decoded names and values of a query string. */
+  Object readParameters(List<Map.Entry<String, String>> parameters) {
+    Object[] values = new Object[members.size()];
+    for (Map.Entry<String, String> parameter : parameters) {
+      try {
+        RecordMember member = getUnsetMember(parameter.getKey(), values);
+        values[member.getIndex()] = member.parseParameter(parameter.getValue());
+      } catch (DecodingException e) {
+        throw e.prependPath(parameter.getKey());
+      }
+    }
+    return createRecord(values, Source.REQUEST);
+  }
+
+  private RecordMember getUnsetMember(String name, Object[] values) {
+    RecordMember member = members.get(name);
+    if (member == null) {
+      throw new DecodingException("unknown name; the valid names are " + members.keySet());
+    }
+    if (values[member.getIndex()] != null) {
+      throw new DecodingException("given more than once");
+    }
+    return member;
+  }
+
+  private Object createRecord(Object[] values, Source source) {
+    for (RecordMember member : members.values()) {
+      if (values[member.getIndex()] == null) {
+        values[member.getIndex()] = member.getMissingValue(source);
+      }
+    }
+    try {
+      return Handles.invokeUnary(constructor, values);
+    } catch (IllegalArgumentException e) {
+      throw new DecodingException(Objects.requireNonNullElseGet(e.getMessage(), e::toString));
+    }
+  }
+
+  @Override
+  public void writeValue(JsonGenerator generator, Object value) {
+    generator.writeStartObject();
+    for (RecordMember member : members.values()) {
+      member.writeMember(generator, value, null);
+    }
+    generator.writeEndObject();
+  }
+
+  @Override
+  public void rewriteValue(JsonGenerator generator, Object value, JsonParser previous) {
+    if (!previous.isExpectedStartObjectToken()) {
+      previous.skipChildren();
+      writeValue(generator, value);
+      return;
+    }
+    boolean[] written = new boolean[members.size()];
+    generator.writeStartObject();
+    Json.forEachMember(
+        previous,
+        name -> {
+          RecordMember member = members.get(name);
+          if (member == null) {
+            Json.copyValue(previous, generator.writeName(name));
+          } else {
+            member.writeMember(generator, value, previous);
+            written[member.getIndex()] = true;
+          }
+        });
+    for (RecordMember member : members.values()) {
+      if (!written[member.getIndex()]) {
+        member.writeMember(generator, value, null);
+      }
+    }
+    generator.writeEndObject();
+  }
+
+  @Override
+  public Optional<Object> findZeroValue() {
+    return Optional.empty();
+  }
+
+  @Override
+  public void writeSample(JsonGenerator generator, RandomGenerator random) {
+    generator.writeStartObject();
+    members.values().forEach(member -> member.writeSample(generator, random));
+    generator.writeEndObject();
+  }
+
+  @Override
+  public Map<String, Object> describeSchema(SchemaRegistry schemas) {
+    Map<String, Object> properties = new LinkedHashMap<>();
+    members.forEach((name, member) -> properties.put(name, member.describeSchema(schemas)));
+    List<String> required =
+        members.keySet().stream()
+            .filter(name -> !checkNotNull(members.get(name)).isOptional())
+            .toList();
+    return schemas.registerSchema(
+        type,
+        required.isEmpty()
+            ? Map.of("type", "object", "properties", properties)
+            : Map.of("type", "object", "properties", properties, "required", required));
+  }
+
+  /** Returns one OpenAPI query parameter per member. */
+  List<Map<String, Object>> describeParameters(SchemaRegistry schemas) {
+    List<Map<String, Object>> parameters = new ArrayList<>();
+    members.forEach((name, member) ->
+        parameters.add(
+            Map.of(
+                "name",
+                name,
+                "in",
+                "query",
+                "required",
+                !member.isOptional(),
+                "schema",
+                member.describeSchema(schemas))));
+    return parameters;
+  }
+
+  /** Returns the first component of {@code record}, or the record itself if it has none. */
+  Object getFirstComponent(Object record) {
+    return members.isEmpty() ? record : members.values().iterator().next().getComponent(record);
+  }
+}

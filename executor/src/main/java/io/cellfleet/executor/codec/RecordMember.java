@@ -1,0 +1,158 @@
+package io.cellfleet.executor.codec;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkNotNull;
+
+import io.cellfleet.api.Range;
+import java.lang.invoke.MethodHandle;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.io.SerializedString;
+
+/**
+ * One record component as a JSON member. An empty {@code Optional} is an omitted member. Immutable.
+ */
+final class RecordMember {
+  private final int index;
+  private final SerializedString name;
+  private final String qualifiedName;
+  private final boolean optional;
+  private final TypeCodec codec;
+  private final long minimum;
+  private final long maximum;
+  private final boolean bounded;
+  private final MethodHandle accessor;
+
+  RecordMember(int index, RecordComponent component, List<Class<?>> enclosingRecords) {
+    this.index = index;
+    name = new SerializedString(component.getName());
+    qualifiedName = component.getDeclaringRecord().getSimpleName() + "." + component.getName();
+    optional = component.getType() == Optional.class;
+    Type type =
+        optional && component.getGenericType() instanceof ParameterizedType generic
+            ? generic.getActualTypeArguments()[0]
+            : component.getGenericType();
+    try {
+      codec = TypeCodecs.createCodec(type, enclosingRecords);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(qualifiedName + ": " + e.getMessage(), e);
+    }
+    Range range = component.getAnnotation(Range.class);
+    bounded = range != null;
+    minimum = range == null ? Long.MIN_VALUE : range.min();
+    maximum = range == null ? Long.MAX_VALUE : range.max();
+    checkArgument(
+        !bounded || Set.<Type>of(int.class, long.class, Integer.class, Long.class).contains(type),
+        "%s: @Range requires int or long, got %s",
+        qualifiedName,
+        type.getTypeName());
+    checkArgument(
+        minimum <= maximum, "%s: @Range min=%s exceeds max=%s", qualifiedName, minimum, maximum);
+    accessor = Handles.createHandle(component.getAccessor());
+  }
+
+  int getIndex() {
+    return index;
+  }
+
+  boolean isOptional() {
+    return optional;
+  }
+
+  Object getComponent(Object record) {
+    return checkNotNull(
+        Handles.invokeUnary(accessor, record),
+        "%s is null; use Optional for an absent value",
+        qualifiedName);
+  }
+
+  boolean isScalar() {
+    return codec instanceof ScalarCodec;
+  }
+
+  Object readValue(JsonParser parser, TypeCodec.Source source) {
+    return optional && parser.currentToken() == JsonToken.VALUE_NULL
+        ? Optional.empty()
+        : toComponentValue(codec.readValue(parser, source), source);
+  }
+
+  Object parseParameter(String text) {
+    return toComponentValue(((ScalarCodec) codec).parseText(text), TypeCodec.Source.REQUEST);
+  }
+
+  private Object toComponentValue(Object value, TypeCodec.Source source) {
+    if (bounded && source == TypeCodec.Source.REQUEST) {
+      long number = ((Number) value).longValue();
+      if (number < minimum) {
+        throw new DecodingException("expected at least " + minimum + ", got " + number);
+      }
+      if (number > maximum) {
+        throw new DecodingException("expected at most " + maximum + ", got " + number);
+      }
+    }
+    return optional ? Optional.of(value) : value;
+  }
+
+  /** Returns the component's value when the member is missing, or throws if it is required. */
+  Object getMissingValue(TypeCodec.Source source) {
+    if (optional) {
+      return Optional.empty();
+    }
+    return codec
+        .findZeroValue()
+        .filter(_ -> source == TypeCodec.Source.STORAGE)
+        .orElseThrow(
+            () -> new DecodingException("required, but missing").prependPath(name.getValue()));
+  }
+
+  /**
+   * Writes this member of {@code record}, and consumes its {@code previous} value if there is one.
+   */
+  void writeMember(JsonGenerator generator, Object record, @Nullable JsonParser previous) {
+    Object component = getComponent(record);
+    Object value = optional ? ((Optional<?>) component).orElse(null) : component;
+    if (value == null) {
+      if (previous != null) {
+        previous.skipChildren();
+      }
+    } else if (previous == null) {
+      codec.writeValue(generator.writeName(name), value);
+    } else {
+      codec.rewriteValue(generator.writeName(name), value, previous);
+    }
+  }
+
+  void writeSample(JsonGenerator generator, RandomGenerator random) {
+    if (optional && random.nextBoolean()) {
+      return;
+    }
+    generator.writeName(name);
+    if (bounded) {
+      generator.writeNumber(Math.clamp(random.nextLong(1, 200), minimum, maximum));
+    } else {
+      codec.writeSample(generator, random);
+    }
+  }
+
+  Map<String, Object> describeSchema(SchemaRegistry schemas) {
+    Map<String, Object> schema = new TreeMap<>(codec.describeSchema(schemas));
+    if (minimum != Long.MIN_VALUE) {
+      schema.put("minimum", minimum);
+    }
+    if (maximum != Long.MAX_VALUE) {
+      schema.put("maximum", maximum);
+    }
+    return schema;
+  }
+}

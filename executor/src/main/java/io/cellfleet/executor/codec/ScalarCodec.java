@@ -1,0 +1,239 @@
+package io.cellfleet.executor.codec;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Utf8;
+import com.google.common.primitives.Primitives;
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/**
+ * A type that is one JSON token or one query parameter. Its text is the value's {@code toString}.
+ *
+ * @param expected the valid values, in words, for error messages
+ */
+record ScalarCodec(
+    Syntax syntax,
+    String expected,
+    Map<String, Object> schema,
+    Function<String, Object> textParser,
+    @Nullable Object zeroValue,
+    List<?> samples)
+    implements TypeCodec {
+  enum Syntax {
+    STRING,
+    NUMBER,
+    BOOLEAN
+  }
+
+  /** Arithmetic on a short literal such as {@code 1e999999999} would otherwise take minutes. */
+  private static final int MAX_DECIMAL_SCALE = 1000;
+
+  /** Samples are few, so that sample requests meet the keys that earlier ones wrote. */
+  private static final Map<Class<?>, ScalarCodec> CODECS =
+      Map.of(
+          String.class,
+              new ScalarCodec(
+                  Syntax.STRING,
+                  "a Unicode string",
+                  Map.of("type", "string"),
+                  ScalarCodec::checkUnicode,
+                  "",
+                  List.of("a", "sample-1", "sample-2", "échantillon", "sample text ".repeat(20))),
+          Boolean.class,
+              new ScalarCodec(
+                  Syntax.BOOLEAN,
+                  "true or false",
+                  Map.of("type", "boolean"),
+                  createLookup(Map.of("true", true, "false", false)),
+                  false,
+                  List.of(true, false)),
+          Integer.class,
+              new ScalarCodec(
+                  Syntax.NUMBER,
+                  "a 32-bit integer",
+                  Map.of("type", "integer", "format", "int32"),
+                  Integer::valueOf,
+                  0,
+                  List.of(1, 2, 5, 200)),
+          Long.class,
+              new ScalarCodec(
+                  Syntax.NUMBER,
+                  "a 64-bit integer",
+                  Map.of("type", "integer", "format", "int64"),
+                  Long::valueOf,
+                  0L,
+                  List.of(1L, 2L, 5L, 200L)),
+          Double.class,
+              new ScalarCodec(
+                  Syntax.NUMBER,
+                  "a finite number",
+                  Map.of("type", "number", "format", "double"),
+                  ScalarCodec::parseDouble,
+                  0.0,
+                  List.of(0.5, 2.0)),
+          BigDecimal.class,
+              new ScalarCodec(
+                  Syntax.NUMBER,
+                  "a decimal with an exponent within ±" + MAX_DECIMAL_SCALE,
+                  Map.of("type", "number"),
+                  ScalarCodec::parseDecimal,
+                  BigDecimal.ZERO,
+                  List.of(new BigDecimal("9.95"))),
+          UUID.class,
+              new ScalarCodec(
+                  Syntax.STRING,
+                  "a UUID",
+                  Map.of("type", "string", "format", "uuid"),
+                  UUID::fromString,
+                  null,
+                  List.of(new UUID(1, 1), new UUID(2, 2))),
+          Instant.class,
+              new ScalarCodec(
+                  Syntax.STRING,
+                  "an ISO 8601 instant",
+                  Map.of("type", "string", "format", "date-time"),
+                  Instant::parse,
+                  null,
+                  List.of(Instant.EPOCH)),
+          LocalDate.class,
+              new ScalarCodec(
+                  Syntax.STRING,
+                  "an ISO 8601 date",
+                  Map.of("type", "string", "format", "date"),
+                  LocalDate::parse,
+                  null,
+                  List.of(LocalDate.EPOCH)),
+          Duration.class,
+              new ScalarCodec(
+                  Syntax.STRING,
+                  "an ISO 8601 duration",
+                  Map.of("type", "string", "format", "duration"),
+                  Duration::parse,
+                  null,
+                  List.of(Duration.ofMinutes(5))));
+
+  static Optional<ScalarCodec> findCodec(Class<?> type) {
+    if (!type.isEnum()) {
+      return Optional.ofNullable(CODECS.get(Primitives.wrap(type)));
+    }
+    Map<String, Object> constants = new LinkedHashMap<>();
+    for (Object constant : type.getEnumConstants()) {
+      constants.put(formatText(constant), constant);
+    }
+    checkArgument(!constants.isEmpty(), "enum %s has no constants", type.getName());
+    return Optional.of(
+        new ScalarCodec(
+            Syntax.STRING,
+            "one of " + constants.keySet(),
+            Map.of("type", "string", "enum", List.copyOf(constants.keySet())),
+            createLookup(constants),
+            null,
+            List.copyOf(constants.values())));
+  }
+
+  Object parseText(String text) {
+    try {
+      return textParser.apply(text);
+    } catch (IllegalArgumentException | DateTimeException _) {
+      throw DecodingException.forText(expected, text);
+    }
+  }
+
+  @Override
+  public Object readValue(JsonParser parser, Source source) {
+    JsonToken token = parser.currentToken();
+    boolean matches =
+        switch (syntax) {
+          case STRING -> token == JsonToken.VALUE_STRING;
+          case NUMBER -> token.isNumeric();
+          case BOOLEAN -> token.isBoolean();
+        };
+    if (!matches) {
+      throw DecodingException.forToken(expected, parser);
+    }
+    return parseText(parser.getString());
+  }
+
+  @Override
+  public void writeValue(JsonGenerator generator, Object value) {
+    switch (value) {
+      case Long number -> generator.writeNumber(number.longValue());
+      case Integer number -> generator.writeNumber(number.intValue());
+      case Boolean flag -> generator.writeBoolean(flag);
+      default -> writeText(generator, formatText(value));
+    }
+  }
+
+  /** Refuses text that could not be read back, such as NaN. */
+  private void writeText(JsonGenerator generator, String text) {
+    var _ = parseText(text);
+    if (syntax == Syntax.STRING) {
+      generator.writeString(text);
+    } else {
+      Json.checkNumberLength(text);
+      generator.writeNumber(text);
+    }
+  }
+
+  @Override
+  public void rewriteValue(JsonGenerator generator, Object value, JsonParser previous) {
+    previous.skipChildren();
+    writeValue(generator, value);
+  }
+
+  @Override
+  public Optional<Object> findZeroValue() {
+    return Optional.ofNullable(zeroValue);
+  }
+
+  @Override
+  public void writeSample(JsonGenerator generator, RandomGenerator random) {
+    writeValue(generator, samples.get(random.nextInt(samples.size())));
+  }
+
+  @Override
+  public Map<String, Object> describeSchema(SchemaRegistry schemas) {
+    return schema;
+  }
+
+  private static String formatText(Object value) {
+    return value instanceof Enum<?> constant ? constant.name() : value.toString();
+  }
+
+  /** Refuses an unpaired surrogate, which has no UTF-8 form. */
+  private static String checkUnicode(String text) {
+    var _ = Utf8.encodedLength(text);
+    return text;
+  }
+
+  private static double parseDouble(String text) {
+    double value = Double.parseDouble(text);
+    checkArgument(Double.isFinite(value));
+    return value;
+  }
+
+  private static BigDecimal parseDecimal(String text) {
+    BigDecimal value = new BigDecimal(text);
+    checkArgument(value.scale() >= -MAX_DECIMAL_SCALE && value.scale() <= MAX_DECIMAL_SCALE);
+    return value;
+  }
+
+  private static Function<String, Object> createLookup(Map<String, Object> values) {
+    return text -> Optional.ofNullable(values.get(text)).orElseThrow(IllegalArgumentException::new);
+  }
+}

@@ -1,0 +1,48 @@
+package io.cellfleet.executor.codec;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The named schemas of one OpenAPI document: one per record class. Not thread-safe. */
+public final class SchemaRegistry {
+  private final Map<Class<?>, String> names = new HashMap<>();
+  private final Map<String, Object> schemas = new TreeMap<>();
+
+  /** Returns the schema of {@code type}, which for a record is a reference. */
+  public Map<String, Object> describeType(Class<?> type) {
+    return TypeCodecs.createCodec(type, List.of()).describeSchema(this);
+  }
+
+  /** Returns one query parameter per component of {@code recordType}. */
+  public List<Map<String, Object>> describeParameters(Class<?> recordType) {
+    return new RecordCodec(recordType, List.of()).describeParameters(this);
+  }
+
+  /** Returns the value of {@code components.schemas}. */
+  public Map<String, Object> getSchemas() {
+    return Collections.unmodifiableMap(schemas);
+  }
+
+  /** Returns a reference to {@code schema}. */
+  Map<String, Object> registerSchema(Class<?> type, Map<String, Object> schema) {
+    String name = names.computeIfAbsent(type, this::chooseName);
+    schemas.put(name, schema);
+    return Map.of("$ref", "#/components/schemas/" + name);
+  }
+
+  /** {@code Cart.Item} becomes {@code CartItem}, or {@code CartItem2} if that name is in use. */
+  private String chooseName(Class<?> type) {
+    Class<?> enclosing = type.getEnclosingClass();
+    String baseName =
+        ((enclosing == null ? "" : enclosing.getSimpleName()) + type.getSimpleName())
+            .replaceAll("\\W", "_");
+    String name = baseName;
+    for (int suffix = 2; schemas.containsKey(name); suffix++) {
+      name = baseName + suffix;
+    }
+    return name;
+  }
+}

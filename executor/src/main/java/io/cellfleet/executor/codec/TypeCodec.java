@@ -1,0 +1,59 @@
+package io.cellfleet.executor.codec;
+
+import com.google.protobuf.ByteString;
+import java.util.Map;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+
+/**
+ * Converts one Java type to and from JSON. Immutable and thread-safe.
+ *
+ * <p>A parser is passed at the first token of a value, and left at its last token.
+ */
+sealed interface TypeCodec permits ScalarCodec, RecordCodec, ListCodec, MapCodec {
+  /** Where JSON comes from, which decides how strictly it is read. */
+  enum Source {
+    /** A client. Unknown, missing and out-of-range members are errors. */
+    REQUEST,
+    /**
+     * An alarm or message from any version of the application. Members may be missing. An unknown
+     * one is an error, because the call would consume the only copy of it.
+     */
+    TRIGGER,
+    /** Any version of the application. Members may be unknown or missing. */
+    STORAGE
+  }
+
+  Object readValue(JsonParser parser, Source source);
+
+  void writeValue(JsonGenerator generator, Object value);
+
+  /** Writes {@code value} with the members of {@code previous} that its type does not declare. */
+  void rewriteValue(JsonGenerator generator, Object value, JsonParser previous);
+
+  /**
+   * Writes {@code value} as the successor of the document {@code previousJson}, if there is one.
+   */
+  default void replaceValue(
+      JsonGenerator generator, Object value, @Nullable ByteString previousJson) {
+    if (previousJson == null || this instanceof ScalarCodec) {
+      writeValue(generator, value);
+      return;
+    }
+    try (JsonParser previous = Json.openParser(previousJson)) {
+      rewriteValue(generator, value, previous);
+    }
+  }
+
+  /** Returns what a member missing from a stored record reads as, if the type has such a value. */
+  Optional<Object> findZeroValue();
+
+  /** Writes a plausible request value, without running application code. */
+  void writeSample(JsonGenerator generator, RandomGenerator random);
+
+  /** Returns the type's OpenAPI schema, and adds the records within it to {@code schemas}. */
+  Map<String, Object> describeSchema(SchemaRegistry schemas);
+}

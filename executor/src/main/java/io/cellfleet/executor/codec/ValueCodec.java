@@ -1,0 +1,57 @@
+package io.cellfleet.executor.codec;
+
+import static com.google.common.base.Preconditions.checkNotNull;
+
+import com.google.common.primitives.Primitives;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+
+/**
+ * Encodes results and stored values, and decodes stored values. Immutable and thread-safe.
+ *
+ * <p>Invariant: replacing a stored record keeps the members that its class does not declare, so one
+ * application version does not erase the fields that another one added.
+ */
+public final class ValueCodec<T> {
+  private static final ClassValue<TypeCodec> CODECS =
+      new ClassValue<>() {
+        @Override
+        protected TypeCodec computeValue(Class<?> type) {
+          return TypeCodecs.createCodec(type, List.of());
+        }
+      };
+
+  private final Class<T> type;
+  private final TypeCodec codec;
+
+  /**
+   * Creates a codec. Each type is analyzed once per process.
+   *
+   * @throws IllegalArgumentException if {@code type} is not supported
+   */
+  public ValueCodec(Class<T> type) {
+    this.type = Primitives.wrap(type);
+    codec = CODECS.get(type);
+  }
+
+  /** Encodes {@code value}, which replaces the stored {@code previousJson} unless that is null. */
+  public ByteString encodeValue(Object value, @Nullable ByteString previousJson) {
+    checkNotNull(value, "Expected a value of %s, got null", type);
+    return Json.writeDocument(
+        generator -> codec.replaceValue(generator, type.cast(value), previousJson));
+  }
+
+  /** Decodes a value that any application version stored in the state {@code stateName}. */
+  public T decodeValue(ByteString json, String stateName) {
+    try (JsonParser parser = Json.openParser(json)) {
+      return type.cast(codec.readValue(parser, TypeCodec.Source.STORAGE));
+    } catch (DecodingException | JacksonException e) {
+      throw new IllegalStateException(
+          "Cannot read state '%s' as %s: %s".formatted(stateName, type.getName(), e.getMessage()),
+          e);
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package io.cellfleet.executor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.spi.ExecutionResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class IsolationTest {
+  private static final Duration SHORT = Duration.ofMillis(600);
+  private static final Duration LONG = Duration.ofMinutes(5);
+
+  private static Application application;
+
+  @BeforeAll
+  static void loadApplication(@TempDir Path directory) throws IOException {
+    application =
+        Application.load(List.of(TestJars.createJar(directory, FaultyCell.class.getName())));
+    // Loads the classes of the request path, so that no short timeout includes that work.
+    try (TestHost host = startHost(LONG, LONG)) {
+      assertThat(host.callMethod("faulty/1/addEntry", "")).isEqualTo("{}");
+    }
+  }
+
+  private static TestHost startHost(Duration runTimeout, Duration quarantineDuration) {
+    return new TestHost(
+        application, new ExecutionLimits(runTimeout, LONG, quarantineDuration, 256 << 20, 1000));
+  }
+
+  private static long countThreadsInCellCode() {
+    return Thread.getAllStackTraces().values().stream()
+        .filter(frames ->
+            Stream.of(frames)
+                .anyMatch(frame -> frame.getClassName().equals(FaultyCell.class.getName())))
+        .count();
+  }
+
+  @AfterEach
+  void waitUntilCellCodeStops() {
+    await().until(() -> countThreadsInCellCode() == 0);
+  }
+
+  private static List<CompletableFuture<ExecutionResult>> submitRequests(
+      TestHost host, String path, int count) {
+    return Stream.generate(() -> host.submitRequest(path, "")).limit(count).toList();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "throwException, CELL_FAILED cell_exception faulty.throwException threw java.io.IOException",
+    "rejectCommand, :409",
+    "returnNull, got null",
+    "writeInQuery, Only a @Command method can write"
+  })
+  void rollsBackWithoutQuarantine(String method, String expected) {
+    try (TestHost host = startHost(LONG, LONG)) {
+      assertThat(host.callMethod("faulty/1/" + method, "")).contains(expected);
+      assertThat(host.callMethod("faulty/1/countEntries", "")).isEqualTo("{'count':0}");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "loopForever, cell_timeout", "streamForever, cell_timeout",
+        "recurseExponentially, cell_timeout",
+    "blockForever, cell_timeout", "suppressCancellation, cell_timeout",
+        "overflowStack, cell_stack_overflow",
+    "writeUntilRefused, cell_memory_exceeded", "allocateForever, cell_memory_exceeded"
+  })
+  void stopsAndQuarantinesOnlyCellThatExceedsLimit(String method, String expectedCode) {
+    try (TestHost host = startHost(expectedCode.equals("cell_timeout") ? SHORT : LONG, LONG)) {
+      assertThat(host.callMethod("faulty/1/" + method, ""))
+          .startsWith("CELL_FAILED " + expectedCode);
+      waitUntilCellCodeStops();
+      assertThat(host.callMethod("faulty/1/countEntries", ""))
+          .startsWith("CELL_FAILED cell_quarantined")
+          .contains(method);
+      for (int count = 0; count < 10; count++) {
+        assertThat(host.callMethod("faulty/2/addEntry", "")).isEqualTo("{}");
+      }
+    }
+  }
+
+  @Test
+  void servesOtherCellsWhileManyInvocationsHang() {
+    List<CompletableFuture<ExecutionResult>> hanging = new ArrayList<>();
+    try (TestHost host = startHost(LONG, LONG)) {
+      hanging.addAll(submitRequests(host, "faulty/hot/blockForever", 500));
+      hanging.addAll(submitRequests(host, "faulty/busy/loopForever", 2));
+      for (int id = 0; id < 50; id++) {
+        hanging.add(host.submitRequest("faulty/" + id + "/blockForever", ""));
+      }
+      assertThat(host.callMethod("faulty/other/addEntry", "")).isEqualTo("{}");
+      assertThat(hanging).noneMatch(Future::isDone);
+    }
+    assertThat(hanging)
+        .allSatisfy(
+            future -> assertThat(TestHost.formatResult(future.join())).startsWith("UNAVAILABLE"));
+  }
+
+  @Test
+  void answersAllConcurrentQueriesOfOneCell() {
+    try (TestHost host = startHost(LONG, LONG)) {
+      List<CompletableFuture<ExecutionResult>> queries;
+      synchronized (FaultyCell.MONITOR) {
+        queries = submitRequests(host, "faulty/1/enterMonitor", 1000);
+        assertThat(host.callMethod("faulty/1/countEntries", "")).startsWith("OVERLOADED");
+      }
+      assertThat(queries)
+          .allSatisfy(
+              future -> assertThat(future.join()).isInstanceOf(ExecutionResult.Returned.class));
+    }
+  }
+
+  @Test
+  void refusesQueryThatWaitedTooLongWithoutQuarantine() {
+    try (TestHost host =
+        new TestHost(application, new ExecutionLimits(LONG, SHORT, LONG, 256 << 20, 1000))) {
+      var queries = submitRequests(host, "faulty/1/blockForever", 20);
+      assertThat(TestHost.formatResult(queries.getLast().join())).startsWith("OVERLOADED");
+      assertThat(host.callMethod("faulty/1/addEntry", "")).isEqualTo("{}");
+    }
+  }
+
+  @Test
+  void quarantineExpiresOnlyAfterCellCodeStops() {
+    try (TestHost host = startHost(SHORT, SHORT)) {
+      synchronized (FaultyCell.MONITOR) {
+        assertThat(host.callMethod("faulty/1/enterMonitor", "")).contains("cell_timeout");
+        Uninterruptibles.sleepUninterruptibly(SHORT.multipliedBy(2));
+        assertThat(host.callMethod("faulty/1/addEntry", "")).contains("cell_quarantined");
+      }
+      await().until(() -> host.callMethod("faulty/1/addEntry", "").equals("{}"));
+    }
+  }
+
+  @Test
+  void pauseLongerThanTimeoutDoesNotFailRunningInvocation() {
+    try (TestHost host = startHost(Duration.ofSeconds(2), LONG)) {
+      CompletableFuture<ExecutionResult> query;
+      synchronized (FaultyCell.MONITOR) {
+        query = host.submitRequest("faulty/1/enterMonitor", "");
+        host.runOnEventLoop(() -> Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3)));
+        Uninterruptibles.sleepUninterruptibly(Watchdog.TICK_INTERVAL.multipliedBy(5));
+      }
+      assertThat(query.join()).isInstanceOf(ExecutionResult.Returned.class);
+    }
+  }
+
+  @Test
+  void blamesOnlyTheCommandOfABatchThatLoops() {
+    try (TestHost host = startHost(SHORT, LONG)) {
+      CellRequest healthy = host.createRequest("faulty/1/addEntry", "");
+      CellRequest looping = host.createRequest("faulty/1/loopInCommand", "");
+
+      assertThat(host.callBatch(List.of(healthy, looping, healthy))).containsExactly("{}");
+      waitUntilCellCodeStops();
+      assertThat(host.callBatch(List.of(looping, healthy)))
+          .singleElement()
+          .asString()
+          .startsWith("CELL_FAILED cell_timeout faulty.loopInCommand");
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package io.cellfleet.executor.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.api.Range;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ValueCodecTest {
+  enum Color {
+    RED
+  }
+
+  record OldLine(long quantity, Optional<String> note) {}
+
+  record OldOrder(OldLine first, List<OldLine> lines, Map<String, OldLine> linesBySku) {}
+
+  record NewLine(
+      @Range(min = 5) long quantity,
+      int count,
+      boolean gift,
+      String label,
+      List<String> tags,
+      Optional<Color> color) {}
+
+  record Scalars(
+      double ratio,
+      BigDecimal price,
+      UUID id,
+      Instant time,
+      LocalDate date,
+      Duration duration,
+      Color color,
+      boolean flag) {}
+
+  record Labels(Map<String, List<String>> labels) {}
+
+  private static ByteString toJson(String text) {
+    return ByteString.copyFromUtf8(text.replace('\'', '"'));
+  }
+
+  private static String encodeValue(Object value, ByteString previousJson) {
+    return new ValueCodec<>(value.getClass())
+        .encodeValue(value, previousJson)
+        .toStringUtf8()
+        .replace('"', '\'');
+  }
+
+  @Test
+  void readsAndWritesReleasedScalarFormat() {
+    String json =
+        "{'ratio':0.1,'price':1.10,'id':'00000000-0000-0001-0000-000000000002',"
+            + "'time':'1970-01-01T00:00:00Z','date':'1970-01-01','duration':'PT1M',"
+            + "'color':'RED','flag':true}";
+    Scalars value =
+        new Scalars(
+            0.1,
+            new BigDecimal("1.10"),
+            new UUID(1, 2),
+            Instant.EPOCH,
+            LocalDate.EPOCH,
+            Duration.ofMinutes(1),
+            Color.RED,
+            true);
+    assertThat(encodeValue(value, null)).isEqualTo(json);
+    assertThat(new ValueCodec<>(Scalars.class).decodeValue(toJson(json), "state")).isEqualTo(value);
+  }
+
+  @Test
+  void readsAddedFieldsAsZeroValuesAndIgnoresRemovedFields() {
+    assertThat(
+            new ValueCodec<>(NewLine.class)
+                .decodeValue(toJson("{'quantity':1,'removed':[{}]}"), "state"))
+        .isEqualTo(new NewLine(1, 0, false, "", List.of(), Optional.empty()));
+  }
+
+  @Test
+  void failsOnStoredValueOfAnotherType() {
+    assertThatThrownBy(
+            () -> new ValueCodec<>(OldLine.class).decodeValue(toJson("{'quantity':'x'}"), "lines"))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContainingAll("'lines'", "quantity: expected");
+  }
+
+  @Test
+  void rewriteKeepsUnknownFieldsAndDropsClearedFields() {
+    ByteString previous =
+        toJson("{'quantity':1,'note':'n','tax':{'rates':[0.12345678901234567890]}}");
+    assertThat(encodeValue(new OldLine(2, Optional.empty()), previous))
+        .isEqualTo("{'quantity':2,'tax':{'rates':[0.12345678901234567890]}}");
+  }
+
+  @Test
+  void rewriteKeepsUnknownFieldsOfNestedRecords() {
+    ByteString previous =
+        toJson(
+            "{'first':{'quantity':1,'x':1},'lines':[{'quantity':1,'x':2},{'quantity':2,'x':3}],"
+                + "'linesBySku':{'a':{'quantity':1,'x':4},'b':{'quantity':1,'x':5}}}");
+    OldLine line = new OldLine(2, Optional.empty());
+    assertThat(encodeValue(new OldOrder(line, List.of(line, line), Map.of("b", line)), previous))
+        .isEqualTo(
+            "{'first':{'quantity':2,'x':1},'lines':[{'quantity':2,'x':3},{'quantity':2}],"
+                + "'linesBySku':{'b':{'quantity':2,'x':5}}}");
+  }
+
+  @Test
+  void refusesValuesThatCouldNotBeReadBack() {
+    assertThatThrownBy(() -> encodeValue(Double.NaN, null)).hasMessageContaining("finite");
+    assertThatThrownBy(() -> encodeValue("\ud800", null)).hasMessageContaining("Unicode");
+    assertThatThrownBy(() -> encodeValue(new BigDecimal("9".repeat(2000)), null))
+        .hasMessageContaining("length");
+    assertThatThrownBy(() -> encodeValue(new Labels(Map.of("k".repeat(60_000), List.of())), null))
+        .hasMessageContaining("length");
+    assertThatThrownBy(() -> encodeValue(new Labels(null), null))
+        .hasMessageContaining("Labels.labels is null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {Scalars.class, OldOrder.class, NewLine.class, Labels.class})
+  void samplesAreValidArguments(Class<?> type) {
+    ArgumentCodec codec = ArgumentCodec.forJsonBody(type);
+    Random random = new Random(1);
+    for (int count = 0; count < 100; count++) {
+      assertThat(codec.decodeArgument(codec.createSample(random))).isInstanceOf(type);
+    }
+  }
+
+  @Test
+  void changedListElementKeepsUnknownFieldsByItsFirstComponent() {
+    record Line(String sku, long quantity) {}
+    record Lines(List<Line> lines) {}
+    ByteString previous =
+        toJson("{'lines':[{'sku':'a','quantity':1,'x':1},{'sku':'b','quantity':1,'x':2}]}");
+    assertThat(encodeValue(new Lines(List.of(new Line("b", 5), new Line("c", 1))), previous))
+        .isEqualTo("{'lines':[{'sku':'b','quantity':5,'x':2},{'sku':'c','quantity':1}]}");
+  }
+}

@@ -1,7 +1,0 @@
-package io.cellfleet.server.app;
-
-/** Whether a cell method may write. */
-public enum MethodKind {
-  COMMAND,
-  QUERY
-}

@@ -1,5 +1,0 @@
-/** Loads application JARs and runs their cell code in isolation from the event loop. */
-@NullMarked
-package io.cellfleet.server.app;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,92 @@
+package io.cellfleet.server.http;
+
+import com.google.common.io.Resources;
+import io.cellfleet.executor.Application;
+import io.cellfleet.executor.CellMethod;
+import io.cellfleet.executor.Empty;
+import io.cellfleet.executor.MethodKind;
+import io.cellfleet.executor.codec.SchemaRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Describes an application's commands and queries in OpenAPI 3.0. The resource {@code
+ * openapi-template.json} holds the parts that do not depend on the application. Equal applications
+ * yield equal bytes.
+ */
+final class OpenApiDocument {
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder().enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS).build();
+
+  private OpenApiDocument() {}
+
+  static byte[] encodeDocument(Application application) {
+    ObjectNode document = readTemplate();
+    var schemas = new SchemaRegistry();
+    for (CellMethod method : application.listClientMethods()) {
+      ObjectNode operation =
+          document
+              .withObjectProperty("paths")
+              .putObject("/v1/cells/%s/{id}/%s".formatted(method.getTypeName(), method.getName()))
+              .putObject(method.getKind() == MethodKind.COMMAND ? "post" : "get")
+              .put("operationId", method.toString());
+      operation.putArray("tags").add(method.getTypeName());
+      describeRequest(operation, method, schemas);
+      describeResponses(operation.putObject("responses"), method, schemas);
+    }
+    schemas.getSchemas().forEach(document.withObject("/components/schemas")::putPOJO);
+    return MAPPER.writeValueAsBytes(document);
+  }
+
+  private static void describeRequest(
+      ObjectNode operation, CellMethod method, SchemaRegistry schemas) {
+    ArrayNode parameters =
+        operation.putArray("parameters").addPOJO(createReference("parameters/id"));
+    if (method.getKind() == MethodKind.QUERY) {
+      schemas.describeParameters(method.getArgumentType()).forEach(parameters::addPOJO);
+      return;
+    }
+    parameters.addPOJO(createReference("parameters/Idempotency-Key"));
+    if (method.getArgumentType() != Empty.class) {
+      putContent(
+          operation.putObject("requestBody").put("required", true),
+          schemas.describeType(method.getArgumentType()));
+    }
+  }
+
+  private static void describeResponses(
+      ObjectNode responses, CellMethod method, SchemaRegistry schemas) {
+    ObjectNode success = responses.putObject("200").put("description", "The method's result.");
+    for (String header : List.of("Cell-Version", "Cell-Generation", "Cell-Owner")) {
+      success.withObjectProperty("headers").putPOJO(header, createReference("headers/" + header));
+    }
+    putContent(success, schemas.describeType(method.getResultType()));
+    responses.putPOJO("409", createReference("responses/Rejection"));
+    responses.putPOJO("default", createReference("responses/Error"));
+  }
+
+  private static void putContent(ObjectNode message, Map<String, Object> schema) {
+    message.putObject("content").putObject("application/json").putPOJO("schema", schema);
+  }
+
+  private static Map<String, String> createReference(String component) {
+    return Map.of("$ref", "#/components/" + component);
+  }
+
+  private static ObjectNode readTemplate() {
+    try {
+      return (ObjectNode)
+          MAPPER.readTree(
+              Resources.toByteArray(
+                  Resources.getResource(OpenApiDocument.class, "openapi-template.json")));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
