@@ -54,6 +54,7 @@ public record Benchmark(
     Partition partition,
     long seed,
     int preloadConcurrency,
+    boolean routeToOwner,
     Path outputDirectory,
     Consumer<String> progress) {
   private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(60);
@@ -76,7 +77,12 @@ public record Benchmark(
         Barrier barrier = openBarrier(fleet, history);
         var client =
             new RecordingClient(
-                getPeakRate(), population, fleet, history, getToken("CELLFLEET_API_TOKEN"))) {
+                getPeakRate(),
+                population,
+                fleet,
+                history,
+                getToken("CELLFLEET_API_TOKEN"),
+                routeToOwner)) {
       if (fleetOptions instanceof FleetOptions.Local) {
         fleet.waitUntilReady(fleet.getNodes());
       } else if (partition.isPrimary()) {

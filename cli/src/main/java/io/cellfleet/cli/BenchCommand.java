@@ -53,6 +53,13 @@ final class BenchCommand implements Callable<Integer> {
           "This generator's most requests in flight during the preload and the read-back.")
   @Nullable Integer preloadConcurrency;
 
+  // Saves a forward per request; see journal/client-routing.md. Off because the published figures
+  // are for clients behind a load balancer. Turn it on to measure what the Java client gets.
+  @Option(
+      names = "--route-to-owner",
+      description = "Sends each request to its cell's owner, as the Java client does.")
+  boolean routeToOwner;
+
   @Option(
       names = "--seed",
       paramLabel = "NUMBER",
@@ -111,6 +118,7 @@ final class BenchCommand implements Callable<Integer> {
         requireNonNullElse(
             preloadConcurrency,
             BulkTransfer.getDefaultConcurrency(workload.nodeCount(), partition)),
+        routeToOwner,
         requireNonNullElse(outputDirectory, Path.of("results", startTime)),
         commandLine.getErr()::println);
   }

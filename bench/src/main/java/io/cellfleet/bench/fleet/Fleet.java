@@ -174,7 +174,12 @@ public final class Fleet implements AutoCloseable {
   }
 
   public String getNodeId(InetSocketAddress endpoint) {
-    return requireNonNull(monitors.get(endpoint)).getNodeId();
+    var address =
+        endpoint.isUnresolved()
+            ? new InetSocketAddress(endpoint.getHostString(), endpoint.getPort())
+            : endpoint;
+    return requireNonNull(monitors.get(address), () -> address + " is not in --node-urls")
+        .getNodeId();
   }
 
   public LocalProcesses getProcesses() {

@@ -19,12 +19,14 @@ import io.cellfleet.client.CellRequest;
 import io.cellfleet.client.ClientOptions;
 import io.cellfleet.client.EndpointSelector;
 import io.cellfleet.client.Outcome;
+import io.cellfleet.client.OwnerRouter;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -51,6 +53,7 @@ public final class RecordingClient implements AutoCloseable {
   private final Fleet fleet;
   private final HistoryWriter history;
   private final CellClient client;
+  private final @Nullable OwnerRouter router;
 
   /** Has its own connections, because those of the load are all blocked on a paused node. */
   private final CellClient directClient;
@@ -61,7 +64,7 @@ public final class RecordingClient implements AutoCloseable {
       Fleet fleet,
       HistoryWriter history,
       String apiToken) {
-    this(workload.sumRates(), population, fleet, history, apiToken);
+    this(workload.sumRates(), population, fleet, history, apiToken, /* routeToOwner= */ false);
   }
 
   /** {@code peakRate} is the highest rate that this generator sends, in requests per second. */
@@ -70,7 +73,8 @@ public final class RecordingClient implements AutoCloseable {
       CellPopulation population,
       Fleet fleet,
       HistoryWriter history,
-      String apiToken) {
+      String apiToken,
+      boolean routeToOwner) {
     this.population = population;
     this.fleet = fleet;
     this.history = history;
@@ -91,14 +95,16 @@ public final class RecordingClient implements AutoCloseable {
             (long) Math.ceil(peakRate / REQUEST_RATE_PER_THREAD),
             2,
             Math.max(2, Runtime.getRuntime().availableProcessors() / 3));
-    client =
-        new CellClient(
-            new ClientOptions(
-                apiToken,
-                threadCount,
-                connectionsPerNode,
-                ATTEMPT_TIMEOUT,
-                ClientOptions.MAX_RETRY_TIMEOUT));
+    var options =
+        new ClientOptions(
+            apiToken,
+            threadCount,
+            connectionsPerNode,
+            ATTEMPT_TIMEOUT,
+            ClientOptions.MAX_RETRY_TIMEOUT);
+    client = new CellClient(options);
+    var seeds = fleet.getNodes().stream().map(node -> node.getAddress().endpoint()).toList();
+    router = routeToOwner ? new OwnerRouter(options, seeds, /* discoversNodes= */ true) : null;
     directClient =
         new CellClient(
             new ClientOptions(
@@ -109,9 +115,15 @@ public final class RecordingClient implements AutoCloseable {
                 ClientOptions.MAX_RETRY_TIMEOUT));
   }
 
-  /** Sends each attempt to a random ready node. */
+  /** Sends each attempt to the node that the router selects, or to a random ready node. */
   CompletableFuture<Operation> sendRequest(Request request, Origin origin, long scheduledUs) {
-    return sendAndRecord(client, _ -> fleet.selectReadyEndpoint(), request, origin, scheduledUs);
+    int cellIndex = request.cellIndex();
+    EndpointSelector selector =
+        router == null
+            ? _ -> fleet.selectReadyEndpoint()
+            : router.createSelector(
+                population.getType(cellIndex).pathName, population.getId(cellIndex));
+    return sendAndRecord(client, selector, request, origin, scheduledUs);
   }
 
   /** Sends a request that has no schedule. */
@@ -258,5 +270,8 @@ public final class RecordingClient implements AutoCloseable {
   public void close() {
     client.close();
     directClient.close();
+    if (router != null) {
+      router.close();
+    }
   }
 }
