@@ -16,8 +16,10 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,13 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Channel failures arrive as inbound events.
 final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int WRITE_CHUNK_BYTES = 128 * 1024;
+
+  /** A busy connection would otherwise never follow a change of the endpoint's DNS records. */
+  private static final long MAX_AGE_NANOS = Duration.ofMinutes(2).toNanos();
+
+  /** Jittered, so that connections that were opened together are not replaced together. */
+  private final long reuseDeadlineNanos =
+      System.nanoTime() + ThreadLocalRandom.current().nextLong(MAX_AGE_NANOS / 2, MAX_AGE_NANOS);
 
   private final Consumer<Channel> reuseListener;
   private final List<ByteString> responseChunks = new ArrayList<>();
@@ -96,6 +105,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     // MinIO closes the connection after a 412 without sending "Connection: close".
     if (requestWritten
         && channel.isActive()
+        && System.nanoTime() - reuseDeadlineNanos < 0
         && HttpUtil.isKeepAlive(head)
         && response.status() != 412) {
       reuseListener.accept(channel);

@@ -3,6 +3,7 @@ package io.cellfleet.server.s3;
 import com.google.common.escape.Escaper;
 import com.google.common.hash.Hashing;
 import com.google.common.net.PercentEscaper;
+import com.google.common.primitives.Ints;
 import com.google.common.xml.XmlEscapers;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.StoreRequest;
@@ -10,6 +11,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.CRC32;
 
 /** Translates store requests to the S3 REST API. Immutable. */
 final class RequestEncoder {
@@ -35,10 +37,10 @@ final class RequestEncoder {
         yield encodeGet(range.key(), Map.of("range", "bytes=" + range.offset() + "-" + lastOffset));
       }
       case StoreRequest.Create create ->
-          encodePut(create.key(), Map.of("if-none-match", "*"), create.body());
+          encodePut(create.key(), "if-none-match", "*", create.body());
       case StoreRequest.Replace replace ->
-          encodePut(replace.key(), Map.of("if-match", replace.expectedEtag()), replace.body());
-      case StoreRequest.ListKeys list -> encodeList(list);
+          encodePut(replace.key(), "if-match", replace.expectedEtag(), replace.body());
+      case StoreRequest.ListKeys list -> encodeList(list, /* continuationToken= */ "");
       case StoreRequest.Delete delete -> encodeDelete(delete.keys());
     };
   }
@@ -47,7 +49,21 @@ final class RequestEncoder {
     return new S3Request(HttpMethod.GET, encodePath(key), "", headers, ByteString.EMPTY);
   }
 
-  private S3Request encodePut(String key, Map<String, String> headers, ByteString body) {
+  /**
+   * With the checksum, the store refuses a body that was damaged in transit instead of
+   * acknowledging it. A bucket with Object Lock also requires one. The JDK computes CRC32 with CPU
+   * instructions.
+   */
+  private S3Request encodePut(
+      String key, String conditionHeader, String condition, ByteString body) {
+    var crc = new CRC32();
+    body.asReadOnlyByteBufferList().forEach(crc::update);
+    Map<String, String> headers =
+        Map.of(
+            conditionHeader,
+            condition,
+            "x-amz-checksum-crc32",
+            Base64.getEncoder().encodeToString(Ints.toByteArray((int) crc.getValue())));
     return new S3Request(HttpMethod.PUT, encodePath(key), "", headers, body);
   }
 
@@ -55,10 +71,13 @@ final class RequestEncoder {
     return objectPathPrefix + PATH_ESCAPER.escape(location.resolveKey(key));
   }
 
-  private S3Request encodeList(StoreRequest.ListKeys list) {
+  S3Request encodeList(StoreRequest.ListKeys list, String continuationToken) {
     String query =
         "encoding-type=url&list-type=2&prefix="
             + QUERY_ESCAPER.escape(location.resolveKey(list.prefix()));
+    if (!continuationToken.isEmpty()) {
+      query += "&continuation-token=" + QUERY_ESCAPER.escape(continuationToken);
+    }
     if (!list.startAfter().isEmpty()) {
       query += "&start-after=" + QUERY_ESCAPER.escape(location.resolveKey(list.startAfter()));
     }

@@ -10,6 +10,8 @@ import java.net.ProtocolException;
 import java.net.URLDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamException;
 
 /**
@@ -19,29 +21,60 @@ import javax.xml.stream.XMLStreamException;
  * proxy's bare 404 is not {@code NotFound}, and its empty 200 is not an empty listing.
  */
 final class ResponseDecoder {
+  /** MinIO appends {@code Read} or {@code Write}. S3 passes on the throttling of KMS. */
+  private static final Pattern THROTTLING_CODE =
+      Pattern.compile("SlowDown.*|(KMS\\.)?Throttling.*");
+
+  /**
+   * Codes with status 400 or 403 after which a retry can succeed: a stalled or damaged upload,
+   * credentials that are about to be refreshed, and a signing time that is now corrected.
+   */
+  private static final Set<String> TRANSIENT_CODES =
+      Set.of(
+          "RequestTimeout",
+          "IncompleteBody",
+          "BadDigest",
+          "XAmzContentChecksumMismatch",
+          "ExpiredToken",
+          "TokenRefreshRequired",
+          "RequestTimeTooSkewed");
+
+  /** What follows from one response. */
+  sealed interface Outcome {}
+
+  record Complete(StoreResult result) implements Outcome {}
+
+  /**
+   * A truncated page without a key, as from a range of delete markers. Only its token continues it.
+   */
+  record EmptyPage(StoreRequest.ListKeys request, String continuationToken) implements Outcome {}
+
   private final String keyPrefix;
 
   ResponseDecoder(BucketLocation location) {
     this.keyPrefix = location.resolveKey("");
   }
 
-  StoreResult decodeResponse(StoreRequest request, S3Response response) {
+  Outcome decodeResponse(StoreRequest request, S3Response response) {
     if (response.status() / 100 != 2) {
-      return decodeError(request, response);
+      return new Complete(decodeError(request, response));
     }
     try {
       return switch (request) {
-        case StoreRequest.Get _ -> new StoreResult.Found(response.body(), getEtag(response));
-        case StoreRequest.GetRange range -> decodeRange(range, response);
+        case StoreRequest.Get _ ->
+            new Complete(new StoreResult.Found(response.body(), getEtag(response)));
+        case StoreRequest.GetRange range -> new Complete(decodeRange(range, response));
         case StoreRequest.Create _, StoreRequest.Replace _ ->
-            new StoreResult.Stored(getEtag(response));
-        case StoreRequest.ListKeys _ ->
-            decodeListing(parseXml(response, "/ListBucketResult/IsTruncated"));
-        case StoreRequest.Delete _ -> decodeDeletion(parseXml(response, "/DeleteResult"));
+            new Complete(new StoreResult.Stored(getEtag(response)));
+        case StoreRequest.ListKeys list ->
+            decodeListing(list, parseXml(response, "/ListBucketResult/IsTruncated"));
+        case StoreRequest.Delete _ ->
+            new Complete(decodeDeletion(parseXml(response, "/DeleteResult")));
       };
     } catch (XMLStreamException | ProtocolException | IllegalArgumentException e) {
-      return new StoreResult.Indeterminate(
-          "Malformed response with status=" + response.status() + ": " + e.getMessage());
+      return new Complete(
+          new StoreResult.Indeterminate(
+              "Malformed response with status=" + response.status() + ": " + e.getMessage()));
     }
   }
 
@@ -54,7 +87,8 @@ final class ResponseDecoder {
     return new StoreResult.Found(body.substring(start, start + length), getEtag(response));
   }
 
-  private StoreResult decodeListing(XmlDocument xml) throws ProtocolException {
+  private Outcome decodeListing(StoreRequest.ListKeys list, XmlDocument xml)
+      throws ProtocolException {
     boolean urlEncoded = xml.getText("/ListBucketResult/EncodingType").equals("url");
     List<String> keys = new ArrayList<>();
     for (String text : xml.getTexts("/ListBucketResult/Contents/Key")) {
@@ -66,10 +100,14 @@ final class ResponseDecoder {
     }
     boolean truncated = Boolean.parseBoolean(xml.getText("/ListBucketResult/IsTruncated"));
     if (truncated && keys.isEmpty()) {
-      return new StoreResult.Indeterminate(
-          "A truncated listing has no key to continue from; expire the bucket's delete markers");
+      String token = xml.getText("/ListBucketResult/NextContinuationToken");
+      if (token.isEmpty()) {
+        throw new ProtocolException(
+            "a truncated listing has neither a key nor a continuation token");
+      }
+      return new EmptyPage(list, token);
     }
-    return new StoreResult.Listed(keys, truncated);
+    return new Complete(new StoreResult.Listed(keys, truncated));
   }
 
   private static StoreResult decodeDeletion(XmlDocument xml) {
@@ -106,12 +144,19 @@ final class ResponseDecoder {
     if (status == 404 && code.equals("NoSuchKey")) {
       return new StoreResult.NotFound();
     }
-    if (status == 429 || (status == 503 && code.equals("SlowDown"))) {
+    if (status == 429 || THROTTLING_CODE.matcher(code).matches()) {
       return new StoreResult.Throttled();
     }
-    // S3 reports a stalled or truncated upload with status 400.
-    boolean uploadFailed = code.equals("RequestTimeout") || code.equals("IncompleteBody");
-    return (status >= 500 && status != 501) || status == 408 || status == 409 || uploadFailed
+    // A redirect is not followed: its target would receive the session token and the data.
+    String bucketRegion = response.headers().get("x-amz-bucket-region");
+    if (bucketRegion != null
+        && (status / 100 == 3 || code.equals("AuthorizationHeaderMalformed"))) {
+      reason += " (set AWS_REGION=" + bucketRegion + ")";
+    }
+    return (status >= 500 && status != 501)
+            || status == 408
+            || status == 409
+            || TRANSIENT_CODES.contains(code)
         ? new StoreResult.Indeterminate(reason)
         : new StoreResult.Refused(reason);
   }

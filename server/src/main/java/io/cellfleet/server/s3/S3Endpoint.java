@@ -4,6 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
 import java.net.URI;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.regions.PartitionMetadata;
 import software.amazon.awssdk.regions.Region;
 
@@ -13,6 +16,22 @@ import software.amazon.awssdk.regions.Region;
  * @param bucketPath the URL path that precedes keys; empty with virtual-hosted addressing
  */
 record S3Endpoint(boolean tls, String host, int port, String bucketPath) {
+  /**
+   * Returns {@code explicitUrl}, or else the URL in the variables that the AWS SDKs read, if any.
+   */
+  static @Nullable URI selectUrl(@Nullable URI explicitUrl, Map<String, String> environment) {
+    if (explicitUrl != null
+        || Boolean.parseBoolean(environment.get("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS"))) {
+      return explicitUrl;
+    }
+    return Stream.of("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL")
+        .map(name -> environment.getOrDefault(name, "").strip())
+        .filter(url -> !url.isEmpty())
+        .findFirst()
+        .map(URI::create)
+        .orElse(null);
+  }
+
   /** Addresses a bucket on AWS. */
   static S3Endpoint createForAws(String bucketName, Region region) {
     String serviceHost = "s3." + region.id() + "." + PartitionMetadata.of(region).dnsSuffix();

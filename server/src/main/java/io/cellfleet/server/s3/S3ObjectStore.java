@@ -2,6 +2,7 @@ package io.cellfleet.server.s3;
 
 import com.google.common.base.Throwables;
 import io.cellfleet.core.spi.ObjectStore;
+import io.cellfleet.core.spi.ObjectStore.Pool;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.spi.StoreResult;
@@ -31,14 +32,22 @@ import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 /**
  * An {@link ObjectStore} on S3 or a compatible server.
  *
- * <p>Invariant: each call of {@link #send} transmits at most one request, and its future completes
- * normally in a later task of the event loop.
+ * <p>Invariant: each call of {@link #send} transmits its request at most once, and its future
+ * completes normally in a later task of the event loop. Only a listing sends further requests, to
+ * pass empty pages within its timeout.
  *
  * <p>The event loop owns each instance and is never blocked by it. The constructor blocks while the
  * AWS SDK resolves the region and the first credentials. Any thread may call {@link #close}.
  */
 public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final Duration CREDENTIALS_REFRESH_INTERVAL = Duration.ofSeconds(10);
+
+  private record Call(
+      StoreRequest request,
+      Pool pool,
+      Duration timeout,
+      long startNanos,
+      CompletableFuture<StoreResponse> result) {}
 
   private final EventLoop eventLoop;
   private final S3Endpoint endpoint;
@@ -56,14 +65,16 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   /**
    * Creates a client with the credentials and region of the AWS SDK's default chains.
    *
-   * @param endpoint the URL of an S3-compatible server, or null for AWS
+   * @param endpoint the URL of an S3-compatible server, or null for {@code AWS_ENDPOINT_URL} or
+   *     else AWS
    */
   public S3ObjectStore(EventLoop eventLoop, BucketLocation location, @Nullable URI endpoint) {
+    URI url = S3Endpoint.selectUrl(endpoint, System.getenv());
     this(
         eventLoop,
         location,
-        endpoint,
-        resolveRegion(endpoint),
+        url,
+        resolveRegion(url),
         DefaultCredentialsProvider.builder().build(),
         SslContextBuilder.forClient());
   }
@@ -105,7 +116,12 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   @Override
   public CompletableFuture<StoreResponse> send(StoreRequest request, Pool pool, Duration timeout) {
-    S3Request encoded = encoder.encodeRequest(request);
+    var call = new Call(request, pool, timeout, System.nanoTime(), new CompletableFuture<>());
+    startExchange(call, encoder.encodeRequest(request));
+    return call.result();
+  }
+
+  private void startExchange(Call call, S3Request encoded) {
     HttpRequest head =
         signer.signRequest(
             encoded,
@@ -116,38 +132,44 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         eventLoop.schedule(
             () ->
                 response.tryFailure(
-                    new TimeoutException("No response within " + timeout.toMillis() + " ms")),
-            timeout.toNanos(),
+                    new TimeoutException(
+                        "No response within " + call.timeout().toMillis() + " ms")),
+            call.timeout().toNanos() - (System.nanoTime() - call.startNanos()),
             TimeUnit.NANOSECONDS);
-    CompletableFuture<StoreResponse> result = new CompletableFuture<>();
+
     response.addListener(_ -> {
       timer.cancel(false);
-      eventLoop.execute(() -> result.complete(decodeOutcome(request, response)));
+      eventLoop.execute(() -> handleOutcome(call, response));
     });
     ConnectionPool connectionPool =
-        switch (pool) {
+        switch (call.pool()) {
           case LEASE -> leasePool;
           case GENERAL -> generalPool;
         };
     connectionPool.submitExchange(new Exchange(head, encoded.body(), response));
-    return result;
   }
 
-  private StoreResponse decodeOutcome(StoreRequest request, Future<S3Response> outcome) {
+  private void handleOutcome(Call call, Future<S3Response> outcome) {
     if (!outcome.isSuccess()) {
       String reason =
           "Request to "
               + endpoint.formatHostHeader()
               + " failed: "
               + Throwables.getRootCause(outcome.cause());
-      return new StoreResponse(new StoreResult.Indeterminate(reason), 0);
+      call.result().complete(new StoreResponse(new StoreResult.Indeterminate(reason), 0));
+      return;
     }
     S3Response response = outcome.getNow();
     long dateSeconds = response.getDateSeconds();
     if (response.status() == 403 && dateSeconds != 0) {
       clockOffsetSeconds = dateSeconds - Instant.now().getEpochSecond();
     }
-    return new StoreResponse(decoder.decodeResponse(request, response), dateSeconds);
+    switch (decoder.decodeResponse(call.request(), response)) {
+      case ResponseDecoder.Complete(StoreResult result) ->
+          call.result().complete(new StoreResponse(result, dateSeconds));
+      case ResponseDecoder.EmptyPage page ->
+          startExchange(call, encoder.encodeList(page.request(), page.continuationToken()));
+    }
   }
 
   private static Region resolveRegion(@Nullable URI url) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -11,6 +12,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.regions.Region;
 
 final class AddressingTest {
+  @Test
+  void prefersFlagToServiceVariableToGeneralVariable() {
+    var environment =
+        Map.of("AWS_ENDPOINT_URL", "http://general", "AWS_ENDPOINT_URL_S3", "http://service");
+
+    assertThat(S3Endpoint.selectUrl(URI.create("http://flag"), environment)).hasHost("flag");
+    assertThat(S3Endpoint.selectUrl(null, environment)).hasHost("service");
+    assertThat(S3Endpoint.selectUrl(null, Map.of("AWS_ENDPOINT_URL", "http://general")))
+        .hasHost("general");
+    assertThat(S3Endpoint.selectUrl(null, Map.of())).isNull();
+  }
+
   @ParameterizedTest
   @CsvSource({"s3://data,key", "s3://data/,key", "S3://data/a/b/,a/b/key"})
   void resolvesKeyUnderPrefix(String location, String expectedKey) {

@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.cellfleet.core.spi.ObjectStore.Pool;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.spi.StoreResult;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -50,6 +55,10 @@ final class S3ObjectStoreTest {
   @CsvSource({
     "503,SlowDown,Throttled",
     "429,,Throttled",
+    "503,SlowDownWrite,Throttled",
+    "400,KMS.ThrottlingException,Throttled",
+    "400,ExpiredToken,Indeterminate",
+    "400,BadDigest,Indeterminate",
     "503,ServiceUnavailable,Indeterminate",
     "409,ConditionalRequestConflict,Indeterminate",
     "400,RequestTimeout,Indeterminate",
@@ -87,7 +96,84 @@ final class S3ObjectStoreTest {
   void reportsTruncatedListingWithoutKeys() {
     respondWith(200, "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>");
 
-    assertIndeterminate(client.sendRequest(new StoreRequest.ListKeys("", "")), "delete markers");
+    assertIndeterminate(
+        client.sendRequest(new StoreRequest.ListKeys("", "")), "continuation token");
+  }
+
+  @Test
+  void continuesListingAfterEmptyPage() {
+    server.createContext(
+        "/",
+        exchange -> {
+          String page =
+              exchange.getRequestURI().getRawQuery().contains("continuation-token=a%2Bb%3D")
+                  ? "<IsTruncated>false</IsTruncated><Contents><Key>test fleet/k</Key></Contents>"
+                  : "<IsTruncated>true</IsTruncated><NextContinuationToken>a+b=</NextContinuationToken>";
+          sendResponse(exchange, 200, "<ListBucketResult>" + page + "</ListBucketResult>");
+        });
+
+    assertThat(client.sendRequest(new StoreRequest.ListKeys("", "")))
+        .isEqualTo(new StoreResult.Listed(List.of("k"), false));
+  }
+
+  @Test
+  void timesOutOnEndlessEmptyPages() {
+    respondWith(
+        200,
+        "<ListBucketResult><IsTruncated>true</IsTruncated>"
+            + "<NextContinuationToken>t</NextContinuationToken></ListBucketResult>");
+
+    assertIndeterminate(
+        client
+            .startRequest(new StoreRequest.ListKeys("", ""), Pool.GENERAL, Duration.ofMillis(500))
+            .join()
+            .result(),
+        "500 ms");
+  }
+
+  @Test
+  void signsRetryWithStoreDateAfterClockSkew() throws IOException {
+    // The JDK's server overwrites the Date header.
+    try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var skewedClient =
+            new TestClient(URI.create("http://localhost:" + listener.getLocalPort()))) {
+      for (boolean corrected : List.of(false, true)) {
+        var response = skewedClient.startRequest(CREATE, Pool.LEASE, TestClient.TIMEOUT);
+        try (Socket socket = listener.accept()) {
+          List<String> head =
+              new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))
+                  .lines()
+                  .takeWhile(line -> !line.isEmpty())
+                  .toList();
+          assertThat(head.toString().contains("/20010101/us-east-1/")).isEqualTo(corrected);
+          socket
+              .getOutputStream()
+              .write(
+                  ("HTTP/1.0 403 Forbidden\r\nDate: Mon, 01 Jan 2001 12:00:00 GMT\r\n\r\n"
+                          + "<Error><Code>RequestTimeTooSkewed</Code></Error>")
+                      .getBytes(UTF_8));
+        }
+        assertIndeterminate(response.join().result(), "RequestTimeTooSkewed");
+      }
+    }
+  }
+
+  @Test
+  void sendsChecksumAndNamesRegionOfRedirect() {
+    List<String> checksums = new CopyOnWriteArrayList<>();
+    server.createContext(
+        "/",
+        exchange -> {
+          checksums.add(exchange.getRequestHeaders().getFirst("x-amz-checksum-crc32"));
+          exchange.getResponseHeaders().add("x-amz-bucket-region", "eu-west-1");
+          sendResponse(exchange, 301, "<Error><Code>PermanentRedirect</Code></Error>");
+        });
+
+    StoreResult result =
+        client.sendRequest(new StoreRequest.Create("key", ByteString.copyFromUtf8("123456789")));
+
+    assertThat(checksums).containsExactly("y/Q5Jg=="); // CRC-32's check value, 0xCBF43926.
+    assertThat(((StoreResult.Refused) result).reason()).contains("AWS_REGION=eu-west-1");
   }
 
   @Test
@@ -153,10 +239,15 @@ final class S3ObjectStoreTest {
         "/",
         exchange -> {
           clientPorts.add(exchange.getRemoteAddress().getPort());
-          exchange.sendResponseHeaders(status, 0);
-          exchange.getResponseBody().write(body.getBytes(UTF_8));
-          exchange.close();
+          sendResponse(exchange, status, body);
         });
+  }
+
+  private static void sendResponse(HttpExchange exchange, int status, String body)
+      throws IOException {
+    exchange.sendResponseHeaders(status, 0);
+    exchange.getResponseBody().write(body.getBytes(UTF_8));
+    exchange.close();
   }
 
   static void assertIndeterminate(StoreResult result, String expectedReason) {
