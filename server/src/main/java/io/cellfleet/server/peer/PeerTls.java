@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -101,6 +102,8 @@ final class PeerTls {
         // SslHandler releases a reference-counted engine, which therefore needs no finalizer.
         .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK)
         .protocols(SslProtocols.TLS_v1_3)
+        // Netty's default adds ML-KEM, which makes a connection cost a third more CPU.
+        .option(OpenSslContextOption.GROUPS, new String[] {"x25519"})
         .build();
   }
 
