@@ -51,6 +51,11 @@
       <groupId>org.awaitility</groupId>
       <artifactId>awaitility</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-pkitesting</artifactId>
+      <scope>test</scope>
+    </dependency>
     <!-- Orders the build: the integration tests start nodes that load this jar. -->
     <dependency>
       <groupId>io.cellfleet</groupId>

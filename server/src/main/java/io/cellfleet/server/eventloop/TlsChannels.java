@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import javax.net.ssl.SSLException;
@@ -18,6 +19,13 @@ import javax.net.ssl.SSLException;
  */
 public final class TlsChannels {
   private TlsChannels() {}
+
+  /** Returns {@code cause} for a log. Netty quotes input that is not TLS, bearer token included. */
+  public static Throwable redactInput(Throwable cause) {
+    return cause.getCause() instanceof NotSslRecordException
+        ? new SSLException("The input is not a TLS record")
+        : cause;
+  }
 
   /**
    * Returns whether {@code cause} comes from the socket or from TLS, whose exceptions Netty wraps.

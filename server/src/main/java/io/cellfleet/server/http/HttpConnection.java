@@ -146,7 +146,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     FatalErrors.escalateIfFatal(cause);
     LOG.atLevel(TlsChannels.isTransportFailure(cause) ? Level.DEBUG : Level.WARN)
-        .setCause(cause)
+        .setCause(TlsChannels.redactInput(cause))
         .log("Closing the HTTP connection from {}", channel.remoteAddress());
     channel.close();
   }

@@ -104,7 +104,7 @@ final class InboundConnection extends FramedConnection {
     FatalErrors.escalateIfFatal(cause);
 
     LOG.atLevel(authenticated && !TlsChannels.isTransportFailure(cause) ? Level.ERROR : Level.DEBUG)
-        .setCause(cause)
+        .setCause(TlsChannels.redactInput(cause))
         .log("Closing the peer connection from {}", channel.remoteAddress());
     channel.close();
   }
