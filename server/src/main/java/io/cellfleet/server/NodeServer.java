@@ -102,7 +102,7 @@ public final class NodeServer implements AutoCloseable {
             config.adminAddress(),
             config.certificate(),
             adminApi,
-            HttpLimits.DEFAULT,
+            HttpLimits.ADMIN,
             (_, _, _) -> {});
     int peerPort = PeerServer.listen(loop, detector, config.peerAddress(), nodeFuture).getPort();
     var cellApi = new CompletableFuture<HttpApi>();

@@ -41,8 +41,11 @@ public final class Listener {
   /** Enough for the remote address that Netty's native accept call writes. */
   private static final int ADDRESS_BUFFER_BYTES = 64;
 
-  /** Clients open most connections when the node is busiest, and so its iterations are longest. */
-  private static final int MAX_ACCEPTS_PER_ITERATION = 64;
+  /**
+   * The whole backlog. Clients open most connections when the node is busiest and its iterations
+   * are longest, and no deadline covers a request in the backlog.
+   */
+  private static final int MAX_ACCEPTS_PER_ITERATION = NetUtil.SOMAXCONN;
 
   private final Set<Channel> connections = new HashSet<>();
   private final ServerChannel serverChannel =

@@ -76,6 +76,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   void checkTimeouts(long nowNanos) {
+    expireRunningRequest(nowNanos);
     Duration transferTimeout = server.limits.transferTimeout();
     if (receiving != null && nowNanos - receiving.startNanos > transferTimeout.toNanos()) {
       abortInput(
@@ -208,12 +209,35 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         .thenCompose(endpoint::serve)
         .exceptionally(HttpConnection::reportInternalError)
         .thenAccept(response -> {
+          if (!exchange.equals(unanswered.peek())) {
+            response.release(); // The request has expired.
+            return;
+          }
           sendResponse(exchange, response);
           if (!unanswered.isEmpty()) {
             // In a later task, because the core is not reentrant.
             channel.eventLoop().execute(this::advancePipeline);
           }
         });
+  }
+
+  /** The node's own deadline starts at the dispatch, so it omits the wait behind other requests. */
+  private void expireRunningRequest(long nowNanos) {
+    Exchange running = unanswered.peek();
+    Duration timeout = server.limits.responseTimeout();
+    if (running != null
+        && running.dispatched
+        && nowNanos - running.receivedNanos > timeout.toNanos()) {
+      sendResponse(
+          running,
+          new Problem(
+                  HttpResponseStatus.GATEWAY_TIMEOUT,
+                  "outcome_unknown",
+                  "The request was still running %d ms after its arrival; retry it with the same Idempotency-Key"
+                      .formatted(timeout.toMillis()))
+              .toResponse());
+      advancePipeline();
+    }
   }
 
   /** Answers 504, because 500 would promise that nothing was applied. */

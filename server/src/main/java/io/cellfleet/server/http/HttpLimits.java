@@ -9,6 +9,7 @@ import java.time.Duration;
  * @param maxBytesInProgress the same, for the bytes of requests and of unsent responses
  * @param transferTimeout the time in which a client must send a body, or read a response
  * @param pipelineTimeout how long a request may wait behind earlier ones on its connection
+ * @param responseTimeout the time from the arrival of a request to a 504, if it is still running
  * @param idleTimeout the time in which the next request's headers must be complete
  */
 public record HttpLimits(
@@ -17,6 +18,7 @@ public record HttpLimits(
     long maxBytesInProgress,
     Duration transferTimeout,
     Duration pipelineTimeout,
+    Duration responseTimeout,
     Duration idleTimeout) {
   /**
    * The idle timeout exceeds the 60 s that is usual in load balancers, so that they close first.
@@ -29,5 +31,21 @@ public record HttpLimits(
           Math.clamp(Runtime.getRuntime().maxMemory() / 16, 8L << 20, 256L << 20),
           Duration.ofSeconds(20),
           Duration.ofSeconds(8),
+          Duration.ofSeconds(9),
           Duration.ofSeconds(75));
+
+  /** A drain request is answered only when the drain ends, however long that takes. */
+  public static final HttpLimits ADMIN =
+      DEFAULT.withResponseTimeout(Duration.ofNanos(Long.MAX_VALUE));
+
+  HttpLimits withResponseTimeout(Duration timeout) {
+    return new HttpLimits(
+        maxBodyBytes,
+        maxRequestsInProgress,
+        maxBytesInProgress,
+        transferTimeout,
+        pipelineTimeout,
+        timeout,
+        idleTimeout);
+  }
 }

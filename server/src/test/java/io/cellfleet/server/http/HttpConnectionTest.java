@@ -58,7 +58,7 @@ final class HttpConnectionTest extends HttpServerFixture {
 
   @Test
   void refusesRequestThatWaitedTooLongInPipeline() throws Exception {
-    startServer(new HttpLimits(100, 10, 1000, LONG, SHORT, LONG), BearerToken.NONE);
+    startServer(new HttpLimits(100, 10, 1000, LONG, SHORT, LONG, LONG), BearerToken.NONE);
     node.clientHandler = _ -> heldReply;
     RawHttpClient client = openConnection().sendText((HEAD + "\r\n").repeat(2));
     waitForRequestCount(1);
@@ -67,6 +67,22 @@ final class HttpConnectionTest extends HttpServerFixture {
     assertThat(client.readResponse().status()).isEqualTo(200);
     assertProblem(client.readResponse(), 503, "pipeline_timeout");
     assertThat(node.clientRequests).hasSize(1);
+  }
+
+  @Test
+  void answersRunningRequestOnceAfterResponseTimeout() throws IOException {
+    startServer(HttpLimits.DEFAULT.withResponseTimeout(SHORT), BearerToken.NONE);
+    var echo = node.clientHandler;
+    node.clientHandler = _ -> heldReply;
+    RawHttpClient client = openConnection().sendRequest(COMMAND, "first");
+
+    assertProblem(client.readResponse(), 504, "outcome_unknown");
+
+    CompletableFuture.runAsync(
+            () -> heldReply.complete(FakeNode.createReply(ByteString.EMPTY)), loop)
+        .join();
+    node.clientHandler = echo;
+    assertThat(client.sendRequest(COMMAND, "second").readResponse().body()).isEqualTo("second");
   }
 
   @Test
@@ -111,7 +127,7 @@ final class HttpConnectionTest extends HttpServerFixture {
 
   @Test
   void refusesRequestsAboveBudgetUntilEarlierOnesFinish() throws IOException {
-    startServer(new HttpLimits(1000, 2, 1000, LONG, LONG, LONG), BearerToken.NONE);
+    startServer(new HttpLimits(1000, 2, 1000, LONG, LONG, LONG, LONG), BearerToken.NONE);
     node.clientHandler = _ -> heldReply;
     RawHttpClient first = openConnection().sendRequest(COMMAND, "x".repeat(600));
     waitForRequestCount(1);
@@ -128,7 +144,7 @@ final class HttpConnectionTest extends HttpServerFixture {
 
   @Test
   void timesOutIncompleteBodyAndFreesItsBudget() throws IOException {
-    startServer(new HttpLimits(100, 1, 1000, SHORT, LONG, LONG), BearerToken.NONE);
+    startServer(new HttpLimits(100, 1, 1000, SHORT, LONG, LONG, LONG), BearerToken.NONE);
     RawHttpClient client = openConnection().sendText(HEAD + "Content-Length: 2\r\n\r\n{");
 
     assertProblem(client.readResponse(), 408, "request_timeout");
@@ -139,7 +155,7 @@ final class HttpConnectionTest extends HttpServerFixture {
 
   @Test
   void closesConnectionWhoseClientDoesNotReadAndFreesItsBudget() throws IOException {
-    startServer(new HttpLimits(100, 9, 1000, SHORT, LONG, LONG), BearerToken.NONE);
+    startServer(new HttpLimits(100, 9, 1000, SHORT, LONG, LONG, LONG), BearerToken.NONE);
     var echo = node.clientHandler;
     heldReply.complete(FakeNode.createReply(ByteString.copyFrom(new byte[32 << 20])));
     node.clientHandler = _ -> heldReply;
@@ -154,7 +170,8 @@ final class HttpConnectionTest extends HttpServerFixture {
 
   @Test
   void closesIdleConnectionButNotOneWithRequestInProgress() throws IOException {
-    startServer(new HttpLimits(100, 9, 1000, LONG, LONG, Duration.ofSeconds(1)), BearerToken.NONE);
+    startServer(
+        new HttpLimits(100, 9, 1000, LONG, LONG, LONG, Duration.ofSeconds(1)), BearerToken.NONE);
     node.clientHandler = _ -> heldReply;
     RawHttpClient busy = openConnection().sendRequest(COMMAND, "");
 
