@@ -29,12 +29,15 @@ class CellChangesTest {
     state = CellState.EMPTY;
   }
 
-  @Property(seed = "1", tries = 100)
-  void restoresTheSameStateAfterMergingAnyConsecutiveChanges(@ForAll long seed) {
+  @Property(seed = "1", tries = 200)
+  void restoresTheSameStateAfterMergingAnyConsecutiveChanges(
+      @ForAll long seed, @ForAll boolean deletesCell) {
     var random = new SplittableRandom(seed);
     var model = new TableModel(random);
     for (int step = 0; step < 30; step++) {
-      appendChange(model.mutateEntries(10));
+      boolean deletion = deletesCell && random.nextInt(8) == 0;
+      appendChange(deletion ? model.deleteCell(10) : model.mutateEntries(10));
+      assertThat(CellChanges.deletesCell(changes.getLast())).isEqualTo(deletion);
     }
 
     while (changes.size() > 1) {
@@ -79,9 +82,15 @@ class CellChangesTest {
   private void appendChange(Map<ByteString, Optional<ByteString>> mutations) {
     CellRequest command =
         CellRequest.newBuilder().setIdempotencyKey("key" + state.version()).build();
-    changes.add(
+    // The run is set afterwards, because createChange would parse random keys as alarms.
+    CellChange change =
         state.createChange(
-            CELL, command, new ExecutionResult.Returned(ByteString.EMPTY, mutations), 0));
+            CELL, command, new ExecutionResult.Returned(ByteString.EMPTY, Map.of()), 0);
+    changes.add(
+        change.toBuilder()
+            .setData(ByteString.copyFrom(SortedRun.encode(mutations)))
+            .setWakeupDateSeconds(mutations.size())
+            .build());
     state = state.applyChange(changes.getLast());
   }
 }

@@ -8,14 +8,20 @@ import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.testing.TestBytes;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** A {@link TreeMap} that a {@link Table} must agree with. */
 final class TableModel {
+  interface Scan {
+    Iterator<Map.Entry<ByteString, ByteString>> scanFrom(ByteString fromKey);
+  }
+
   final NavigableMap<ByteString, ByteString> entries =
       new TreeMap<>(ByteString.unsignedLexicographicalComparator());
   private final RandomGenerator random;
@@ -24,10 +30,13 @@ final class TableModel {
     this.random = random;
   }
 
-  /** Short keys, so that some are empty, repeated, or prefixes of others. */
+  /**
+   * Short keys, so that some are empty, repeated, or prefixes of others. Only {@link #deleteCell}
+   * writes the range tombstone.
+   */
   ByteString generateKey() {
     ByteString key = TestBytes.generateBytes(random, random.nextInt(5));
-    return SystemKeys.isSystemKey(key) ? ByteString.copyFromUtf8("k").concat(key) : key;
+    return key.equals(SystemKeys.RANGE_TOMBSTONE) ? generateKey() : key;
   }
 
   /** Writes {@code count} random keys, a few with values above the page size. */
@@ -53,20 +62,40 @@ final class TableModel {
     Map<ByteString, Optional<ByteString>> deletions =
         new HashMap<>(Map.of(firstKey, Optional.empty()));
     entries.tailMap(firstKey).keySet().stream()
+        .filter(key -> !key.equals(SystemKeys.RANGE_TOMBSTONE))
         .limit(count)
         .forEach(key -> deletions.put(key, Optional.empty()));
     deletions.keySet().forEach(entries::remove);
     return deletions;
   }
 
-  void assertMatches(Table table) {
-    assertScanMatches(table, ByteString.EMPTY, Integer.MAX_VALUE);
+  /**
+   * Writes the range tombstone, and then mutates up to {@code maxCount} keys on both sides of it.
+   */
+  Map<ByteString, Optional<ByteString>> deleteCell(int maxCount) {
+    entries.tailMap(SystemKeys.RANGE_TOMBSTONE).clear();
+    Map<ByteString, Optional<ByteString>> mutations = mutateEntries(maxCount);
+    entries.put(SystemKeys.RANGE_TOMBSTONE, ByteString.EMPTY);
+    mutations.put(SystemKeys.RANGE_TOMBSTONE, Optional.of(ByteString.EMPTY));
+    return mutations;
+  }
+
+  static Table applyMutations(Table table, Map<ByteString, Optional<ByteString>> mutations) {
+    return table.applyRun(ByteString.copyFrom(SortedRun.encode(mutations)));
+  }
+
+  void assertReadsMatch(UnaryOperator<ByteString> readKey, Scan scan) {
+    assertScanMatches(scan, ByteString.EMPTY, Integer.MAX_VALUE);
     for (int index = 0; index < 20; index++) {
       ByteString key = generateKey();
-      assertThat(Optional.ofNullable(table.get(key)))
+      assertThat(Optional.ofNullable(readKey.apply(key)))
           .isEqualTo(Optional.ofNullable(entries.get(key)));
-      assertScanMatches(table, key, 3);
+      assertScanMatches(scan, key, 3);
     }
+  }
+
+  void assertMatches(Table table) {
+    assertReadsMatch(table::get, table::scanFrom);
     assertThat(table.getEncodedBytes())
         .isEqualTo(
             entries.entrySet().stream()
@@ -75,8 +104,8 @@ final class TableModel {
                 .sum());
   }
 
-  private void assertScanMatches(Table table, ByteString fromKey, int limit) {
-    assertThat(Streams.stream(table.scanFrom(fromKey)).limit(limit).toList())
+  private void assertScanMatches(Scan scan, ByteString fromKey, int limit) {
+    assertThat(Streams.stream(scan.scanFrom(fromKey)).limit(limit).toList())
         .isEqualTo(
             ImmutableList.copyOf(Iterables.limit(entries.tailMap(fromKey).entrySet(), limit)));
   }

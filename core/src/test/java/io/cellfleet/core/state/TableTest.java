@@ -1,5 +1,6 @@
 package io.cellfleet.core.state;
 
+import static io.cellfleet.core.state.TableModel.applyMutations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -47,8 +48,22 @@ class TableTest {
     assertThat(table.getHeapBytes()).isZero();
   }
 
-  private static Table applyMutations(
-      Table table, Map<ByteString, Optional<ByteString>> mutations) {
-    return table.applyRun(ByteString.copyFrom(SortedRun.encode(mutations)));
+  @Property(seed = "1", tries = 24)
+  void rangeTombstoneDeletesOnlyOlderEntriesAboveIt(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    var model = new TableModel(random);
+    Table table = Table.EMPTY;
+    for (int step = 0; step < 4; step++) {
+      Table before =
+          applyMutations(
+              table, model.writeEntries(random.nextInt(4) == 0 ? 10_000 : random.nextInt(100)));
+      byte[] runBefore = before.toRun().toByteArray();
+
+      table = applyMutations(before, model.deleteCell(random.nextBoolean() ? 0 : 100));
+
+      model.assertMatches(table);
+      model.assertMatches(Table.EMPTY.applyRun(table.toRun()));
+      assertThat(before.toRun().toByteArray()).isEqualTo(runBefore);
+    }
   }
 }
