@@ -13,6 +13,7 @@ public final class Bucket {
   private final NavigableMap<String, StoreResult.Found> objects = new TreeMap<>();
   private final int pageSize;
   private long dateOffsetSeconds;
+  private long maxDateOffsetSeconds;
 
   public Bucket(int pageSize) {
     this.pageSize = pageSize;
@@ -25,6 +26,12 @@ public final class Bucket {
 
   void setDateOffsetSeconds(long offsetSeconds) {
     dateOffsetSeconds = offsetSeconds;
+    maxDateOffsetSeconds = Math.max(maxDateOffsetSeconds, offsetSeconds);
+  }
+
+  /** Returns how far the {@code Date} header has ever been ahead. */
+  long getMaxDateOffsetSeconds() {
+    return maxDateOffsetSeconds;
   }
 
   /** Applies {@code request} atomically. */

@@ -40,6 +40,7 @@ final class Clients {
   private final HistoryChecker history;
   private final List<FleetInvariant> invariants;
   private Scheduler.Timer nextBurst = () -> {};
+  private Consumer<NodeProcess> attemptListener = _ -> {};
 
   Clients(
       World world,
@@ -54,6 +55,11 @@ final class Clients {
     random = world.random();
     generator = new OperationGenerator(world, scenario);
     history = new HistoryChecker(testCell);
+  }
+
+  /** Calls {@code listener} in the task in which a node receives an attempt. */
+  void setAttemptListener(Consumer<NodeProcess> listener) {
+    attemptListener = listener;
   }
 
   void startTraffic() {
@@ -230,6 +236,7 @@ final class Clients {
               || process.getPhase() == NodeProcess.Phase.STOPPING;
       if (!closedByServer && getAgeNanos(operation) <= MAX_OPERATION_AGE_NANOS) {
         deliverAttempt(process, operation, callback);
+        attemptListener.accept(process);
       }
     });
   }

@@ -27,9 +27,10 @@ final class DrainDeadline implements FleetInvariant {
   private static final long TIMEOUT_NANOS = 40 * Nanos.SECOND;
 
   /** {@code possiblyDelayed}: a peer wrote the record, and it or the owner has had a fault. */
-  private record Assignment(String owner, boolean possiblyDelayed) {}
+  private record Assignment(String owner, ByteString body, boolean possiblyDelayed) {}
 
   private final EventQueue queue;
+  private final Bucket bucket;
   private final Map<String, Assignment> assignmentsByKey = new TreeMap<>();
   private final Map<String, NodeProcess> processesByIncarnation = new HashMap<>();
   private final Map<NodeProcess, Long> lateHandoffNanos = new HashMap<>();
@@ -37,8 +38,9 @@ final class DrainDeadline implements FleetInvariant {
   /** The incarnations that may first learn of a handoff after they have drained. */
   private final Set<String> lateOwners = new HashSet<>();
 
-  DrainDeadline(EventQueue queue) {
+  DrainDeadline(EventQueue queue, Bucket bucket) {
     this.queue = queue;
+    this.bucket = bucket;
   }
 
   @Override
@@ -104,6 +106,7 @@ final class DrainDeadline implements FleetInvariant {
     var assignment =
         new Assignment(
             record.getOwner(),
+            body,
             !writer.equals(owner) && (hasRecentFault(writer) || hasRecentFault(owner)));
     assignmentsByKey.put(key, assignment);
     if (owner.getPhase().compareTo(NodeProcess.Phase.DRAINED) >= 0) {
@@ -114,7 +117,8 @@ final class DrainDeadline implements FleetInvariant {
 
   /** A record that names an ended incarnation of {@code drained} is left to recovery. */
   private void checkAssignment(NodeProcess drained, String key, Assignment assignment) {
-    if (!drained.getIncarnation().equals(Optional.of(assignment.owner()))) {
+    if (!drained.getIncarnation().equals(Optional.of(assignment.owner()))
+        || !isIntact(key, assignment)) {
       return;
     }
     lateOwners.add(assignment.owner());
@@ -122,6 +126,12 @@ final class DrainDeadline implements FleetInvariant {
       throw new InvariantViolation(
           getClass(), "a record names a drained node", "process=" + drained + " key=" + key);
     }
+  }
+
+  /** A record that corruption has deleted or made unreadable names no node. */
+  private boolean isIntact(String key, Assignment assignment) {
+    return bucket.applyRequest(new StoreRequest.Get(key)) instanceof StoreResult.Found found
+        && found.body().equals(assignment.body());
   }
 
   private static boolean hasRecentFault(NodeProcess process) {

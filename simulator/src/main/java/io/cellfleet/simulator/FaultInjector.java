@@ -113,6 +113,10 @@ final class FaultInjector {
     }
   }
 
+  FaultSchedule getSchedule() {
+    return schedule;
+  }
+
   /** Ends every fault and restarts every crashed node. Delayed messages still arrive. */
   void stopFaults() {
     fleet.getStepFaults().disarmFaults();

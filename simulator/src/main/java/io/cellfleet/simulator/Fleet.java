@@ -4,7 +4,6 @@ import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
-import io.cellfleet.simulator.history.TestCell;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +19,7 @@ final class Fleet {
   private final World world;
   private final Scenario scenario;
   private final NodeFactory nodeFactory;
-  private final TestCell testCell;
+  private final CellCode cellCode;
   private final List<FleetInvariant> invariants;
   private final StepFaults stepFaults;
   private final SimulatedNetwork network;
@@ -34,12 +33,12 @@ final class Fleet {
       World world,
       Scenario scenario,
       NodeFactory nodeFactory,
-      TestCell testCell,
+      CellCode cellCode,
       List<FleetInvariant> invariants) {
     this.world = world;
     this.scenario = scenario;
     this.nodeFactory = nodeFactory;
-    this.testCell = testCell;
+    this.cellCode = cellCode;
     this.invariants = invariants;
     stepFaults = new StepFaults(world, scenario.faultKinds());
     network = new SimulatedNetwork(world, stepFaults);
@@ -180,7 +179,7 @@ final class Fleet {
         new SeededRandom(world.random().nextLong()),
         new SimulatedStore(world, loop, storeListener),
         network.createTransport(process),
-        new SimulatedExecutor(loop, testCell),
+        new SimulatedExecutor(loop, cellCode),
         new NoUnexpectedException(world.queue(), loop.getName()));
   }
 }

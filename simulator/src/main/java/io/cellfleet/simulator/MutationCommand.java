@@ -44,6 +44,10 @@ final class MutationCommand implements Callable<Integer> {
           "RefusalsNeverApplied",
           "MonotonicGenerations",
           "AccurateCorruptionErrors",
+          "CommittedHistory",
+          "ScriptModel",
+          "AlarmDelivery",
+          "MessageDelivery",
           "NoUnexpectedException");
 
   @Parameters(paramLabel = "NAME", description = "Mutations to check. The default is all.")

@@ -42,7 +42,9 @@ record Scenario(
     /** Operator actions only. No request may fail. */
     FAULT_FREE,
     /** One object is deleted, truncated or has a flipped bit. */
-    CORRUPTION
+    CORRUPTION,
+    /** The faults of {@link #MIXED}, with cells that use alarms, messages and deletion. */
+    MESSAGING
   }
 
   /**
@@ -77,7 +79,10 @@ record Scenario(
     return new Scenario(
         nodeCount,
         random.nextBoolean(0.25) ? random.nextInt(1, nodeCount + 1) : Integer.MAX_VALUE,
-        random.nextBoolean(0.05) ? Tuning.DEFAULT : drawTuning(random, maxCellBytes),
+        random.nextBoolean(0.05)
+            ? Tuning.DEFAULT
+            : drawTuning(
+                random, mode == Mode.MESSAGING ? Tuning.DEFAULT.maxCellBytes() : maxCellBytes),
         random.nextBoolean() ? (maxCellBytes + 4_096) * random.nextLogUniform(2, 16) : 256 << 20,
         Duration.ofMillis(random.nextLogUniform(1, 50)),
         random.nextBoolean(0.9),

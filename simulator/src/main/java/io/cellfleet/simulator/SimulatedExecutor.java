@@ -5,13 +5,12 @@ import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.state.Table;
-import io.cellfleet.simulator.history.TestCell;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the test cell after a simulated delay, and always a whole batch of commands. */
-record SimulatedExecutor(EventLoop loop, TestCell cell) implements CellExecutor {
+record SimulatedExecutor(EventLoop loop, CellCode cell) implements CellExecutor {
   @Override
   public CompletableFuture<ExecutionResult> execute(CellRequest request, StateSnapshot state) {
     return loop.runOnWorker(FaultKind.SLOW_CELL, () -> cell.execute(request, state));

@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
  * elapsed or its sender has crashed.
  */
 public final class SimulatedStore implements ObjectStore {
-  private static final long START_DATE_SECONDS = 1_800_000_000L;
 
   /** Observes the requests of one client. */
   interface Listener {
@@ -128,9 +127,7 @@ public final class SimulatedStore implements ObjectStore {
   }
 
   private long getDateSeconds() {
-    return START_DATE_SECONDS
-        + world.bucket().getDateOffsetSeconds()
-        + world.queue().getNowNanos() / Nanos.SECOND;
+    return world.getTrueDateSeconds() + world.bucket().getDateOffsetSeconds();
   }
 
   private void printOutcome(StoreRequest request, String outcome) {

@@ -3,6 +3,7 @@ package io.cellfleet.simulator;
 import io.cellfleet.simulator.history.InvariantViolation;
 import io.cellfleet.simulator.history.Operation;
 import io.cellfleet.simulator.history.TestCell;
+import io.cellfleet.simulator.messaging.ScriptCell;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +26,7 @@ final class Simulation {
   private final ObjectCorruption corruption;
   private final Convergence convergence;
   private final BoundedBucketGrowth bucketGrowth;
+  private final ScriptCell scriptCell;
 
   private Simulation(EventQueue queue, Trace trace, Scenario scenario, NodeFactory nodeFactory) {
     this.scenario = scenario;
@@ -35,7 +37,7 @@ final class Simulation {
         new ArrayList<>(
             List.of(
                 new ResponseDeadline(queue),
-                new DrainDeadline(queue),
+                new DrainDeadline(queue, world.bucket()),
                 new ReadyOnlyWithLiveLease(queue),
                 new HealthyNodeNeverFenced(),
                 new MutableKeysNeverDeleted(),
@@ -45,7 +47,13 @@ final class Simulation {
       invariants.add(new NoFailureWithoutFault());
     }
     var testCell = new TestCell();
-    fleet = new Fleet(world, scenario, nodeFactory, testCell, invariants);
+    scriptCell = new ScriptCell(world::getTrueDateSeconds, line -> trace.printLine("script", line));
+    CellCode cellCode =
+        (request, state) ->
+            request.getType().equals(ScriptCell.TYPE)
+                ? scriptCell.execute(request, state)
+                : testCell.execute(request, state);
+    fleet = new Fleet(world, scenario, nodeFactory, cellCode, invariants);
     clients = new Clients(world, scenario, fleet, testCell, invariants);
     operator = new Operator(world, scenario, fleet, invariants);
     faultInjector = new FaultInjector(world, fleet, operator, clients, corruption);
@@ -69,7 +77,7 @@ final class Simulation {
     trace.printLine("phase", () -> "start seed=" + seed + " " + scenario);
     InvariantViolation violation = null;
     try {
-      new Simulation(queue, trace, scenario, nodeFactory).runPhases();
+      new Simulation(queue, trace, scenario, nodeFactory).runPhases(mode);
     } catch (InvariantViolation e) {
       violation = e;
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
@@ -84,15 +92,68 @@ final class Simulation {
         Optional.ofNullable(violation));
   }
 
-  private void runPhases() {
+  private void runPhases(Scenario.Mode mode) {
     startNodes(scenario.nodeCount());
     if (scenario.faultKinds().isEmpty() || world.random().nextBoolean(0.8)) {
       convergence.waitUntilNodesAreReady();
     }
     clients.startTraffic();
-    runActions();
-    checkConvergence();
+    if (mode == Scenario.Mode.MESSAGING) {
+      runMessagingPhases();
+    } else {
+      runActions();
+      checkConvergence();
+    }
     checkDurability();
+  }
+
+  private void runMessagingPhases() {
+    SeededRandom random = world.random();
+    var workload = new MessagingWorkload(world, fleet, scriptCell);
+    clients.setAttemptListener(workload::drawRequest);
+    runActions();
+    if (!scenario.faultKinds().isEmpty() && random.nextBoolean(0.3)) {
+      fleet
+          .pickProcess(NodeProcess::isReady)
+          .ifPresent(new DeliveryFaults(world, fleet, scriptCell, faultInjector)::runFault);
+    }
+    checkConvergence();
+    clients.stopTraffic();
+    clients.setAttemptListener(_ -> {});
+    if (random.nextBoolean()) {
+      if (random.nextBoolean(0.3)) {
+        stopEveryNode();
+      }
+      Runnable endFault = crashEveryNode();
+      // A request that has left its process still takes effect.
+      world.queue().runFor(2 * World.MAX_DELAY_NANOS);
+      workload.checkStoredCells();
+      endFault.run();
+      startNodes(random.nextInt(1, 4));
+      convergence.waitUntilNodesAreReady();
+    }
+    workload.waitUntilQuiescent();
+    if (random.nextBoolean(0.3)) {
+      workload.checkPurge();
+    }
+  }
+
+  private void stopEveryNode() {
+    // The requests in progress must finish while their cells have owners.
+    world.queue().runFor(2 * Nanos.MINUTE);
+    fleet
+        .getServingProcesses()
+        .forEach(process -> operator.terminateNode(process, 0, /* restart= */ false));
+    convergence.waitUntilOperatorIsIdle(operator);
+  }
+
+  /** The result ends the fault. */
+  private Runnable crashEveryNode() {
+    Runnable endFault = world.faults().startFault(FaultKind.CRASH_ALL, 1);
+    fleet
+        .getProcesses()
+        .forEach(process -> fleet.endProcess(process, /* silent= */ world.random().nextBoolean()));
+    return endFault;
   }
 
   private void runActions() {
@@ -144,10 +205,7 @@ final class Simulation {
   private void checkDurability() {
     world.trace().printLine("phase", () -> "crash every node and read every cell");
     clients.stopTraffic();
-    world.faults().startFault(FaultKind.CRASH_ALL, 1);
-    fleet
-        .getProcesses()
-        .forEach(process -> fleet.endProcess(process, /* silent= */ world.random().nextBoolean()));
+    crashEveryNode();
     if (scenario.faultKinds().contains(FaultKind.OBJECT_CORRUPTION)
         && corruption.getDamagedKey().isEmpty()) {
       corruption.damageObject();

@@ -36,7 +36,9 @@ final class SimulatorCommand implements Callable<Integer> {
       description = "One seed, or a range that excludes END.")
   private SeedRange seeds = new SeedRange(0, 0);
 
-  @Option(names = "--mode", description = "mixed, fencing, ownership, fault_free or corruption.")
+  @Option(
+      names = "--mode",
+      description = "mixed, fencing, ownership, fault_free, corruption or messaging.")
   private Scenario.Mode mode = Scenario.Mode.MIXED;
 
   @Option(names = "--threads", description = "The number of seeds that run at once.")

@@ -16,6 +16,8 @@ record World(
   /** The longest time for which a fault delays a store request or a peer message. */
   static final long MAX_DELAY_NANOS = 5 * Nanos.MINUTE;
 
+  private static final long START_DATE_SECONDS = 1_800_000_000L;
+
   static World create(EventQueue queue, Trace trace, int pageSize, long maxStoreLatencyNanos) {
     return new World(
         queue,
@@ -24,6 +26,10 @@ record World(
         new Bucket(pageSize),
         new FaultScope(queue, null),
         maxStoreLatencyNanos);
+  }
+
+  long getTrueDateSeconds() {
+    return START_DATE_SECONDS + queue.getNowNanos() / Nanos.SECOND;
   }
 
   Host createHost(String name) {

@@ -1,0 +1,77 @@
+package io.cellfleet.simulator;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
+import io.cellfleet.core.async.Counters;
+import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.bucket.StoreClock;
+import io.cellfleet.core.ownership.ShardId;
+import io.cellfleet.core.recovery.BucketReader;
+import io.cellfleet.core.spi.NodeEnvironment;
+import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.core.state.CellState;
+import io.cellfleet.simulator.history.InvariantViolation;
+import io.cellfleet.simulator.messaging.ScriptCell;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads every {@link ScriptCell} with {@link BucketReader}, which no node can notice. */
+final class StoredCells {
+  private StoredCells() {}
+
+  /** Reads {@code bucket} on an event queue of its own, so the fleet's time does not advance. */
+  static Map<String, CellState> readCells(Bucket bucket) {
+    var queue = new EventQueue(0);
+    var world =
+        new World(
+            queue,
+            queue.getRandom(),
+            new Trace(queue, null),
+            bucket,
+            new FaultScope(queue, null),
+            Nanos.MILLISECOND);
+    BucketReader reader = createReader(world);
+    Map<String, CellState> cells = new TreeMap<>();
+    long endHash = ShardId.ROOT.getEndHash();
+    long hash = 0;
+    while (hash < endHash) {
+      BucketReader.StoredShard shard =
+          queue.runUntilDone(reader.readShard(ShardId.ROOT, Range.closedOpen(hash, endHash)));
+      Maps.filterKeys(shard.cells(), cell -> cell.type().equals(ScriptCell.TYPE))
+          .forEach((cell, state) -> cells.put(cell.id(), state));
+      hash = ShardId.of(shard.record()).getEndHash();
+    }
+    return cells;
+  }
+
+  private static BucketReader createReader(World world) {
+    Host host = world.createHost("reader");
+    var loop = new EventLoop(host.name(), world.queue(), world.trace(), host);
+    var writeDetector =
+        new SimulatedStore.Listener() {
+          @Override
+          public void onApply(StoreRequest request, StoreResult result) {
+            if (Messages.classifyWrite(request).isPresent()) {
+              throw new InvariantViolation(
+                  StoredCells.class, "BucketReader wrote", Messages.describeRequest(request));
+            }
+          }
+        };
+    var environment =
+        new NodeEnvironment(
+            host.clock(),
+            loop,
+            world.random(),
+            new SimulatedStore(world, loop, writeDetector),
+            (_, _, _, _) -> CompletableFuture.failedFuture(new UnsupportedOperationException()),
+            (_, _) -> CompletableFuture.failedFuture(new UnsupportedOperationException()),
+            new NoUnexpectedException(world.queue(), host.name()));
+    var scope = new TaskScope(environment, environment.invariantViolationHandler());
+    return new BucketReader(
+        scope,
+        new io.cellfleet.core.bucket.Bucket(
+            scope, environment.store(), new StoreClock(), new Counters()));
+  }
+}
