@@ -13,10 +13,14 @@ record DeliveryFaults(World world, Fleet fleet, ScriptCell scriptCell, FaultInje
 
   /** Advances simulated time until the fault is over. */
   void runFault(NodeProcess target) {
-    switch (world.random().nextInt(3)) {
-      case 0 -> injector.injectFault(FaultKind.PAUSE, target, DURATION_NANOS);
+    switch (world
+        .random()
+        .pickChoice(
+            Choice.PAUSED_SENDER, Choice.LOST_DELIVERY_REPLIES, Choice.DELAYED_DELIVERIES)) {
+      case PAUSED_SENDER -> injector.injectFault(FaultKind.PAUSE, target, DURATION_NANOS);
       // The receiver commits, and the response and every repeat are lost.
-      case 1 -> failDeliveries(target, FaultKind.PEER_LOSS, scriptCell::isHandled);
+      case LOST_DELIVERY_REPLIES ->
+          failDeliveries(target, FaultKind.PEER_LOSS, scriptCell::isHandled);
       default -> failDeliveries(target, FaultKind.PEER_DELAY, _ -> true);
     }
     world.queue().runFor(DURATION_NANOS);

@@ -45,7 +45,6 @@ final class MessagingWorkload {
   private record CellVersion(String cell, long version) {}
 
   private final World world;
-  private final Fleet fleet;
   private final ScriptCell scriptCell;
   private final List<String> cells;
   private final ScriptGenerator generator;
@@ -54,9 +53,8 @@ final class MessagingWorkload {
   private final CommittedHistory history;
   private final double requestProbability;
 
-  MessagingWorkload(World world, Fleet fleet, ScriptCell scriptCell) {
+  MessagingWorkload(World world, ScriptCell scriptCell) {
     this.world = world;
-    this.fleet = fleet;
     this.scriptCell = scriptCell;
     SeededRandom random = world.random();
     long firstId = random.nextInt(10_000);

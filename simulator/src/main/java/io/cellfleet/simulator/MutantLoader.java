@@ -4,21 +4,26 @@ import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Loads a private copy of the core and the simulator, in which a mutation's classes come first. */
 final class MutantLoader extends URLClassLoader {
   /** The only type of the simulator that all copies share. */
   public interface SeedRunner {
     /** Returns the summary of the seed's violation, if it has one. */
-    Optional<String> runSeed(long seed, String modeName);
+    Optional<String> runSeed(long seed, String modeName, List<String> focusNames);
   }
 
   /** Runs the copy of the core that has the same class loader as this class. */
   public static final class LocalSeedRunner implements SeedRunner {
     @Override
-    public Optional<String> runSeed(long seed, String modeName) {
-      return Simulation.runSeed(seed, Scenario.Mode.valueOf(modeName), NodeFactory.PRODUCTION, null)
+    public Optional<String> runSeed(long seed, String modeName, List<String> focusNames) {
+      Set<Choice> focus = focusNames.stream().map(Choice::valueOf).collect(Collectors.toSet());
+      return Simulation.runSeed(
+              seed, Scenario.Mode.valueOf(modeName), focus, NodeFactory.PRODUCTION, null)
           .violation()
           .map(violation -> violation.getSummary());
     }

@@ -18,6 +18,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.spi.ToolProvider;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The edits that remove one safety rule from the core. {@code simulator/mutations.txt} describes
@@ -25,11 +26,16 @@ import java.util.stream.Collectors;
  *
  * @param invariant an invariant that counts as a detection, besides those on data
  */
-record Mutation(String name, Scenario.Mode mode, Optional<String> invariant, List<Edit> edits) {
+record Mutation(
+    String name,
+    Scenario.Mode mode,
+    Optional<String> invariant,
+    List<Choice> focus,
+    List<Edit> edits) {
   private static final String SOURCE_DIRECTORY = "core/src/main/java/io/cellfleet/core";
   private static final Pattern EDIT = Pattern.compile("\n@ (\\S+)\n- (.+)\n\\+(.*)");
   private static final Pattern DEFINITION =
-      Pattern.compile("(\\S+) (\\w+)(?: (\\w+))?((?:" + EDIT.pattern() + ")+)");
+      Pattern.compile("(\\S+) (\\w+)(?: (\\w+))?(?:\n! (.+))?((?:" + EDIT.pattern() + ")+)");
 
   /** Replaces the only occurrence of {@code search}, ignoring whitespace. */
   record Edit(String className, String search, String replacement) {
@@ -66,7 +72,11 @@ record Mutation(String name, Scenario.Mode mode, Optional<String> invariant, Lis
               definition.group(1),
               Scenario.Mode.valueOf(definition.group(2).toUpperCase(Locale.ROOT)),
               Optional.ofNullable(definition.group(3)),
-              EDIT.matcher(definition.group(4))
+              Stream.ofNullable(definition.group(4))
+                  .flatMap(Splitter.on(' ')::splitToStream)
+                  .map(Choice::valueOf)
+                  .toList(),
+              EDIT.matcher(definition.group(5))
                   .results()
                   .map(edit -> new Edit(edit.group(1), edit.group(2), edit.group(3)))
                   .toList()));

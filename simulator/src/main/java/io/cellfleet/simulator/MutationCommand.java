@@ -138,12 +138,14 @@ final class MutationCommand implements Callable<Integer> {
 
   private static Optional<String> detectMutation(Mutation mutation, SeedRunner mutant, long seed) {
     String modeName = mutation.mode().name();
+    List<String> focusNames = mutation.focus().stream().map(Choice::name).toList();
     return mutant
-        .runSeed(seed, modeName)
+        .runSeed(seed, modeName, focusNames)
         .filter(summary ->
             mutation.invariant().filter(summary::startsWith).isPresent()
                 || SAFETY_INVARIANTS.stream().anyMatch(summary::startsWith))
-        .filter(_ -> new MutantLoader.LocalSeedRunner().runSeed(seed, modeName).isEmpty())
+        .filter(
+            _ -> new MutantLoader.LocalSeedRunner().runSeed(seed, modeName, focusNames).isEmpty())
         .map(summary -> "seed=" + seed + " " + summary);
   }
 }

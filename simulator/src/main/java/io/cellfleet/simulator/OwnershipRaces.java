@@ -1,5 +1,11 @@
 package io.cellfleet.simulator;
 
+import static io.cellfleet.simulator.Choice.DELAYED_FORWARDS;
+import static io.cellfleet.simulator.Choice.ISOLATION_WITH_WRONG_CLOCK;
+import static io.cellfleet.simulator.Choice.RETURNED_SHARD;
+import static io.cellfleet.simulator.Choice.STALLED_RECOVERY;
+import static io.cellfleet.simulator.Choice.SUCCESSIVE_DRAINS;
+
 import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.PeerRequest;
@@ -21,11 +27,25 @@ record OwnershipRaces(
     FaultInjector injector) {
   /** Advances simulated time until the sequence is over. */
   void runRace(NodeProcess target) {
-    switch (world.random().nextInt(12)) {
-      case 0, 1 -> stallRecovery(target);
-      case 2, 3, 4 -> returnShard();
-      case 5 -> delayForwards(target);
-      case 6 -> {
+    switch (world
+        .random()
+        .pickChoice(
+            STALLED_RECOVERY,
+            STALLED_RECOVERY,
+            RETURNED_SHARD,
+            RETURNED_SHARD,
+            RETURNED_SHARD,
+            DELAYED_FORWARDS,
+            ISOLATION_WITH_WRONG_CLOCK,
+            SUCCESSIVE_DRAINS,
+            SUCCESSIVE_DRAINS,
+            SUCCESSIVE_DRAINS,
+            SUCCESSIVE_DRAINS,
+            SUCCESSIVE_DRAINS)) {
+      case STALLED_RECOVERY -> stallRecovery(target);
+      case RETURNED_SHARD -> returnShard();
+      case DELAYED_FORWARDS -> delayForwards(target);
+      case ISOLATION_WITH_WRONG_CLOCK -> {
         injector.injectFault(FaultKind.CLOCK_RATE, target, 5 * Nanos.SECOND);
         injector.injectFault(FaultKind.ISOLATION, target, 5 * Nanos.SECOND);
       }

@@ -78,12 +78,16 @@ record Scenario(
     int nodeCount = targeted ? random.nextInt(3, 6) : random.nextInt(1, MAX_NODE_COUNT + 1);
     return new Scenario(
         nodeCount,
-        random.nextBoolean(0.25) ? random.nextInt(1, nodeCount + 1) : Integer.MAX_VALUE,
+        random.drawChoice(Choice.SHARED_HOSTS, 0.25)
+            ? random.nextInt(1, nodeCount + 1)
+            : Integer.MAX_VALUE,
         random.nextBoolean(0.05)
             ? Tuning.DEFAULT
             : drawTuning(
                 random, mode == Mode.MESSAGING ? Tuning.DEFAULT.maxCellBytes() : maxCellBytes),
-        random.nextBoolean() ? (maxCellBytes + 4_096) * random.nextLogUniform(2, 16) : 256 << 20,
+        random.nextBoolean() || random.isForced(Choice.SMALL_MEMORY)
+            ? (maxCellBytes + 4_096) * random.nextLogUniform(2, 16)
+            : 256 << 20,
         Duration.ofMillis(random.nextLogUniform(1, 50)),
         random.nextBoolean(0.9),
         random.pickElement(List.of(2, 5, 20, 1_000, 1_000)),
@@ -109,6 +113,12 @@ record Scenario(
   }
 
   private static Set<FaultKind> drawFaultKinds(Mode mode, SeededRandom random) {
+    if (random.isForced(Choice.ONLY_CLOCK_RATE)) {
+      return EnumSet.of(FaultKind.CLOCK_RATE);
+    }
+    if (random.isForced(Choice.ONLY_STORE_DATE)) {
+      return EnumSet.of(FaultKind.STORE_DATE);
+    }
     if (mode == Mode.FENCING) {
       return EnumSet.of(FaultKind.ZOMBIE);
     }

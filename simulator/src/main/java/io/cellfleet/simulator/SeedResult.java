@@ -5,6 +5,7 @@ import io.cellfleet.simulator.history.InvariantViolation;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -16,6 +17,7 @@ import java.util.stream.Collectors;
 record SeedResult(
     long seed,
     Scenario.Mode mode,
+    Set<Choice> focus,
     long endNanos,
     long traceHash,
     Map<String, Long> counters,
@@ -31,13 +33,17 @@ record SeedResult(
                 .lines()
                 .limit(12)
                 .collect(Collectors.joining("\n", "", "\n"));
-    return "seed=%d time=%s %s\n%sReplay: simulator/run --mode %s --seeds %d --trace"
+    return "seed=%d time=%s %s\n%sReplay: simulator/run --mode %s%s --seeds %d --trace"
         .formatted(
             seed,
             Nanos.formatSeconds(endNanos),
             failure.getMessage(),
             stackTrace,
             mode.name().toLowerCase(Locale.ROOT),
+            focus.stream()
+                .sorted()
+                .map(choice -> " --focus " + choice)
+                .collect(Collectors.joining()),
             seed);
   }
 }

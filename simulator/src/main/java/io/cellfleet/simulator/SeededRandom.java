@@ -1,12 +1,15 @@
 package io.cellfleet.simulator;
 
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** The source of every choice in one simulation. */
 final class SeededRandom implements RandomGenerator {
   private final SplittableRandom source;
+  private Set<Choice> focus = Set.of();
 
   SeededRandom(long seed) {
     source = new SplittableRandom(seed);
@@ -15,6 +18,24 @@ final class SeededRandom implements RandomGenerator {
   @Override
   public long nextLong() {
     return source.nextLong();
+  }
+
+  /** Forces these outcomes from now on. The same random numbers are drawn either way. */
+  void setFocus(Set<Choice> choices) {
+    focus = choices;
+  }
+
+  boolean isForced(Choice choice) {
+    return focus.contains(choice);
+  }
+
+  boolean drawChoice(Choice choice, double probability) {
+    return nextBoolean(probability) || isForced(choice);
+  }
+
+  Choice pickChoice(Choice... choices) {
+    Choice drawn = pickElement(List.of(choices));
+    return Stream.of(choices).filter(this::isForced).findFirst().orElse(drawn);
   }
 
   boolean nextBoolean(double probability) {

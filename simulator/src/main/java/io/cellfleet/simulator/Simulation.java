@@ -7,6 +7,7 @@ import io.cellfleet.simulator.messaging.ScriptCell;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * One seed's run: traffic with faults and operator actions, convergence, then a crash of every node
  * and a read of every cell from new nodes.
  *
- * <p>Invariant: the seed and the mode determine every event.
+ * <p>Invariant: the seed, the mode and the focus determine every event.
  */
 final class Simulation {
   private final World world;
@@ -66,7 +67,17 @@ final class Simulation {
       Scenario.Mode mode,
       NodeFactory nodeFactory,
       @Nullable Consumer<String> traceOutput) {
+    return runSeed(seed, mode, Set.of(), nodeFactory, traceOutput);
+  }
+
+  static SeedResult runSeed(
+      long seed,
+      Scenario.Mode mode,
+      Set<Choice> focus,
+      NodeFactory nodeFactory,
+      @Nullable Consumer<String> traceOutput) {
     var queue = new EventQueue(seed);
+    queue.getRandom().setFocus(focus);
     var trace = new Trace(queue, traceOutput);
     if (traceOutput == null) {
       TraceAppender.disableLogging();
@@ -86,6 +97,7 @@ final class Simulation {
     return new SeedResult(
         seed,
         mode,
+        focus,
         queue.getNowNanos(),
         trace.getHash(),
         trace.getCounters(),
@@ -109,10 +121,10 @@ final class Simulation {
 
   private void runMessagingPhases() {
     SeededRandom random = world.random();
-    var workload = new MessagingWorkload(world, fleet, scriptCell);
+    var workload = new MessagingWorkload(world, scriptCell);
     clients.setAttemptListener(workload::drawRequest);
     runActions();
-    if (!scenario.faultKinds().isEmpty() && random.nextBoolean(0.3)) {
+    if (!scenario.faultKinds().isEmpty() && random.drawChoice(Choice.DELIVERY_FAULT, 0.3)) {
       fleet
           .pickProcess(NodeProcess::isReady)
           .ifPresent(new DeliveryFaults(world, fleet, scriptCell, faultInjector)::runFault);
@@ -120,7 +132,7 @@ final class Simulation {
     checkConvergence();
     clients.stopTraffic();
     clients.setAttemptListener(_ -> {});
-    if (random.nextBoolean()) {
+    if (random.drawChoice(Choice.FULL_RESTART, 0.5)) {
       if (random.nextBoolean(0.3)) {
         stopEveryNode();
       }
@@ -133,7 +145,7 @@ final class Simulation {
       convergence.waitUntilNodesAreReady();
     }
     workload.waitUntilQuiescent();
-    if (random.nextBoolean(0.3)) {
+    if (random.drawChoice(Choice.PURGE_CHECK, 0.3)) {
       workload.checkPurge();
     }
   }

@@ -1,6 +1,7 @@
 package io.cellfleet.simulator;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -40,6 +41,13 @@ final class SimulatorCommand implements Callable<Integer> {
       names = "--mode",
       description = "mixed, fencing, ownership, fault_free, corruption or messaging.")
   private Scenario.Mode mode = Scenario.Mode.MIXED;
+
+  @Option(
+      names = "--focus",
+      split = ",",
+      paramLabel = "CHOICE",
+      description = "Outcomes to force: ${COMPLETION-CANDIDATES}.")
+  private Set<Choice> focus = EnumSet.noneOf(Choice.class);
 
   @Option(names = "--threads", description = "The number of seeds that run at once.")
   private int threadCount = Runtime.getRuntime().availableProcessors();
@@ -101,7 +109,11 @@ final class SimulatorCommand implements Callable<Integer> {
       runningSeeds.add(seed);
       summary.addResult(
           Simulation.runSeed(
-              seed, mode, NodeFactory.PRODUCTION, traceEnabled ? System.out::println : null));
+              seed,
+              mode,
+              focus,
+              NodeFactory.PRODUCTION,
+              traceEnabled ? System.out::println : null));
       runningSeeds.remove(seed);
     }
   }

@@ -1,5 +1,17 @@
 package io.cellfleet.simulator;
 
+import static io.cellfleet.simulator.Choice.CORRECT_RECOVERY_CLOCKS;
+import static io.cellfleet.simulator.Choice.DATE_AHEAD;
+import static io.cellfleet.simulator.Choice.DELAYED_CONFIRMATIONS;
+import static io.cellfleet.simulator.Choice.DELAYED_SEALING;
+import static io.cellfleet.simulator.Choice.DISRUPTED_COMMITS;
+import static io.cellfleet.simulator.Choice.IMMEDIATE_FENCE;
+import static io.cellfleet.simulator.Choice.PAUSED_POLL;
+import static io.cellfleet.simulator.Choice.RACING_RECOVERER_CLOCK;
+import static io.cellfleet.simulator.Choice.STOPPED_WITNESS_CLOCK;
+import static io.cellfleet.simulator.Choice.WITNESS_CHANGE;
+import static io.cellfleet.simulator.Choice.WRITER_CHANGE;
+
 import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
@@ -72,19 +84,29 @@ final class ZombieFault {
     Optional<NodeProcess> witness = findPeer(lease.getWitnessesList());
     Optional<NodeProcess> writer =
         findPeer(lease.getLogsList().stream().map(LogDescriptor::getWriter).toList());
-    switch (random.nextInt(9)) {
-      case 0, 1 -> witness.ifPresent(peer -> interruptRoleChange(peer, lease));
-      case 2 -> writer.ifPresent(peer -> interruptRoleChange(peer, lease));
-      case 3 -> witness.ifPresent(this::pauseDuringPoll);
-      case 4 -> disruptCommits(writer.orElse(zombie));
-      case 5 -> delayConfirmations(witness);
-      case 6, 7 -> writer.ifPresent(this::delaySealing);
+    switch (random.pickChoice(
+        WITNESS_CHANGE,
+        WITNESS_CHANGE,
+        WRITER_CHANGE,
+        PAUSED_POLL,
+        DISRUPTED_COMMITS,
+        DELAYED_CONFIRMATIONS,
+        DELAYED_SEALING,
+        DELAYED_SEALING,
+        IMMEDIATE_FENCE)) {
+      case WITNESS_CHANGE -> witness.ifPresent(peer -> interruptRoleChange(peer, lease));
+      case WRITER_CHANGE -> writer.ifPresent(peer -> interruptRoleChange(peer, lease));
+      case PAUSED_POLL -> witness.ifPresent(this::pauseDuringPoll);
+      case DISRUPTED_COMMITS -> disruptCommits(writer.orElse(zombie));
+      case DELAYED_CONFIRMATIONS -> delayConfirmations(witness);
+      case DELAYED_SEALING -> writer.ifPresent(this::delaySealing);
       default -> {}
     }
     if (random.nextBoolean(0.4)) {
       clients.sendWriteBurst(zombie, 0, Nanos.SECOND);
     }
-    if (random.nextBoolean(0.4)) {
+    if (random.drawChoice(Choice.SLOW_ZOMBIE_CLOCK, 0.4)
+        && !random.isForced(Choice.CORRECT_ZOMBIE_CLOCK)) {
       slowClock(zombie, random.nextBoolean() ? 0 : 0.1);
     }
     messages.failPeerCalls(zombie, FaultKind.CONNECTION_REFUSAL, "all calls", _ -> true);
@@ -200,24 +222,33 @@ final class ZombieFault {
     var informedPeers = new ArrayList<NodeProcess>();
     for (NodeProcess peer :
         fleet.findProcesses(process -> !process.equals(recoverer) && !process.equals(zombie))) {
-      if (random.nextBoolean(witness.equals(Optional.of(peer)) ? 0.7 : 0.2)) {
+      if (witness.equals(Optional.of(peer))
+          ? random.drawChoice(Choice.UNINFORMED_WITNESS, 0.7)
+          : random.nextBoolean(0.2)) {
         withholdFence(peer);
       } else {
         informedPeers.add(peer);
       }
     }
-    boolean replaceRecoverer = !informedPeers.isEmpty() && random.nextBoolean(0.4);
+    boolean replaceRecoverer =
+        !informedPeers.isEmpty() && random.drawChoice(Choice.REPLACED_RECOVERER, 0.4);
     if (replaceRecoverer) {
       pauseProcess(recoverer, durationNanos);
     }
     Host recoveringHost =
         (replaceRecoverer ? random.pickElement(informedPeers) : recoverer).getHost();
-    switch (random.nextInt(6)) {
-      case 0 -> witness.ifPresent(peer -> slowClock(peer, 0));
-      case 1, 2, 3 ->
+    switch (random.pickChoice(
+        STOPPED_WITNESS_CLOCK,
+        RACING_RECOVERER_CLOCK,
+        RACING_RECOVERER_CLOCK,
+        RACING_RECOVERER_CLOCK,
+        DATE_AHEAD,
+        CORRECT_RECOVERY_CLOCKS)) {
+      case STOPPED_WITNESS_CLOCK -> witness.ifPresent(peer -> slowClock(peer, 0));
+      case RACING_RECOVERER_CLOCK ->
           clockFaults.startClockFault(
               FaultKind.CLOCK_RATE, recoveringHost, 0, 10, 2 * Nanos.SECOND);
-      case 4 -> clockFaults.startDateFault(random.nextLong(4, 15), 2 * Nanos.SECOND);
+      case DATE_AHEAD -> clockFaults.startDateFault(random.nextLong(4, 15), 2 * Nanos.SECOND);
       default -> {}
     }
     // Statuses carry the new routes, with which the zombie would forward instead of answering.
