@@ -52,6 +52,7 @@ import io.cellfleet.core.proto.NodeStatus;
 import io.cellfleet.core.proto.WrittenLog;
 import io.cellfleet.core.recovery.FailureDetector;
 import io.cellfleet.core.recovery.IncarnationSweeper;
+import io.cellfleet.core.recovery.LateObjectSweeper;
 import io.cellfleet.core.recovery.LogRecovery;
 import io.cellfleet.core.recovery.OrphanScanner;
 import io.cellfleet.core.recovery.PeerProber;
@@ -161,7 +162,7 @@ final class Components {
       }
     });
     moves = new MoveHistory(config.nodeId(), clock, counters);
-    activity = new ActivityMonitor(scope);
+    activity = new ActivityMonitor(scope, counters);
     var rollUps =
         new RollUpWriter(
             scope, layers, lease, deletions, membership, shards::getFirstUncheckpointedSequence);
@@ -290,6 +291,7 @@ final class Components {
                   counters)
               .startScheduling();
           new WakeupScanner(scope, cellClock, shards, layers, horizon, memory).startScanning();
+          new LateObjectSweeper(bucket, leases, membership).startSweeping(scope);
           new IncarnationSweeper(bucket, leases, layers, ownership, membership, routes)
               .startSweeping(scope);
         };

@@ -104,6 +104,12 @@ public final class FleetNode implements Node {
   }
 
   @Override
+  public boolean hasMixedAppVersions() {
+    return incarnation != null
+        && incarnation.components.membership.hasOtherAppVersion(config.appVersion());
+  }
+
+  @Override
   public NodeReport getReport() {
     if (incarnation != null) {
       return incarnation.reporter.buildReport();

@@ -33,6 +33,9 @@ public interface Node {
   /** Returns whether the lease is live and the node is not draining. */
   boolean isReady();
 
+  /** Returns whether a live peer runs another version of the application. */
+  boolean hasMixedAppVersions();
+
   NodeReport getReport();
 
   /**

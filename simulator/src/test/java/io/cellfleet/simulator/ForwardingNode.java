@@ -48,6 +48,11 @@ class ForwardingNode implements Node {
   }
 
   @Override
+  public boolean hasMixedAppVersions() {
+    return delegate.hasMixedAppVersions();
+  }
+
+  @Override
   public NodeReport getReport() {
     return delegate.getReport();
   }

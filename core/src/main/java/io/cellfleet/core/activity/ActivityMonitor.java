@@ -1,7 +1,9 @@
 package io.cellfleet.core.activity;
 
 import com.google.common.collect.Comparators;
+import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.HotCell;
 import io.cellfleet.core.state.CellId;
 import java.time.Duration;
@@ -22,6 +24,7 @@ public final class ActivityMonitor {
   private static final int SIGNIFICANT_DIGITS = 2;
 
   private final TaskScope scope;
+  private final Counters counters;
   private final Histogram commandMicros = new Histogram(SIGNIFICANT_DIGITS);
   private final Histogram queryMicros = new Histogram(SIGNIFICANT_DIGITS);
   private final Map<CellId, Integer> sampleCounts = new LinkedHashMap<>();
@@ -29,7 +32,8 @@ public final class ActivityMonitor {
   private List<HotCell> hotCells = List.of();
   private long requestCount;
 
-  public ActivityMonitor(TaskScope scope) {
+  public ActivityMonitor(TaskScope scope, Counters counters) {
+    this.counters = counters;
     this.scope = scope;
     closeWindow();
   }
@@ -39,6 +43,15 @@ public final class ActivityMonitor {
         .recordValue(Math.max(0, scope.readNanos() - arrivalNanos) / 1_000);
     if (++requestCount % SAMPLE_PERIOD == 0) {
       sampleCounts.merge(cell, 1, Integer::sum);
+    }
+  }
+
+  public void countResponse(CellResponse response) {
+    counters.increment(Counters.Event.OWNER_RESPONSES);
+    switch (response.getError().getKind()) {
+      case CELL_FAILED, DATA_CORRUPT -> counters.increment(Counters.Event.OWNER_FAILURES);
+      case OVERLOADED -> counters.increment(Counters.Event.OWNER_REFUSALS);
+      default -> {}
     }
   }
 

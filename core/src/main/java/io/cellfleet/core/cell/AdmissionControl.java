@@ -8,6 +8,7 @@ import io.cellfleet.core.log.CommitLog;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.Shard;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.CellResponse;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,9 @@ public final class AdmissionControl {
   boolean admitInvocation(Invocation invocation, int queuedCommandCount) {
     String exhausted = findExhaustedResource(invocation.request(), queuedCommandCount);
     if (exhausted != null) {
-      invocation.refuse(CellErrors.buildOverloadResponse(exhausted));
+      CellResponse refusal = CellErrors.buildOverloadResponse(exhausted);
+      activity.countResponse(refusal);
+      invocation.refuse(refusal);
       return false;
     }
     int bytes = invocation.request().getArgument().size();
@@ -63,7 +66,8 @@ public final class AdmissionControl {
     var _ =
         invocation
             .response()
-            .thenRun(() -> {
+            .thenAccept(answer -> {
+              activity.countResponse(answer.getResponse());
               invocationCount--;
               shedder.finishRequest(invocation.arrivalNanos());
               activity.recordRequest(

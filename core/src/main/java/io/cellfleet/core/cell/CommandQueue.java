@@ -57,7 +57,7 @@ final class CommandQueue {
     }
     speculativeResults.clear();
     if (SystemCommands.isSystemCommand(getFirst().request())) {
-      return SystemCommands.execute(getFirst().request(), state, scope, executor);
+      return scope.bind(() -> SystemCommands.execute(getFirst().request(), state, executor));
     }
     long generation = getFirst().attempt().getGeneration();
     List<CellRequest> commands = new ArrayList<>();

@@ -3,7 +3,6 @@ package io.cellfleet.core.cell;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
-import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.ErrorKind;
@@ -28,17 +27,17 @@ import org.slf4j.LoggerFactory;
  * and the writes of its handler are one transaction. Such a command can therefore be sent any
  * number of times, by any node.
  */
-final class SystemCommands {
+public final class SystemCommands {
   private static final Logger logger = LoggerFactory.getLogger(SystemCommands.class);
 
   private SystemCommands() {}
 
-  static boolean isSystemCommand(CellRequest request) {
+  public static boolean isSystemCommand(CellRequest request) {
     return request.getTriggerCase() != CellRequest.TriggerCase.TRIGGER_NOT_SET;
   }
 
-  static CompletableFuture<ExecutionResult> execute(
-      CellRequest request, CellState state, TaskScope scope, CellExecutor executor) {
+  public static CompletableFuture<ExecutionResult> execute(
+      CellRequest request, CellState state, CellExecutor executor) {
     var transaction = new Transaction(state.data());
     transaction.allowWrites();
     String key = request.getIdempotencyKey();
@@ -48,7 +47,7 @@ final class SystemCommands {
             .filter(alarm -> isTriggeredBy(alarm, request))
             .isPresent()) {
           Alarms.cancelAlarm(transaction, request.getAlarmName());
-          return runHandler(request, state, toResult(transaction), scope, executor);
+          return runHandler(request, state, toResult(transaction), executor);
         }
       }
       case DELIVERY -> {
@@ -64,7 +63,7 @@ final class SystemCommands {
                         .getError()));
           }
           Inbox.addReceipt(transaction, key);
-          return runHandler(request, state, toResult(transaction), scope, executor);
+          return runHandler(request, state, toResult(transaction), executor);
         }
       }
       case RELEASE_RECEIPT -> Inbox.releaseReceipt(transaction, key);
@@ -86,13 +85,10 @@ final class SystemCommands {
    * A rejection is the handler's decision, and consumes the trigger. After a failure it is retried.
    */
   private static CompletableFuture<ExecutionResult> runHandler(
-      CellRequest request,
-      CellState state,
-      ExecutionResult consumption,
-      TaskScope scope,
-      CellExecutor executor) {
-    return scope
-        .bind(() -> executor.execute(request, state.data().applyResult(consumption)))
+      CellRequest request, CellState state, ExecutionResult consumption, CellExecutor executor) {
+
+    return executor
+        .execute(request, state.data().applyResult(consumption))
         .thenApply(result ->
             switch (result) {
               case ExecutionResult.Returned returned -> {

@@ -26,6 +26,12 @@ public final class CheckpointScheduler {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
   private static final int MAX_CONCURRENT_OPERATIONS = 6;
 
+  /**
+   * A fleet that grows splits all its shards, at four writes each. Each node divides this interval
+   * by its share of the hashes, so the fleet spends about 1,000 writes per second at any size.
+   */
+  private static final Duration FLEET_SPLIT_INTERVAL = Duration.ofMillis(4);
+
   /** A shard splits if it gets this many requests per second for ten seconds. */
   private static final long HOT_REQUEST_RATE = 5_000;
 
@@ -51,6 +57,7 @@ public final class CheckpointScheduler {
   private final Map<Shard, DirtyPeriod> dirtyPeriods = new LinkedHashMap<>();
 
   private int runningCount;
+  private long splitNanos;
 
   public CheckpointScheduler(
       TaskScope scope,
@@ -99,13 +106,19 @@ public final class CheckpointScheduler {
       }
       if (!shard.isDamaged()
           && shard.getId().isSplittable()
-          && (shard.getId().getDepth() < minDepth || isOverloaded(shard))) {
+          && ((shard.getId().getDepth() < minDepth && isSplitAllowed()) || isOverloaded(shard))) {
+        splitNanos = scope.readNanos();
         startOperation(shard, checkpointer::splitShard);
       } else if (backlogBytes > backlogTargetBytes || isCheckpointDue(shard)) {
         backlogBytes -= shard.getUncheckpointedBytes();
         startOperation(shard, checkpointer::checkpointAndCompact);
       }
     }
+  }
+
+  private boolean isSplitAllowed() {
+    return scope.hasElapsed(
+        splitNanos, Duration.ofNanos((long) (FLEET_SPLIT_INTERVAL.toNanos() / shards.getShare())));
   }
 
   private void startOperation(Shard shard, Function<Shard, CompletableFuture<Void>> operation) {

@@ -25,6 +25,9 @@ import java.util.concurrent.CompletableFuture;
 public final class LayerSweeper {
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(20);
 
+  /** Above this many shards the interval shrinks, so that a round takes no longer. */
+  private static final int SHARDS_PER_ROUND = 16;
+
   private final Bucket bucket;
   private final OwnedShards shards;
   private final DeletionQueue deletions;
@@ -37,7 +40,12 @@ public final class LayerSweeper {
   }
 
   public void startSweeping(TaskScope scope, Membership membership) {
-    scope.repeatSequentially(() -> membership.scaleInterval(SWEEP_INTERVAL), this::sweepNextShard);
+    scope.repeatSequentially(
+        () ->
+            membership
+                .scaleInterval(SWEEP_INTERVAL)
+                .dividedBy(1 + shards.getShardCount() / SHARDS_PER_ROUND),
+        this::sweepNextShard);
   }
 
   private CompletableFuture<Void> sweepNextShard() {

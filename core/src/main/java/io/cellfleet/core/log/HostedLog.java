@@ -37,6 +37,7 @@ final class HostedLog {
   private final Map<String, Queue<RetainedBatch>> retainedBatches = new LinkedHashMap<>();
 
   private long floorSlot;
+  private boolean lastBatchHasRecords;
 
   HostedLog(
       TaskScope scope,
@@ -66,6 +67,7 @@ final class HostedLog {
     if (writer.isStopped()) {
       return completedFuture(false);
     }
+    lastBatchHasRecords = true;
     long index = writer.appendBatch(batch.toByteString());
     retainedBatches
         .computeIfAbsent(batch.getIncarnation(), _ -> new ArrayDeque<>())
@@ -106,6 +108,11 @@ final class HostedLog {
    * stays, so that a listing still bounds the floor if the lease is lost.
    */
   void truncate() {
+    if (retainedBatches.isEmpty() && lastBatchHasRecords && !writer.isStopped()) {
+      // The slot that stays in an idle log must not hold the bytes of a cell that is later deleted.
+      lastBatchHasRecords = false;
+      writer.appendBatch(LogBatch.getDefaultInstance().toByteString());
+    }
     long releasedIndex =
         retainedBatches.values().stream()
             .mapToLong(batches -> batches.element().index() - 1)

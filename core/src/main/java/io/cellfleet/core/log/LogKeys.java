@@ -1,6 +1,7 @@
 package io.cellfleet.core.log;
 
 import io.cellfleet.core.proto.LogDescriptor;
+import io.cellfleet.core.proto.WrittenLog;
 import java.util.HexFormat;
 
 /** The keys of log segments and of the objects that hold an incarnation's records. */
@@ -12,6 +13,10 @@ public final class LogKeys {
   /** Returns the prefix of an incarnation's roll-ups, large records and recovery results. */
   public static String getRecordPrefix(String incarnation) {
     return "records/" + incarnation + "/";
+  }
+
+  public static boolean isAtOrBelowFloor(String key, WrittenLog log) {
+    return key.startsWith(getLogPrefix(log.getLog())) && parseSlot(key) <= log.getFloorSlot();
   }
 
   static String getLogPrefix(LogDescriptor log) {

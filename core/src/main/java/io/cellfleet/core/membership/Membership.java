@@ -85,6 +85,11 @@ public final class Membership {
     return members.get(incarnation);
   }
 
+  public boolean hasOtherAppVersion(String appVersion) {
+    return members.values().stream()
+        .anyMatch(member -> !member.lease.getAppVersion().equals(appVersion));
+  }
+
   public Optional<Lease> findEndedLease(String incarnation) {
     return Optional.ofNullable(endedLeases.get(incarnation));
   }

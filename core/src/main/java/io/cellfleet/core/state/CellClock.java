@@ -10,11 +10,15 @@ import java.time.Duration;
  * alarms.
  */
 public final class CellClock {
+  /** A date that stays ahead for this many seconds is right, as after a suspension of the host. */
+  private static final int MAX_LEADING_SAMPLES = 90;
+
   private final TaskScope scope;
   private final StoreClock storeClock;
   private long dateSeconds;
   private long sampledDateSeconds;
   private long sampleNanos;
+  private int leadingSampleCount;
 
   public CellClock(TaskScope scope, StoreClock storeClock) {
     this.scope = scope;
@@ -31,8 +35,14 @@ public final class CellClock {
       long maxStepSeconds = Duration.ofNanos(nowNanos - sampleNanos).toSeconds() + 2;
       sampledDateSeconds = storeClock.getDateSeconds();
       sampleNanos = nowNanos;
-      dateSeconds = Math.min(sampledDateSeconds, dateSeconds + maxStepSeconds);
+      long limitSeconds = dateSeconds + maxStepSeconds;
+      leadingSampleCount = sampledDateSeconds > limitSeconds ? leadingSampleCount + 1 : 0;
+      // dateSeconds never decreases, so the end of a date that was behind is no jump.
+      dateSeconds =
+          leadingSampleCount > MAX_LEADING_SAMPLES
+              ? sampledDateSeconds
+              : Math.clamp(sampledDateSeconds, dateSeconds, limitSeconds);
     }
-    return dateSeconds;
+    return Math.min(dateSeconds, sampledDateSeconds);
   }
 }
