@@ -95,6 +95,11 @@ public final class FakeNode implements Node {
   }
 
   @Override
+  public boolean hasMixedAppVersions() {
+    return false;
+  }
+
+  @Override
   public NodeReport getReport() {
     return new NodeReport(
         "n1", state, "v2", "i1", List.of("s0", "s10"), 5, 600, 7000, Map.of("peers", 4L), counters);
