@@ -6,7 +6,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Parses {@code PORT}, {@code HOST:PORT} or an HTTP(S) URL into a URL without a trailing slash. */
-final class AdminUrlConverter implements ITypeConverter<URI> {
+public final class AdminUrlConverter implements ITypeConverter<URI> {
   @Override
   public URI convert(String text) {
     String address =

@@ -9,7 +9,7 @@ import picocli.CommandLine.ITypeConverter;
  * Parses a byte count. Every unit is binary, as in the JVM's own flags: {@code 512MiB}, {@code
  * 512Mi}, {@code 512mb} and {@code 512m} are equal. A number without a unit counts bytes.
  */
-final class ByteSizeConverter implements ITypeConverter<Long> {
+public final class ByteSizeConverter implements ITypeConverter<Long> {
   private static final QuantityParser BYTES =
       new QuantityParser("a size such as 512MiB or 2GiB", createUnits());
 

@@ -1,6 +1,7 @@
 package io.cellfleet.cli;
 
 import com.google.common.base.Stopwatch;
+import io.cellfleet.cli.operator.AdminClient;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -11,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Starts, monitors and stops the processes of a development fleet.
@@ -115,6 +118,10 @@ final class DevFleet {
                 "--listen=" + ports.getCellUrl(index).getAuthority(),
                 "--peer-listen=" + ports.getPeerUrl(index).getAuthority(),
                 "--admin-listen=" + ports.getAdminUrl(index).getAuthority(),
+                "--dashboard-origins="
+                    + IntStream.range(0, ports.nodeCount())
+                        .mapToObj(peerIndex -> ports.getAdminUrl(peerIndex).toString())
+                        .collect(Collectors.joining(",")),
                 "--shutdown-delay=0s"));
     arguments.addAll(extraArguments);
     return ChildProcess.startCommand(nodeId, arguments, logDirectory);

@@ -12,7 +12,7 @@ import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Prints an error as one line on stderr. The stack trace is logged at debug level only. */
-final class ErrorReporter {
+public final class ErrorReporter {
   private ErrorReporter() {}
 
   static int reportUsageError(ParameterException error, String[] unusedArguments) {
@@ -33,7 +33,7 @@ final class ErrorReporter {
   }
 
   /** Joins the distinct messages of {@code failure} and its causes. */
-  static String describeFailure(Throwable failure) {
+  public static String describeFailure(Throwable failure) {
     StringBuilder description = new StringBuilder();
     for (Throwable exception : Throwables.getCausalChain(failure)) {
       String message = getOwnMessage(exception);

@@ -4,6 +4,7 @@ import io.cellfleet.server.ServerConfig;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.http.ApiCertificate;
 import io.cellfleet.server.http.BearerToken;
+import io.cellfleet.server.http.Dashboard;
 import java.io.IOException;
 import java.net.Inet4Address;
 import java.net.InetAddress;
@@ -12,8 +13,10 @@ import java.net.NetworkInterface;
 import java.net.SocketException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** The flags of a node's listeners, and the hosts at which peers and clients reach them. */
@@ -46,6 +49,15 @@ final class ListenerOptions extends OptionGroup {
       description =
           "The host that other nodes and routing clients connect to. Default: the address of --peer-listen or, for a wildcard, this machine's only external address.")
   @Nullable String advertiseHost;
+
+  @Option(
+      names = "--dashboard-origins",
+      paramLabel = "URL",
+      split = ",",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "The admin URLs of a few nodes. A dashboard opened on one of them reads from the others while it restarts.")
+  List<String> dashboardOrigins = new ArrayList<>();
 
   @Option(
       names = "--shutdown-delay",
@@ -85,7 +97,8 @@ final class ListenerOptions extends OptionGroup {
         new BearerToken(System.getenv("CELLFLEET_ADMIN_TOKEN")),
         shutdownDelay,
         PauseDetector.DEFAULT_THRESHOLD,
-        certificate);
+        certificate,
+        new Dashboard(dashboardOrigins));
   }
 
   boolean hasOnlyLocalPeers() {

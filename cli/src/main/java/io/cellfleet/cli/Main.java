@@ -1,5 +1,10 @@
 package io.cellfleet.cli;
 
+import io.cellfleet.cli.operator.DoctorCommand;
+import io.cellfleet.cli.operator.DrainCommand;
+import io.cellfleet.cli.operator.InspectCommand;
+import io.cellfleet.cli.operator.RolloutCommand;
+import io.cellfleet.cli.operator.StatusCommand;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
@@ -25,6 +30,9 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       StatusCommand.class,
       DrainCommand.class,
+      RolloutCommand.class,
+      InspectCommand.class,
+      DoctorCommand.class,
       StoreCommand.class,
       BenchCommand.class,
       CheckCommand.class,

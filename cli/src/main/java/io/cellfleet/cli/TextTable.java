@@ -8,17 +8,17 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Formats rows as left-aligned columns. Not thread-safe. */
-final class TextTable {
+public final class TextTable {
   private final List<List<String>> rows = new ArrayList<>();
   private final int[] columnWidths;
 
-  TextTable(Object... headings) {
+  public TextTable(Object... headings) {
     columnWidths = new int[headings.length];
     addRow(headings);
   }
 
   /** Adds a row, which may omit trailing columns. */
-  void addRow(Object... values) {
+  public void addRow(Object... values) {
     List<String> row = Arrays.stream(values).map(String::valueOf).toList();
     for (int column = 0; column < row.size(); column++) {
       columnWidths[column] = Math.max(columnWidths[column], row.get(column).length());

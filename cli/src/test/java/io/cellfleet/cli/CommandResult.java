@@ -2,7 +2,9 @@ package io.cellfleet.cli;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -21,6 +23,15 @@ record CommandResult(int exitCode, String stdout, String stderr) {
             .setErr(new PrintWriter(stderr))
             .execute(arguments);
     return new CommandResult(exitCode, stdout.toString(), stderr.toString());
+  }
+
+  static CommandResult runRollout(
+      Map<String, String> environment, List<String> restartCommand, String... flags) {
+    return runCommand(
+        environment,
+        Stream.of(List.of("rollout", "--json"), List.of(flags), List.of("--"), restartCommand)
+            .flatMap(List::stream)
+            .toArray(String[]::new));
   }
 
   JsonNode parseJson() {

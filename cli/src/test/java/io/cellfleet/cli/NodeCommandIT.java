@@ -109,9 +109,14 @@ class NodeCommandIT {
   }
 
   private void startAllocatingNode() throws IOException {
+    startNode("--warm-up=0", "--app=" + writeApplicationJar(directory, AllocatingCell.class));
+    waitUntil(() -> queryCell("allocating/other/allocateNothing").statusCode() == 200);
+  }
+
+  static Path writeApplicationJar(Path directory, Class<?> cellClass) throws IOException {
     Path jar = directory.resolve("application.jar");
     try (var output = new JarOutputStream(Files.newOutputStream(jar))) {
-      for (Class<?> type : AllocatingCell.class.getNestMembers()) {
+      for (Class<?> type : cellClass.getNestMembers()) {
         String name = type.getName().replace('.', '/') + ".class";
         output.putNextEntry(new JarEntry(name));
         try (InputStream input = type.getResourceAsStream("/" + name)) {
@@ -119,8 +124,7 @@ class NodeCommandIT {
         }
       }
     }
-    startNode("--warm-up=0", "--app=" + jar);
-    waitUntil(() -> queryCell("allocating/other/allocateNothing").statusCode() == 200);
+    return jar;
   }
 
   private void startNode(String... extraArguments) throws IOException {

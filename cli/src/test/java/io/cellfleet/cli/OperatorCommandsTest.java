@@ -1,80 +1,100 @@
 package io.cellfleet.cli;
 
 import static io.cellfleet.cli.CommandResult.runCommand;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.cellfleet.cli.NodeJson.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.netty.pkitesting.CertificateBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterEach;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import tools.jackson.databind.JsonNode;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs {@code status} and {@code drain} against a stub of the admin API. */
 class OperatorCommandsTest {
-  private static final String NODE_REPORT =
-      """
-      {"nodeId": "node-7", "state": "ready", "appVersion": "v2", "ownedShardCount": 16,
-       "residentCellCount": 7000, "residentBytes": 1572864, "memoryLimitBytes": 536870912}
-      """;
+  private static final String OPEN_GATE = "{\"reasons\": []}";
 
-  private HttpServer server;
-  private String address;
+  @AutoClose private StubServer server;
   private Map<String, String> environment;
 
   @BeforeEach
   void startServer() throws IOException {
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.start();
-    address = "127.0.0.1:" + server.getAddress().getPort();
-    environment = Map.of("CELLFLEET_ADMIN", address, "CELLFLEET_ADMIN_TOKEN", "valid");
-  }
-
-  @AfterEach
-  void stopServer() {
-    server.stop(0);
+    server = new StubServer();
+    environment = Map.of("CELLFLEET_ADMIN", server.getAddress(), "CELLFLEET_ADMIN_TOKEN", "valid");
   }
 
   @Test
-  void statusPrintsNodesAndReasonsForClosedGate() {
-    addRoute("/v1/node", 200, NODE_REPORT);
-    addRoute("/v1/fleet/rollout-gate", 503, "{\"reasons\": [\"node-3 is draining\"]}");
+  void statusPrintsNodesInNaturalOrderAndReasonsForClosedGate() {
+    addFleet("draining");
+    addRoute("/v1/fleet/rollout-gate", 503, "{\"reasons\": [\"node-10 is draining\"]}");
 
     CommandResult result = runCommand(environment, "status");
 
     assertThat(result.exitCode()).isZero();
     assertThat(result.stdout())
-        .containsIgnoringWhitespaces(address + " node-7 ready v2 16 7000 1.5 / 512.0 MiB")
-        .contains("Rollout gate: closed\n  node-3 is draining");
+        .containsIgnoringWhitespaces(
+            "node-7 ready v2 a 16 7000 1.5 MiB / 512.0 MiB 0 - node-10 draining v1")
+        .contains("Nodes: 1 on v1, 1 on v2", "Rollout gate: closed\n  node-10 is draining");
   }
 
   @Test
-  void statusReportsOtherNodesAndFailsWhenOneTimesOut() throws IOException {
-    addRoute("/v1/node", 200, NODE_REPORT);
-    addRoute("/v1/fleet/rollout-gate", 200, "{}");
+  void statusUsesFallbackAddressAndFailsWhenNodeIsUnreachable() throws IOException {
+    addFleet("unreachable");
+    addRoute("/v1/fleet/rollout-gate", 200, OPEN_GATE);
     try (ServerSocket unresponsive = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      String addresses = unresponsive.getLocalPort() + "," + address;
+      String addresses = unresponsive.getLocalPort() + "," + server.getAddress();
 
       CommandResult result =
           runCommand(environment, "status", "--json", "--timeout=5s", "--admin", addresses);
 
-      JsonNode status = result.parseJson();
-      assertThat(status.at("/nodes/0/error").asString()).contains("timed out");
-      assertThat(status.at("/nodes/1/node/nodeId").asString()).isEqualTo("node-7");
-      assertThat(status.at("/rolloutGate/open").asBoolean()).isTrue();
+      assertThat(result.parseJson().at("/nodes/0/nodeId").asString()).isEqualTo("node-7");
+      assertThat(result.parseJson().at("/rolloutGate/open").asBoolean()).isTrue();
       assertThat(result.exitCode()).isEqualTo(1);
-      assertThat(result.stderr()).hasLineCount(1).contains("1 of 2 nodes");
+      assertThat(result.stderr()).hasLineCount(1).contains("1 of 2 nodes are unreachable: node-10");
     }
   }
 
   @Test
+  void trustsPrivateCertificateOnlyWithCaCertificate(@TempDir Path directory) throws Exception {
+    var certificate =
+        new CertificateBuilder()
+            .subject("CN=test")
+            .addSanIpAddress("127.0.0.1")
+            .setIsCertificateAuthority(true)
+            .buildSelfSigned();
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(certificate.toKeyManagerFactory().getKeyManagers(), null, null);
+    HttpsServer httpsServer = HttpsServer.create(StubServer.ANY_PORT, 0);
+    httpsServer.setHttpsConfigurator(new HttpsConfigurator(context));
+    server.close();
+    server = new StubServer(httpsServer);
+    addFleet("ready");
+    String admin = "--admin=https://" + server.getAddress();
+    String authority =
+        "--ca-certificate="
+            + Files.writeString(directory.resolve("ca.pem"), certificate.getCertificatePEM());
+
+    assertThat(runCommand(environment, "status", admin, authority).stdout()).contains("node-7");
+    assertThat(runCommand(environment, "status", admin).stderr())
+        .contains("TLS handshake", "--ca-certificate");
+    assertThat(
+            runCommand(environment, "status", "--admin=" + server.getAddress(), authority).stderr())
+        .contains("expected https://");
+  }
+
+  @Test
   void flagOverridesEnvironmentAndWrongTokenIsExplained() {
-    addRoute("/v1/node/drain", 200, NODE_REPORT);
+    addRoute("/v1/node/drain", 200, createNode("node-7", "drained", "v1").toString());
 
     CommandResult result = runCommand(environment, "drain", "--admin-token=invalid");
 
@@ -93,15 +113,23 @@ class OperatorCommandsTest {
     assertThat(result.stderr()).contains("--admin-listen");
   }
 
+  private void addFleet(String peerState) {
+    addRoute(
+        "/v1/fleet",
+        200,
+        NodeJson.encodeFleet(
+            "node-7",
+            List.of(createNode("node-10", peerState, "v1"), createNode("node-7", "ready", "v2"))));
+  }
+
   private void addRoute(String path, int status, String body) {
-    server.createContext(
+    server.addRoute(
         path,
-        exchange -> {
-          try (exchange) {
-            String authorization = exchange.getRequestHeaders().getFirst("Authorization");
-            exchange.sendResponseHeaders("Bearer valid".equals(authorization) ? status : 401, 0);
-            exchange.getResponseBody().write(body.getBytes(UTF_8));
-          }
-        });
+        exchange ->
+            new StubServer.Response(
+                "Bearer valid".equals(exchange.getRequestHeaders().getFirst("Authorization"))
+                    ? status
+                    : 401,
+                body));
   }
 }

@@ -22,14 +22,14 @@ import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /** Reads and changes the local store's objects, free of its injected latency. Thread-safe. */
-record BucketClient(HttpClient http, int port) {
+public record BucketClient(HttpClient http, int port) {
   private static final Pattern LISTED_KEY = Pattern.compile("<Key>([^<]+)</Key>");
 
   JsonNode fetchStatistics() throws IOException, InterruptedException {
     return Json.MAPPER.readTree(sendRequest("GET", "_control/stats", new byte[0]));
   }
 
-  List<String> listKeys() throws IOException, InterruptedException {
+  public List<String> listKeys() throws IOException, InterruptedException {
     var keys = new ArrayList<String>();
     while (true) {
       String path = "cellfleet?list-type=2&start-after=" + Iterables.getLast(keys, "");
@@ -48,15 +48,15 @@ record BucketClient(HttpClient http, int port) {
     return Frames.decode(key, ByteString.copyFrom(readObject(key)), parser);
   }
 
-  byte[] readObject(String key) throws IOException, InterruptedException {
+  public byte[] readObject(String key) throws IOException, InterruptedException {
     return sendRequest("GET", "cellfleet/" + key, new byte[0]);
   }
 
-  void writeObject(String key, byte[] body) throws IOException, InterruptedException {
+  public void writeObject(String key, byte[] body) throws IOException, InterruptedException {
     sendRequest("PUT", "cellfleet/" + key, body);
   }
 
-  void deleteObject(String key) throws IOException, InterruptedException {
+  public void deleteObject(String key) throws IOException, InterruptedException {
     sendRequest("DELETE", "cellfleet/" + key, new byte[0]);
   }
 

@@ -3,15 +3,19 @@ package io.cellfleet.executor;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Utf8;
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored key format: the state name, a zero byte, a tag, and for a map entry its encoded key.
  * Buckets hold this format, so it must not change. Keys that start with a byte below {@code '-'}
  * are free for the runtime.
  */
-final class StateKeys {
+public final class StateKeys {
   private static final char VALUE_TAG = 'v';
 
   /** An encoding of map keys whose unsigned byte order is the order of the keys. */
@@ -62,7 +66,30 @@ final class StateKeys {
     }
   }
 
+  /**
+   * A key that cell code wrote.
+   *
+   * @param mapKey a String or Long for an entry of the map {@code name}, and null for a value
+   */
+  public record DecodedKey(String name, @Nullable Object mapKey) {}
+
   private StateKeys() {}
+
+  /** Decodes the key of a value or map entry. Returns nothing for a map's size and a system key. */
+  public static Optional<DecodedKey> decodeStoredKey(ByteString key) {
+    if (key.isEmpty() || key.byteAt(0) < '-') {
+      return Optional.empty();
+    }
+    int tagIndex = Bytes.indexOf(key.toByteArray(), (byte) 0) + 1;
+    String name = key.substring(0, tagIndex - 1).toStringUtf8();
+    if (key.byteAt(tagIndex) == VALUE_TAG) {
+      return Optional.of(new DecodedKey(name, null));
+    }
+    return Arrays.stream(KeyFormat.values())
+        .filter(format -> key.byteAt(tagIndex) == format.entryTag)
+        .findAny()
+        .map(format -> new DecodedKey(name, format.decodeKey(key.substring(tagIndex + 1))));
+  }
 
   static ByteString createValueKey(String name) {
     return createKey(name, VALUE_TAG);

@@ -94,7 +94,11 @@ public final class NodeServer implements AutoCloseable {
     var nodeFuture = new CompletableFuture<Node>();
     var adminApi =
         new AdminApi(
-            nodeFuture, report -> metricsFuture.join().scrape(report), loop, config.adminToken());
+            nodeFuture,
+            report -> metricsFuture.join().scrape(report),
+            loop,
+            config.adminToken(),
+            config.dashboard());
     adminServer =
         new HttpServer(
             loop,

@@ -2,8 +2,10 @@ package io.cellfleet.server;
 
 import io.cellfleet.server.http.ApiCertificate;
 import io.cellfleet.server.http.BearerToken;
+import io.cellfleet.server.http.Dashboard;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param shutdownDelay the least time for which the node serves after it stops being ready
  * @param pauseThreshold a longer pause of the event loop closes all connections
  * @param certificate makes the cell and admin listeners serve HTTPS
+ * @param dashboard the page on the admin listener
  */
 public record ServerConfig(
     InetSocketAddress cellAddress,
@@ -21,7 +24,8 @@ public record ServerConfig(
     BearerToken adminToken,
     Duration shutdownDelay,
     Duration pauseThreshold,
-    @Nullable ApiCertificate certificate) {
+    @Nullable ApiCertificate certificate,
+    Dashboard dashboard) {
   public ServerConfig {
     requireToken("--listen", cellAddress, "CELLFLEET_API_TOKEN", apiToken);
     requireToken("--admin-listen", adminAddress, "CELLFLEET_ADMIN_TOKEN", adminToken);
@@ -49,7 +53,8 @@ public record ServerConfig(
         adminToken,
         shutdownDelay,
         pauseThreshold,
-        null);
+        null,
+        new Dashboard(List.of()));
   }
 
   private static void requireToken(

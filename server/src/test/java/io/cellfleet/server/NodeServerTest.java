@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.http.BearerToken;
@@ -105,6 +106,37 @@ final class NodeServerTest {
 
     assertThat(response.status()).isEqualTo(503);
     assertThat(response.parseJson().get("reasons").toString()).isEqualTo("[\"n2 is draining\"]");
+  }
+
+  @Test
+  void passesMaxUnavailableToGateAndRefusesOtherQueries() throws IOException {
+    callAdmin("GET /v1/fleet/rollout-gate");
+    assertThat(node.latestMaxUnavailable).isEqualTo(1);
+    callAdmin("GET /v1/fleet/rollout-gate?maxUnavailable=12");
+    assertThat(node.latestMaxUnavailable).isEqualTo(12);
+
+    for (String query : List.of("maxUnavailable=0", "maxUnavailable=two", "max-unavailable=2")) {
+      assertThat(callAdmin("GET /v1/fleet/rollout-gate?" + query).status()).isEqualTo(400);
+    }
+  }
+
+  @Test
+  void describesFleetOnlyWithTokenAndAfterJoining() throws IOException {
+    assertThat(callAdmin("GET /v1/fleet").status()).isEqualTo(503);
+    node.fleet =
+        List.of(NodeDescription.newBuilder().setNodeId("n1").putGauges("peers", 4).build());
+
+    Response response =
+        fetchResponse(
+            server.getAdminAddress(),
+            "GET /v1/fleet",
+            "",
+            "Authorization: Bearer admin",
+            "Origin: http://unlisted.test");
+
+    assertThat(response.parseJson().at("/nodes/0/gauges/peers").asInt()).isEqualTo(4);
+    assertThat(response.headers()).doesNotContainKey("Access-Control-Allow-Origin");
+    assertThat(fetchStatus(server.getAdminAddress(), "GET /v1/fleet")).isEqualTo(401);
   }
 
   @Test

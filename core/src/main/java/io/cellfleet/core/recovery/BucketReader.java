@@ -3,8 +3,10 @@ package io.cellfleet.core.recovery;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Range;
+import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Bucket;
+import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.bucket.StoreClock;
 import io.cellfleet.core.bucket.Versioned;
@@ -15,42 +17,42 @@ import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.log.LogReader;
 import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.ownership.ShardId;
-import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LeaseState;
+import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.OwnershipRecord;
-import io.cellfleet.core.proto.SplitState;
 import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.state.ExpiryHorizon;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Reads cells from the bucket alone, as a recovery would find them, and writes nothing.
  *
- * <p>The result is exact for a stopped fleet. A running one may have moved on, and may delete an
- * object while it is read, so a caller should retry a {@link CorruptObjectException} before it
- * reports damage.
+ * <p>A caller finds a shard's owner, reads that {@link OwnerLog}, and then reads the ownership
+ * record again. Invariant: the two together hold every write that was acknowledged before the first
+ * step, because the later record covers all that the lease has dropped, and a transfer includes
+ * every change of the previous owner.
+ *
+ * <p>A running fleet may delete an object while it is read, so a caller should repeat these steps
+ * after a {@link CorruptObjectException} before it reports damage.
  */
 public final class BucketReader {
   private static final Priority PRIORITY = Priority.RECOVERY;
 
-  /**
-   * What the bucket holds for a range of one shard.
-   *
-   * @param owner the lease of the record's owner, unless the shard is released
-   */
-  public record StoredShard(
-      OwnershipRecord record, Optional<Lease> owner, Map<CellId, CellState> cells) {}
+  /** The records of an incarnation that its shards' ownership records may lack. */
+  public record OwnerLog(List<LogRecord> records) {
+    public static final OwnerLog EMPTY = new OwnerLog(List.of());
+  }
 
   private final TaskScope scope;
   private final Bucket bucket;
   private final LeaseStore leases;
-  private final OwnershipStore ownership;
   private final LayerStore layers;
   private final ExpiryHorizon horizon;
 
@@ -58,75 +60,119 @@ public final class BucketReader {
     this.scope = scope;
     this.bucket = bucket;
     this.leases = new LeaseStore(scope, bucket);
-    this.ownership = new OwnershipStore(scope, bucket);
     this.layers = new LayerStore(scope, bucket, Tuning.DEFAULT.blockBytes());
     this.horizon = new ExpiryHorizon(scope, new StoreClock());
   }
 
-  /**
-   * Reads the cells in {@code hashes} of the shard that contains the lowest of them. The search for
-   * it starts at {@code ancestor}.
-   */
-  public CompletableFuture<StoredShard> readShard(ShardId ancestor, Range<Long> hashes) {
-    return ownership
-        .readWithoutRepair(ancestor, hashes.lowerEndpoint(), PRIORITY)
-        .thenCompose(record ->
-            readCells(record, hashes.intersection(ShardId.of(record).getHashRange()))
-                .thenCompose(stored ->
-                    stored.isPresent()
-                        ? completedFuture(stored.get())
-                        : readShard(ancestor, hashes)));
+  public static String getRecordKey(ShardId shard) {
+    return "shards/" + shard;
   }
 
-  /**
-   * Returns nothing if the record has changed, since the owner's lease may then lack changes that
-   * it needs.
-   */
-  private CompletableFuture<Optional<StoredShard>> readCells(
-      OwnershipRecord record, Range<Long> hashes) {
-    if (record.getOwner().isEmpty()) {
-      return mergeCells(record, Optional.empty(), List.of(), hashes);
-    }
-    ShardId shard = ShardId.of(record);
+  /** Lists the shards of all ownership records, split ones included. */
+  public CompletableFuture<List<ShardId>> listShards() {
+    return new OwnershipStore(scope, bucket).listShards();
+  }
+
+  public CompletableFuture<Boolean> containsAnyLease() {
+    return leases.containsAnyLease();
+  }
+
+  /** Lists the incarnations whose leases a joining node reads. */
+  public CompletableFuture<List<String>> listIncarnations() {
+    return leases.listIncarnations(PRIORITY);
+  }
+
+  /** Reads a record as it is stored, without finishing a pending split. */
+  public CompletableFuture<OwnershipRecord> readRecord(ShardId shard) {
+    return bucket
+        .read(getRecordKey(shard), OwnershipRecord.parser(), PRIORITY)
+        .thenApply(Versioned::value);
+  }
+
+  /** Reads a lease, without its secret. */
+  public CompletableFuture<Lease> readLease(String incarnation) {
     return leases
-        .readLease(record.getOwner(), PRIORITY)
-        .thenApply(Versioned::value)
-        .thenCompose(owner ->
-            ownership
-                .readWithoutRepair(
-                    record.getSplitState() == SplitState.NEW_LEAF ? shard.getParent() : shard,
-                    hashes.lowerEndpoint(),
-                    PRIORITY)
-                .thenCompose(current ->
-                    current.equals(record)
-                        ? readLogRecords(owner, hashes)
-                            .thenCompose(logged ->
-                                mergeCells(
-                                    record,
-                                    Optional.of(owner.toBuilder().clearSecret().build()),
-                                    logged,
-                                    hashes))
-                        : completedFuture(Optional.empty())));
+        .readLease(incarnation, PRIORITY)
+        .thenApply(lease -> lease.value().toBuilder().clearSecret().build());
   }
 
-  private CompletableFuture<List<LogRecord>> readLogRecords(Lease owner, Range<Long> hashes) {
-    return LeaseStore.hasFinalRecords(owner)
-        ? layers.readRange(owner.getRecoveredRecords(), hashes, PRIORITY)
-        : LogRecovery.collectRecords(
-            scope,
-            layers,
-            owner,
-            log ->
-                new LogReader(bucket, leases, log, PRIORITY).readUnsealed(owner.getIncarnation()));
+  /**
+   * Reads the logs of {@code owner} and then its lease again, whose roll-ups cover the slots that
+   * were truncated meanwhile.
+   */
+  public CompletableFuture<OwnerLog> readOwnerLog(Lease owner) {
+    Map<LogDescriptor, List<LogRecord>> logged = new HashMap<>();
+    return Futures.runAll(
+            owner.getLogsList(),
+            log -> readLog(owner, log).thenAccept(records -> logged.put(log, records)))
+        .thenCompose(_ -> readLease(owner.getIncarnation()))
+        .thenCompose(current ->
+            LeaseStore.hasFinalRecords(current)
+                ? readFinalRecords(current)
+                : LogRecovery.collectRecords(
+                    scope,
+                    layers,
+                    current,
+                    log -> completedFuture(logged.getOrDefault(log, List.of()))))
+        .thenApply(OwnerLog::new);
   }
 
-  private CompletableFuture<Optional<StoredShard>> mergeCells(
-      OwnershipRecord record, Optional<Lease> owner, List<LogRecord> logged, Range<Long> hashes) {
-    List<CellChange> changes = new ArrayList<>(record.getInlineChangesList());
-    changes.addAll(ShardClaimer.selectMissingChanges(record, logged));
-    return new ShardContent(record.getLayersList(), changes)
+  /** Returns the content of a leaf {@code record} that was read after {@code log}. */
+  public static ShardContent getContent(OwnershipRecord record, OwnerLog log) {
+    ShardId shard = ShardId.of(record);
+    return new ShardContent(
+        record.getLayersList(),
+        Stream.concat(
+                record.getInlineChangesList().stream(),
+                ShardClaimer.selectMissingChanges(record, log.records()).stream())
+            .filter(change -> shard.containsHash(change.getHash()))
+            .toList());
+  }
+
+  /** Fails with {@link IllegalStateException} if the versions of a cell have a gap. */
+  public CompletableFuture<Map<CellId, CellState>> readCells(
+      ShardContent content, Range<Long> hashes) {
+    return content
         .readMerged(scope, layers, hashes, horizon, PRIORITY)
-        .thenApply(
-            merged -> Optional.of(new StoredShard(record, owner, CellState.buildStates(merged))));
+        .thenCompose(merged -> scope.compute(() -> CellState.buildStates(merged)));
+  }
+
+  /** Reads each layer by itself, whereas {@link #readCells} fails with only one damaged object. */
+  public CompletableFuture<List<CorruptObjectException>> findDamagedLayers(
+      ShardContent content, Range<Long> hashes) {
+    return Futures.flatMapAll(
+        content.layers(), layer -> findDamage(layers.readRange(layer, hashes, PRIORITY)));
+  }
+
+  /** Reads each roll-up, log and large record of {@code owner} by itself. */
+  public CompletableFuture<List<CorruptObjectException>> findDamagedRecords(Lease owner) {
+    return Futures.flatMapAll(
+        Stream.concat(
+                owner.getRollUpsList().stream()
+                    .map(rollUp -> layers.readAll(rollUp.getLayer(), PRIORITY)),
+                owner.getLogsList().stream().map(log -> readLog(owner, log)))
+            .toList(),
+        this::findDamage);
+  }
+
+  private CompletableFuture<List<CorruptObjectException>> findDamage(
+      CompletableFuture<List<LogRecord>> read) {
+    return CorruptObjectException.recoverWith(
+        read.thenCompose(records ->
+            Futures.flatMapAll(
+                records.stream().filter(LogRecord::hasReference).toList(),
+                record -> findDamage(layers.readAll(record.getReference(), PRIORITY)))),
+        corruption -> completedFuture(List.of(corruption)));
+  }
+
+  /** The objects of a retired incarnation are garbage, and may have been deleted. */
+  private CompletableFuture<List<LogRecord>> readFinalRecords(Lease owner) {
+    return owner.getState() == LeaseState.RETIRED
+        ? completedFuture(List.of())
+        : layers.readAll(owner.getRecoveredRecords(), PRIORITY);
+  }
+
+  private CompletableFuture<List<LogRecord>> readLog(Lease owner, LogDescriptor log) {
+    return new LogReader(bucket, leases, log, PRIORITY).readUnsealed(owner.getIncarnation());
   }
 }

@@ -69,6 +69,15 @@ public final class Outbox {
     acknowledgement.getReleasedKeysList().forEach(transaction::deleteKey);
   }
 
+  /** Returns all entries, ordered by receiver and then by sequence. */
+  public static List<OutboxEntry> listEntries(StateSnapshot state) {
+    return SystemKeys.scanPrefix(
+            state, SystemKeys.OUTBOX_PREFIX, SystemKeys.OUTBOX_PREFIX, Integer.MAX_VALUE)
+        .stream()
+        .map(entry -> SystemKeys.parseValue(entry.getValue(), OutboxEntry.parser()))
+        .toList();
+  }
+
   static boolean isEmpty(StateSnapshot state) {
     return SystemKeys.scanPrefix(state, SystemKeys.OUTBOX_PREFIX, SystemKeys.OUTBOX_PREFIX, 1)
         .isEmpty();

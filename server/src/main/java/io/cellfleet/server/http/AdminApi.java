@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.Node;
 import io.cellfleet.core.NodeReport;
+import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.spi.Scheduler;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -12,6 +13,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
@@ -20,7 +22,10 @@ import java.util.regex.Pattern;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Health checks, metrics, drain and the rollout gate. Reports are encoded off the event loop. */
+/**
+ * Health checks, metrics, drain, the fleet view and the dashboard. Reports are encoded off the
+ * event loop.
+ */
 public final class AdminApi implements HttpApi {
   private static final String PLAIN_TEXT = "text/plain; charset=utf-8";
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
@@ -30,41 +35,59 @@ public final class AdminApi implements HttpApi {
   private final Function<NodeReport, String> metricsFormatter;
   private final Scheduler scheduler;
   private final BearerToken token;
+  private final Dashboard dashboard;
 
-  /** Until {@code nodeFuture} completes, every route but {@code /livez} answers 503. */
+  /** Until {@code nodeFuture} completes, every route that needs the node answers 503. */
   public AdminApi(
       Future<Node> nodeFuture,
       Function<NodeReport, String> metricsFormatter,
       Scheduler scheduler,
-      BearerToken token) {
+      BearerToken token,
+      Dashboard dashboard) {
     this.nodeFuture = nodeFuture;
     this.metricsFormatter = metricsFormatter;
     this.scheduler = scheduler;
     this.token = token;
+    this.dashboard = dashboard;
   }
 
   @Override
   public Route findRoute(HttpRequest request) {
     RequestTarget target = RequestTarget.parse(request.uri());
+    Optional<Route.Endpoint> file = dashboard.findFile(target.path(), scheduler);
+    if (file.isPresent()) {
+      return checkMethod(request, target.path(), file.get());
+    }
+    Route route = checkMethod(request, target.path(), findApiRoute(request, target));
+    return target.path().startsWith("/v1/fleet")
+        ? dashboard.allowCrossOrigin(request, route)
+        : route;
+  }
+
+  private Route findApiRoute(HttpRequest request, RequestTarget target) {
     String path = target.path();
     if (!path.equals("/livez") && !path.equals("/readyz") && !token.isAuthorized(request)) {
       return BearerToken.UNAUTHORIZED;
     }
-    Route route =
-        switch (path) {
-          case "/livez" -> (Route.Endpoint) _ -> completedFuture(createOk(PLAIN_TEXT, "ok\n"));
-          case "/readyz" -> createEndpoint(AdminApi::checkReadiness);
-          case "/metrics" -> createEndpoint(this::scrapeMetrics);
-          case "/v1/node" -> createEndpoint(this::describeNode);
-          case "/v1/node/drain" ->
-              createEndpoint(node -> node.drain().thenCompose(_ -> describeNode(node)));
-          case "/v1/fleet/rollout-gate" -> routeRolloutGate(target.query());
-          default ->
-              new Problem(
-                  HttpResponseStatus.NOT_FOUND,
-                  "unknown_route",
-                  "The admin API has no route '%s'".formatted(path));
-        };
+    return switch (path) {
+      case "/livez" -> (Route.Endpoint) _ -> completedFuture(createOk(PLAIN_TEXT, "ok\n"));
+      case "/readyz" -> createEndpoint(AdminApi::checkReadiness);
+      case "/metrics" -> createEndpoint(this::scrapeMetrics);
+      case "/v1/node" -> createEndpoint(this::describeNode);
+      case "/v1/node/drain" ->
+          createEndpoint(node -> node.drain().thenCompose(_ -> describeNode(node)));
+      case "/v1/fleet" ->
+          createEndpoint(node -> node.describeFleet().thenCompose(this::encodeFleet));
+      case "/v1/fleet/rollout-gate" -> routeRolloutGate(target.query());
+      default ->
+          new Problem(
+              HttpResponseStatus.NOT_FOUND,
+              "unknown_route",
+              "The admin API has no route '%s'".formatted(path));
+    };
+  }
+
+  private static Route checkMethod(HttpRequest request, String path, Route route) {
     HttpMethod allowed = path.equals("/v1/node/drain") ? HttpMethod.POST : HttpMethod.GET;
     HttpMethod method =
         request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
@@ -107,6 +130,12 @@ public final class AdminApi implements HttpApi {
   private CompletableFuture<FullHttpResponse> describeNode(Node node) {
     NodeReport report = node.getReport();
     return scheduler.compute(() -> createOk("application/json", encodeReport(report)));
+  }
+
+  private CompletableFuture<FullHttpResponse> encodeFleet(List<NodeDescription> nodes) {
+    return nodes.isEmpty()
+        ? completedFuture(describeNotReady(nodeFuture.resultNow().getReport().state()))
+        : scheduler.compute(() -> createOk("application/json", FleetJson.encodeFleet(nodes)));
   }
 
   private static String encodeReport(NodeReport report) {

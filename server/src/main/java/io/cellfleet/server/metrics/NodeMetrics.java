@@ -1,5 +1,7 @@
 package io.cellfleet.server.metrics;
 
+import static io.cellfleet.server.metrics.MetricDefinition.PREFIX;
+
 import io.cellfleet.core.NodeReport;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -27,7 +29,6 @@ import java.util.stream.LongStream;
  * <p>{@link #recordResponse} is called on the event loop; {@link #scrape} is thread-safe.
  */
 public final class NodeMetrics implements AutoCloseable {
-  private static final String PREFIX = "cellfleet_";
   private static final Duration[] LATENCY_BUCKETS =
       LongStream.of(1, 2, 5, 10, 25, 50, 75, 100, 150, 200, 350, 500, 1000, 2500, 5000, 10_000)
           .mapToObj(Duration::ofMillis)
@@ -38,7 +39,10 @@ public final class NodeMetrics implements AutoCloseable {
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
-  private final MultiGauge nodeState = MultiGauge.builder(PREFIX + "node_state").register(registry);
+  private final MultiGauge nodeState =
+      MultiGauge.builder(PREFIX + "node_state")
+          .description("Always 1; the labels identify the node and its state")
+          .register(registry);
   private final Map<RequestLabels, Timer> requestTimers = new HashMap<>();
   private final Map<String, Long> gaugeValues = new HashMap<>();
   private final Map<String, Long> counterValues = new HashMap<>();
@@ -95,13 +99,21 @@ public final class NodeMetrics implements AutoCloseable {
 
   private void setGauge(String name, long value) {
     if (gaugeValues.put(name, value) == null) {
-      Gauge.builder(PREFIX + name, () -> gaugeValues.getOrDefault(name, 0L)).register(registry);
+      MetricDefinition metric = MetricDefinition.forReportName(name);
+      Gauge.builder(metric.name(), () -> gaugeValues.getOrDefault(name, 0L) / metric.divisor())
+          .description(metric.help())
+          .register(registry);
     }
   }
 
   private void setCounter(String name, long value) {
     if (counterValues.put(name, value) == null) {
-      FunctionCounter.builder(PREFIX + name, counterValues, values -> values.getOrDefault(name, 0L))
+      MetricDefinition metric = MetricDefinition.forReportName(name);
+      FunctionCounter.builder(
+              metric.name(),
+              counterValues,
+              values -> values.getOrDefault(name, 0L) / metric.divisor())
+          .description(metric.help())
           .register(registry);
     }
   }

@@ -69,6 +69,12 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
    *     else AWS
    */
   public S3ObjectStore(EventLoop eventLoop, BucketLocation location, @Nullable URI endpoint) {
+    this(eventLoop, location, endpoint, SslContextBuilder.forClient());
+  }
+
+  /** Like the other public constructor, with the trusted certificates of {@code tls}. */
+  public S3ObjectStore(
+      EventLoop eventLoop, BucketLocation location, @Nullable URI endpoint, SslContextBuilder tls) {
     URI url = S3Endpoint.selectUrl(endpoint, System.getenv());
     this(
         eventLoop,
@@ -76,7 +82,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         url,
         resolveRegion(url),
         DefaultCredentialsProvider.builder().build(),
-        SslContextBuilder.forClient());
+        tls);
   }
 
   S3ObjectStore(

@@ -40,6 +40,8 @@ public final class FakeNode implements Node {
   public volatile PeerAddress peerAddress;
   public volatile String state = "ready";
   public volatile List<String> gateReasons = List.of();
+  public volatile List<NodeDescription> fleet = List.of();
+  public volatile int latestMaxUnavailable;
   public volatile Map<String, Long> counters = Map.of();
 
   public static CellResponse createReply(ByteString body) {
@@ -107,7 +109,7 @@ public final class FakeNode implements Node {
 
   @Override
   public CompletableFuture<List<NodeDescription>> describeFleet() {
-    return CompletableFuture.completedFuture(List.of());
+    return completedFuture(fleet);
   }
 
   @Override
@@ -117,6 +119,7 @@ public final class FakeNode implements Node {
 
   @Override
   public CompletableFuture<List<String>> checkRolloutGate(int maxUnavailable) {
+    latestMaxUnavailable = maxUnavailable;
     return completedFuture(gateReasons);
   }
 

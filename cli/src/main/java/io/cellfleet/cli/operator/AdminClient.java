@@ -1,5 +1,8 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.operator;
 
+import com.google.common.base.Suppliers;
+import io.cellfleet.cli.CommandException;
+import io.cellfleet.cli.ErrorReporter;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -8,6 +11,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -18,25 +23,31 @@ import tools.jackson.databind.node.MissingNode;
  * A blocking client of one node's admin API. Every failure is a {@link CommandException} that names
  * the URL. Thread-safe.
  */
-final class AdminClient {
+public final class AdminClient {
   /** Whether the next node may be drained, and if not, why. */
   record RolloutGate(boolean open, List<String> reasons) {}
 
-  private static final HttpClient HTTP_CLIENT =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private static final Supplier<HttpClient> DEFAULT_HTTP_CLIENT =
+      Suppliers.memoize(HttpClient::newHttpClient);
 
+  private final HttpClient httpClient;
   private final URI baseUrl;
   private final @Nullable String token;
   private final Duration timeout;
 
-  AdminClient(URI baseUrl, @Nullable String token, Duration timeout) {
+  public AdminClient(URI baseUrl, @Nullable String token, Duration timeout) {
+    this(DEFAULT_HTTP_CLIENT.get(), baseUrl, token, timeout);
+  }
+
+  AdminClient(HttpClient httpClient, URI baseUrl, @Nullable String token, Duration timeout) {
+    this.httpClient = httpClient;
     this.baseUrl = baseUrl;
     this.token = token;
     this.timeout = timeout;
   }
 
   /** Returns false also when the node is unreachable. */
-  boolean isReady() {
+  public boolean isReady() {
     try {
       return sendRequest("GET", "/readyz").statusCode() == 200;
     } catch (CommandException _) {
@@ -44,17 +55,19 @@ final class AdminClient {
     }
   }
 
-  JsonNode getNode() {
-    return parseNode(sendRequest("GET", "/v1/node"));
+  FleetView getFleet() {
+    return JsonMapper.shared()
+        .treeToValue(parseResult(sendRequest("GET", "/v1/fleet"), "nodes"), FleetView.class);
   }
 
   /** Waits until the node owns no shard, and returns its report. */
   JsonNode drainNode() {
-    return parseNode(sendRequest("POST", "/v1/node/drain"));
+    return parseResult(sendRequest("POST", "/v1/node/drain"), "nodeId");
   }
 
-  RolloutGate getRolloutGate() {
-    HttpResponse<String> response = sendRequest("GET", "/v1/fleet/rollout-gate");
+  RolloutGate getRolloutGate(int maxUnavailable) {
+    HttpResponse<String> response =
+        sendRequest("GET", "/v1/fleet/rollout-gate?maxUnavailable=" + maxUnavailable);
     JsonNode reasons = parseBody(response).path("reasons");
     boolean open = response.statusCode() == 200;
     if (!open && reasons.isEmpty()) {
@@ -68,14 +81,20 @@ final class AdminClient {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(url)
             .method(method, HttpRequest.BodyPublishers.noBody())
+            .version(HttpClient.Version.HTTP_1_1)
             .timeout(timeout);
     if (token != null) {
       request.header("Authorization", "Bearer " + token.strip());
     }
     try {
-      return HTTP_CLIENT.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      return httpClient.send(request.build(), HttpResponse.BodyHandlers.ofString());
     } catch (ConnectException _) {
       throw new CommandException("cannot connect to " + baseUrl);
+    } catch (SSLHandshakeException failure) {
+      throw new CommandException(
+          "the TLS handshake with %s failed (for a private CA, set --ca-certificate)"
+              .formatted(baseUrl),
+          failure);
     } catch (IOException failure) {
       throw new CommandException(
           "%s %s failed: %s".formatted(method, url, ErrorReporter.describeFailure(failure)),
@@ -86,12 +105,12 @@ final class AdminClient {
     }
   }
 
-  private static JsonNode parseNode(HttpResponse<String> response) {
-    JsonNode node = parseBody(response);
-    if (response.statusCode() != 200 || !node.has("nodeId")) {
+  private static JsonNode parseResult(HttpResponse<String> response, String requiredMember) {
+    JsonNode body = parseBody(response);
+    if (response.statusCode() != 200 || !body.has(requiredMember)) {
       throw createResponseException(response);
     }
-    return node;
+    return body;
   }
 
   private static JsonNode parseBody(HttpResponse<String> response) {

@@ -1,8 +1,10 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.operator;
 
 import com.google.common.base.Stopwatch;
+import io.cellfleet.cli.AdminUrlConverter;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,7 +16,7 @@ import tools.jackson.databind.JsonNode;
       "Moves every cell off a node, and waits until it owns none.",
       "The node goes on forwarding requests. It owns cells again only after a restart."
     })
-final class DrainCommand implements Runnable {
+public final class DrainCommand implements Runnable {
   /** The output of {@code --json}. */
   record DrainResult(long durationMs, JsonNode node) {}
 
@@ -34,14 +36,15 @@ final class DrainCommand implements Runnable {
   private Duration timeout;
 
   @Mixin private OperatorOptions options;
+  @Mixin private Output output;
 
   @Override
   public void run() {
-    AdminClient client = options.createClient(adminUrl, timeout);
+    AdminClient client = options.createClients(List.of(adminUrl), timeout).getFirst();
     Stopwatch stopwatch = Stopwatch.createStarted();
     JsonNode node = client.drainNode();
     long durationMs = stopwatch.elapsed().toMillis();
-    options.printResult(
+    output.printResult(
         new DrainResult(durationMs, node),
         "Drained %s in %d ms. It forwards requests until it is stopped."
             .formatted(node.path("nodeId").asString(), durationMs));

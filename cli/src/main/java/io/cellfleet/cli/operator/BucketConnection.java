@@ -1,0 +1,137 @@
+package io.cellfleet.cli.operator;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.cellfleet.cli.CommandException;
+import io.cellfleet.core.async.Counters;
+import io.cellfleet.core.async.Futures;
+import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.bucket.Bucket;
+import io.cellfleet.core.bucket.BucketProbe;
+import io.cellfleet.core.bucket.StoreClock;
+import io.cellfleet.core.recovery.BucketReader;
+import io.cellfleet.core.spi.NodeEnvironment;
+import io.cellfleet.core.spi.ObjectStore;
+import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.spi.StoreResponse;
+import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.server.eventloop.NodeEventLoop;
+import io.cellfleet.server.s3.BucketLocation;
+import io.cellfleet.server.s3.S3ObjectStore;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.net.URI;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets blocking code call the core's asynchronous bucket classes, on an event loop of its own.
+ *
+ * <p>Invariant: no call waits for ever. The core would retry for ever, so once {@link
+ * RetryLimitingStore} fails a request, every pending and later call throws that failure.
+ * Thread-safe.
+ */
+final class BucketConnection implements AutoCloseable {
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  private final BucketLocation location;
+  private final NodeEventLoop loop = new NodeEventLoop();
+  private final CompletableFuture<Void> failure = new CompletableFuture<>();
+  private final S3ObjectStore client;
+  private final ObjectStore store;
+  private final TaskScope scope;
+  private final BucketReader reader;
+
+  BucketConnection(BucketLocation location, @Nullable URI endpoint, SslContextBuilder tls) {
+    this.location = location;
+    client = new S3ObjectStore(loop.getNettyLoop(), location, endpoint, tls);
+    store = new RetryLimitingStore(client, location);
+    var environment =
+        new NodeEnvironment(
+            System::nanoTime,
+            loop,
+            new SecureRandom(),
+            store,
+            (_, _, _, _) ->
+                CompletableFuture.failedFuture(
+                    new UnsupportedOperationException("No peer transport")),
+            (_, _) ->
+                CompletableFuture.failedFuture(
+                    new UnsupportedOperationException("No cell executor")),
+            failure::completeExceptionally);
+    scope = new TaskScope(environment, failure::completeExceptionally);
+    reader =
+        callOnLoop(
+            () -> CompletableFuture.completedFuture(new BucketReader(scope, createBucket())));
+  }
+
+  BucketLocation getLocation() {
+    return location;
+  }
+
+  <T> T callReader(Function<BucketReader, CompletableFuture<T>> operation) {
+    return callOnLoop(() -> operation.apply(reader));
+  }
+
+  /**
+   * Runs the check that each node runs at start-up. It leaves the object {@code probes/probeId}.
+   */
+  void runProbe(String probeId) {
+    callOnLoop(() -> new BucketProbe(createBucket(), probeId).checkBucket());
+  }
+
+  /** Repeats {@code request} until its result is definite, which includes a refusal. */
+  StoreResponse sendRequest(StoreRequest request) {
+    while (true) {
+      StoreResponse response =
+          callOnLoop(() -> store.send(request, ObjectStore.Pool.GENERAL, ATTEMPT_TIMEOUT));
+      // S3 denies a batch delete with status 200 and an error for each key.
+      if (response.result() instanceof StoreResult.Indeterminate(String reason)
+          && reason.contains("AccessDenied")) {
+        return new StoreResponse(new StoreResult.Refused(reason), response.dateSeconds());
+      }
+      if (!RetryLimitingStore.isTransient(response.result())) {
+        return response;
+      }
+      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+    }
+  }
+
+  @Override
+  public void close() {
+    loop.execute(scope::close);
+    client.close();
+    loop.close();
+  }
+
+  private Bucket createBucket() {
+    ObjectStore refusalIsFailure =
+        (request, pool, timeout) ->
+            store
+                .send(request, pool, timeout)
+                .thenApply(response -> {
+                  if (response.result() instanceof StoreResult.Refused(String reason)) {
+                    throw new CommandException(
+                        "%s refused a request: %s".formatted(location, reason));
+                  }
+                  return response;
+                });
+    return new Bucket(scope, refusalIsFailure, new StoreClock(), new Counters());
+  }
+
+  private <T> T callOnLoop(Supplier<CompletableFuture<T>> operation) {
+    CompletableFuture<T> result = loop.submit(operation);
+    try {
+      CompletableFuture.anyOf(result, failure).join();
+      return result.join();
+    } catch (CompletionException wrapper) {
+      Throwables.throwIfUnchecked(Futures.unwrapFailure(wrapper));
+      throw wrapper;
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.cellfleet.cli.operator;
+
+import io.cellfleet.cli.CommandException;
+import io.cellfleet.cli.ErrorReporter;
+import io.cellfleet.cli.operator.AdminClient.RolloutGate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Reads the fleet through one of several nodes, and prefers one that is ready. Not thread-safe. */
+final class FleetClient {
+  /** The first client is the one that gave the latest view. */
+  private final List<AdminClient> clients;
+
+  FleetClient(List<AdminClient> clients) {
+    this.clients = new ArrayList<>(clients);
+  }
+
+  /** Throws {@link CommandException} if no node answers. */
+  FleetView getFleet() {
+    FleetView view = null;
+    List<String> errors = new ArrayList<>();
+    for (AdminClient client : List.copyOf(clients)) {
+      try {
+        view = client.getFleet();
+        Collections.rotate(clients, -clients.indexOf(client));
+        if (view.findNode(view.servedBy()).filter(FleetView.Node::isReady).isPresent()) {
+          break;
+        }
+      } catch (CommandException failure) {
+        errors.add(ErrorReporter.describeFailure(failure));
+      }
+    }
+    if (view == null) {
+      throw new CommandException(String.join("; ", errors));
+    }
+    return view;
+  }
+
+  /** Asks the node that gave the latest view. A gate that cannot be read is reported as closed. */
+  RolloutGate getRolloutGate(int maxUnavailable) {
+    try {
+      return clients.getFirst().getRolloutGate(maxUnavailable);
+    } catch (CommandException failure) {
+      return new RolloutGate(false, List.of(ErrorReporter.describeFailure(failure)));
+    }
+  }
+}

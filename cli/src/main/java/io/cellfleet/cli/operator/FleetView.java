@@ -1,0 +1,65 @@
+package io.cellfleet.cli.operator;
+
+import com.google.common.base.Strings;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+
+/** The body of {@code GET /v1/fleet}, with the nodes in the natural order of their ids. */
+record FleetView(String servedBy, List<Node> nodes) {
+  private static final Pattern NUMBER = Pattern.compile("\\d+");
+
+  /** One incarnation. After a crash, a node id can have two until the earlier one is fenced. */
+  record Node(
+      String nodeId,
+      String incarnation,
+      String state,
+      String appVersion,
+      String zone,
+      long startDateSeconds,
+      long ownedShardCount,
+      long residentCellCount,
+      long residentBytes,
+      long memoryLimitBytes,
+      Map<String, Long> gauges,
+      Map<String, Long> counters,
+      JsonNode hotCells,
+      JsonNode recentMoves) {
+    boolean isReady() {
+      return state.equals("ready");
+    }
+
+    boolean isReachable() {
+      return !state.equals("unreachable");
+    }
+
+    long getGauge(String name) {
+      return gauges.getOrDefault(name, 0L);
+    }
+
+    long getCounter(String name) {
+      return counters.getOrDefault(name, 0L);
+    }
+  }
+
+  FleetView {
+    nodes =
+        nodes.stream()
+            .sorted(
+                Comparator.comparing((Node node) -> padNumbers(node.nodeId()))
+                    .thenComparingLong(Node::startDateSeconds))
+            .toList();
+  }
+
+  /** Returns the latest incarnation of {@code nodeId}. */
+  Optional<Node> findNode(String nodeId) {
+    return nodes.reversed().stream().filter(node -> node.nodeId().equals(nodeId)).findFirst();
+  }
+
+  private static String padNumbers(String nodeId) {
+    return NUMBER.matcher(nodeId).replaceAll(number -> Strings.padStart(number.group(), 20, '0'));
+  }
+}

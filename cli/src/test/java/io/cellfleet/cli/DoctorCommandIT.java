@@ -1,0 +1,119 @@
+package io.cellfleet.cli;
+
+import static io.cellfleet.cli.CommandResult.runCommand;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellfleet.faults.BucketClient;
+import io.cellfleet.store.LocalStore;
+import io.cellfleet.store.LocalStoreConfig;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.http.HttpClient;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Runs {@code doctor} against stores that are empty, defective, forbidden or unresponsive. */
+@Timeout(120)
+class DoctorCommandIT {
+  private static final String EMPTY_LISTING =
+      "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>";
+
+  @AutoClose private StubServer server;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = new StubServer();
+  }
+
+  @Test
+  void acceptsEmptyBucketAndLeavesNoObject() throws Exception {
+    try (LocalStore store = LocalStore.start(LocalStoreConfig.createDefault());
+        HttpClient http = HttpClient.newHttpClient()) {
+      CommandResult result = runDoctor(store.getEndpoint().getAuthority());
+
+      assertThat(result.exitCode()).isZero();
+      assertThat(result.stdout()).contains("holds no fleet yet", "0 of 12 checks failed");
+      assertThat(new BucketClient(http, store.getEndpoint().getPort()).listKeys()).isEmpty();
+    }
+  }
+
+  @Test
+  void namesEachMissingPermission() {
+    server.addRoute(
+        "/",
+        exchange ->
+            switch (exchange.getRequestMethod()) {
+              case "PUT" -> createError("AccessDenied");
+              case "POST" ->
+                  new StubServer.Response(
+                      200,
+                      "<DeleteResult><Error><Key>k</Key><Code>AccessDenied</Code></Error></DeleteResult>");
+              default ->
+                  exchange.getRequestURI().getQuery() == null
+                      ? createError("AccessDenied")
+                      : new StubServer.Response(200, EMPTY_LISTING);
+            });
+
+    assertThat(runDoctor(server.getAddress()).stderr())
+        .endsWith("failed checks: s3:PutObject, s3:GetObject, s3:DeleteObject\n");
+  }
+
+  @Test
+  void namesEachDefectOfStoreThatIgnoresConditionsAndReturnsOneBody() {
+    server.addRoute(
+        "/",
+        exchange -> {
+          exchange.getResponseHeaders().set("ETag", "\"1\"");
+          boolean isDelete =
+              new String(exchange.getRequestBody().readAllBytes(), UTF_8).contains("<Delete");
+          return new StubServer.Response(200, isDelete ? "<DeleteResult/>" : EMPTY_LISTING);
+        });
+
+    assertThat(runDoctor(server.getAddress()).stderr())
+        .endsWith(
+            "failed checks: conditional writes, ranged GET, list after write, read after write, read after delete\n");
+  }
+
+  @Test
+  void explainsWrongCredentials() {
+    server.addRoute("/", _ -> createError("InvalidAccessKeyId"));
+
+    assertThat(runDoctor(server.getAddress()).stderr())
+        .hasLineCount(1)
+        .contains("credentials", "InvalidAccessKeyId");
+    assertThat(
+            runCommand(
+                    "inspect",
+                    "--bucket=s3://cellfleet",
+                    "--endpoint=http://" + server.getAddress())
+                .stderr())
+        .hasLineCount(1)
+        .contains("InvalidAccessKeyId");
+  }
+
+  @Test
+  void stopsRetryingWhenStoreNeverAnswers() throws IOException {
+    try (var unresponsive = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      String address = "127.0.0.1:" + unresponsive.getLocalPort();
+      for (String command : List.of("doctor", "inspect")) {
+        assertThat(
+                runCommand(command, "--bucket=s3://cellfleet", "--endpoint=http://" + address)
+                    .stderr())
+            .contains("s3://cellfleet is unavailable", address);
+      }
+    }
+  }
+
+  private static StubServer.Response createError(String code) {
+    return new StubServer.Response(403, "<Error><Code>%s</Code></Error>".formatted(code));
+  }
+
+  private static CommandResult runDoctor(String address) {
+    return runCommand("doctor", "--bucket=s3://cellfleet", "--endpoint=http://" + address);
+  }
+}

@@ -1,0 +1,140 @@
+package io.cellfleet.cli;
+
+import static org.awaitility.Awaitility.await;
+
+import io.cellfleet.faults.BucketClient;
+import io.cellfleet.store.LocalStore;
+import io.cellfleet.store.LocalStoreConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Node processes that run {@link NotebookCell} on a store in the test's JVM. Thread-safe. */
+final class NotebookFleet implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final Map<String, Process> nodes = new ConcurrentHashMap<>();
+  private final LocalStore store = LocalStore.start(LocalStoreConfig.createDefault());
+  private final Path directory;
+  private final Path applicationJar;
+  private final DevPorts ports;
+
+  NotebookFleet(Path directory, int nodeCount) throws IOException {
+    this.directory = directory;
+    applicationJar = NodeCommandIT.writeApplicationJar(directory, NotebookCell.class);
+    ports = DevCommandIT.findFreePorts(nodeCount);
+  }
+
+  void startNodes() {
+    IntStream.range(0, ports.nodeCount()).forEach(index -> restartNode("n" + index, "v1"));
+    await()
+        .atMost(TIMEOUT)
+        .until(() ->
+            runCommand("status")
+                    .stdout()
+                    .lines()
+                    .filter(line -> line.matches("n\\d +ready .*"))
+                    .count()
+                == ports.nodeCount());
+  }
+
+  void restartNode(String nodeId, String version) {
+    stopNode(nodeId, Process::destroy);
+    int index = Integer.parseInt(nodeId.substring(1));
+    var builder =
+        new ProcessBuilder(
+            System.getProperty("cellfleet.launcher"),
+            "node",
+            "--node-id=" + nodeId,
+            "--app=" + applicationJar,
+            "--listen=" + ports.getCellUrl(index).getPort(),
+            "--peer-listen=0",
+            "--admin-listen=" + ports.getAdminUrl(index).getPort(),
+            "--warm-up=0",
+            "--shutdown-delay=0");
+    builder.environment().putAll(getEnvironment());
+    builder.environment().putAll(Map.of("JAVA_OPTS", "-Xmx256m", "CELLFLEET_APP_VERSION", version));
+    builder
+        .redirectErrorStream(true)
+        .redirectOutput(
+            ProcessBuilder.Redirect.appendTo(directory.resolve(nodeId + ".log").toFile()));
+    try {
+      nodes.put(nodeId, builder.start());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  void stopNode(String nodeId, Consumer<Process> signalSender) {
+    Process node = nodes.remove(nodeId);
+    if (node != null) {
+      signalSender.accept(node);
+      node.onExit().join();
+    }
+  }
+
+  void killNodes() {
+    nodes.values().forEach(Process::destroyForcibly);
+    nodes.keySet().forEach(nodeId -> stopNode(nodeId, Process::destroyForcibly));
+  }
+
+  /** Points commands at this fleet's bucket and first node. */
+  Map<String, String> getEnvironment() {
+    return Map.of(
+        "CELLFLEET_BUCKET", "s3://cellfleet",
+        "CELLFLEET_ENDPOINT", store.getEndpoint().toString(),
+        "CELLFLEET_ADMIN", ports.getAdminUrl(0).toString());
+  }
+
+  CommandResult runCommand(String... arguments) {
+    return CommandResult.runCommand(getEnvironment(), arguments);
+  }
+
+  BucketClient getBucket() {
+    return new BucketClient(http, store.getEndpoint().getPort());
+  }
+
+  /** Retries until the outcome is definite, and returns the HTTP status. */
+  int addNote(String encodedId, String text) {
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                ports.getCellUrl(0).resolve("/v1/cells/notebook/" + encodedId + "/addNote"))
+            .header("Idempotency-Key", UUID.randomUUID().toString())
+            .POST(BodyPublishers.ofString("{\"text\": \"" + text + "\"}"))
+            .build();
+    return await()
+        .atMost(TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(
+            () -> http.send(request, BodyHandlers.discarding()).statusCode(),
+            status -> !Set.of(429, 503, 504).contains(status));
+  }
+
+  String scrapeMetrics() throws IOException, InterruptedException {
+    return http.send(
+            HttpRequest.newBuilder(ports.getAdminUrl(0).resolve("/metrics")).build(),
+            BodyHandlers.ofString())
+        .body();
+  }
+
+  @Override
+  public void close() throws IOException {
+    killNodes();
+    http.shutdownNow();
+    store.close();
+  }
+}

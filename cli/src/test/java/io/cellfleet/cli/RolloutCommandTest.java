@@ -1,0 +1,138 @@
+package io.cellfleet.cli;
+
+import static io.cellfleet.cli.NodeJson.createNode;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Runs {@code rollout} against a stub of a fleet of five nodes. */
+@Timeout(120)
+class RolloutCommandTest {
+  private final Map<String, ObjectNode> nodes = new ConcurrentHashMap<>();
+  private final Set<String> gateQueries = ConcurrentHashMap.newKeySet();
+  private volatile boolean gateOpen = true;
+  @AutoClose private StubServer server;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    IntStream.range(0, 5).forEach(index -> startNode("n" + index, "v1"));
+    server = new StubServer();
+    server.addRoute(
+        "/v1/fleet", _ -> new StubServer.Response(200, NodeJson.encodeFleet("n0", nodes.values())));
+    server.addRoute(
+        "/v1/fleet/rollout-gate",
+        exchange -> {
+          gateQueries.add(exchange.getRequestURI().getQuery());
+          return gateOpen
+              ? new StubServer.Response(200, "{}")
+              : new StubServer.Response(503, "{\"reasons\": [\"n9 has a backlog\"]}");
+        });
+  }
+
+  @Test
+  void limitsConcurrentRestartsAlthoughGateStaysOpen() {
+    Set<String> started = ConcurrentHashMap.newKeySet();
+    var restartsMayFinish = new CompletableFuture<Void>();
+    List<String> command =
+        server.createRestartCommand(nodeId -> {
+          started.add(nodeId);
+          restartsMayFinish.join();
+          startNode(nodeId, "v2");
+        });
+
+    var result = CompletableFuture.supplyAsync(() -> runRollout(command, "--max-unavailable=3"));
+
+    await()
+        .during(Duration.ofSeconds(1))
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> started.size() == 3);
+    assertThat(started).containsExactlyInAnyOrder("n1", "n2", "n3");
+    restartsMayFinish.complete(null);
+    assertThat(result.join().parseJson().get("restarted")).hasSize(5);
+    assertThat(gateQueries).containsExactly("maxUnavailable=3");
+  }
+
+  @Test
+  void restartsOnlyStoppedNodeWhileGateIsClosed() {
+    gateOpen = false;
+    nodes.remove("n3");
+
+    CommandResult result =
+        runRollout(
+            server.createRestartCommand(nodeId -> startNode(nodeId, "v2")),
+            "--gate-timeout=1s",
+            "--node-ids=n2,n3");
+
+    assertThat(result.stdout())
+        .contains("\"restarted\":[\"n3\"]", "\"remaining\":[\"n2\"]", "n9 has a backlog");
+    assertThat(result.exitCode()).isEqualTo(1);
+  }
+
+  @Test
+  void passesNodeIdAsTextAndReportsFailedCommand() {
+    String nodeId = "a b;$(echo c)";
+
+    CommandResult result =
+        runRollout(
+            List.of("sh", "-c", "echo \"$ROLLOUT_NODE_ID|$0|$ROLLOUT_VERSION\"; exit 3", "{node}"),
+            "--node-ids=" + nodeId);
+
+    assertThat(result.parseJson().get("stopReason").asString())
+        .contains("exited with code 3", nodeId + "|" + nodeId + "|v2");
+    assertThat(runRollout(List.of("sh", "-c", "echo {node}")).stderr())
+        .contains("must be a whole argument");
+  }
+
+  @Test
+  void stopsWhenNodeDoesNotReturnOrCommandDoesNotExit() {
+    assertThat(
+            runRollout(server.createRestartCommand(nodes::remove), "--ready-timeout=4s").stderr())
+        .contains("n1 is not ready", "has not joined");
+    assertThat(nodes).hasSize(4);
+    assertThat(runRollout(List.of("sleep", "100"), "--ready-timeout=1s").stderr())
+        .contains("has not exited");
+  }
+
+  @Test
+  void stopsWhenEarlierNodeExitsAfterItsRestart() {
+    CommandResult result =
+        runRollout(
+            server.createRestartCommand(nodeId -> {
+              nodes.remove("n1");
+              startNode(nodeId, "v2");
+            }));
+
+    assertThat(result.stderr()).contains("n1 was ready after its restart, but no longer runs v2");
+    assertThat(result.parseJson().get("remaining")).hasSize(3);
+  }
+
+  private void startNode(String nodeId, String version) {
+    nodes.put(nodeId, createNode(nodeId, "ready", version));
+  }
+
+  private CommandResult runRollout(List<String> command, String... flags) {
+    return CommandResult.runRollout(
+        Map.of(
+            "CELLFLEET_ADMIN",
+            server.getAddress(),
+            "CELLFLEET_TO_VERSION",
+            "v2",
+            "CELLFLEET_OBSERVE",
+            "0"),
+        command,
+        flags);
+  }
+}

@@ -1,0 +1,56 @@
+package io.cellfleet.server.http;
+
+import io.cellfleet.core.proto.HotCell;
+import io.cellfleet.core.proto.NodeDescription;
+import io.cellfleet.core.proto.ShardMove;
+import java.util.List;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Encodes the body of {@code GET /v1/fleet}. */
+final class FleetJson {
+  private FleetJson() {}
+
+  /** The first of {@code nodes} is the one that answers. */
+  static String encodeFleet(List<NodeDescription> nodes) {
+    ObjectNode fleet =
+        JsonMapper.shared().createObjectNode().put("servedBy", nodes.getFirst().getNodeId());
+    ArrayNode array = fleet.putArray("nodes");
+    nodes.forEach(node -> writeNode(array.addObject(), node));
+    return fleet.toString();
+  }
+
+  private static void writeNode(ObjectNode json, NodeDescription node) {
+    json.put("nodeId", node.getNodeId())
+        .put("incarnation", node.getIncarnation())
+        .put("state", node.getState())
+        .put("appVersion", node.getAppVersion())
+        .put("zone", node.getZone())
+        .put("startDateSeconds", node.getStartDateSeconds())
+        .put("ownedShardCount", node.getOwnedShardCount())
+        .put("residentCellCount", node.getResidentCellCount())
+        .put("residentBytes", node.getResidentBytes())
+        .put("memoryLimitBytes", node.getMemoryLimitBytes());
+    node.getGaugesMap().forEach(json.putObject("gauges")::put);
+    node.getCountersMap().forEach(json.putObject("counters")::put);
+    ArrayNode hotCells = json.putArray("hotCells");
+    for (HotCell cell : node.getHotCellsList()) {
+      hotCells
+          .addObject()
+          .put("type", cell.getType())
+          .put("id", cell.getId())
+          .put("requestsPerSecond", cell.getRequestsPerSecond());
+    }
+    ArrayNode moves = json.putArray("recentMoves");
+    for (ShardMove move : node.getRecentMovesList()) {
+      moves
+          .addObject()
+          .put("dateSeconds", move.getDateSeconds())
+          .put("shard", move.getShard())
+          .put("sourceNodeId", move.getSourceNodeId())
+          .put("targetNodeId", move.getTargetNodeId())
+          .put("reason", move.getReason());
+    }
+  }
+}

@@ -1,0 +1,28 @@
+// Formats values and creates elements. Strings only ever become text nodes.
+
+const BYTE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB"];
+const integerFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+
+export const compareText = new Intl.Collator("en", { numeric: true }).compare;
+export const sumValues = (items, getValue) => items.reduce((sum, item) => sum + (getValue(item) ?? 0), 0);
+export const formatCount = (count) => (count < 100_000 ? integerFormat : compactFormat).format(count);
+export const formatMillis = (millis) => `${millis > 0 && millis < 10 ? millis.toFixed(1) : formatCount(millis)} ms`;
+
+export function formatBytes(bytes) {
+  const exponent = Math.min(Math.floor(Math.log2(Math.max(bytes, 1)) / 10), BYTE_UNITS.length - 1);
+  const value = bytes / 1024 ** exponent;
+  return `${value.toFixed(exponent > 0 && value < 100 ? 1 : 0)} ${BYTE_UNITS[exponent]}`;
+}
+
+export function formatTime(dateSeconds) {
+  const date = new Date(dateSeconds * 1000);
+  return date.toDateString() === new Date().toDateString() ? date.toTimeString().slice(0, 8) : date.toDateString().slice(4, 10);
+}
+
+export function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}

@@ -1,0 +1,136 @@
+// The tables of nodes, shard moves and hot cells.
+
+import { compareText, createElement, formatBytes, formatCount, formatMillis, formatTime } from "./format.js";
+
+const MAX_NODE_ROWS = 100;
+const MAX_LIST_ROWS = 8;
+/** A lease is renewed every second, and may be fenced after three. */
+const LATE_RENEWAL_MS = 2000;
+const STATE_CLASSES = { ready: "ok", starting: "warning", draining: "warning", drained: "warning", stopped: "warning" };
+const SEVERITY_ORDER = ["error", "warning", "ok"];
+const VERSION_COLOR_COUNT = 4;
+
+const versionClasses = new Map();
+
+export const getStateClass = (node) => STATE_CLASSES[node.state] ?? "error";
+
+/** A version keeps its color while the page is open. */
+export function getVersionClass(version) {
+  if (!versionClasses.has(version)) versionClasses.set(version, `series-${versionClasses.size % VERSION_COLOR_COUNT}`);
+  return versionClasses.get(version);
+}
+
+const createColumn = (title, getValue, render = (value) => value) => ({ title, getValue, render });
+const createNumericColumn = (title, getValue, render = formatCount) => ({ title, getValue, render, numeric: true });
+
+/** An unreachable node reports no figures. */
+const createNodeColumn = (title, getValue, render = formatCount) =>
+  createNumericColumn(
+    title,
+    (node) => getValue(node) || 0,
+    (value, node) => (node.state === "unreachable" ? "–" : render(value, node)),
+  );
+
+const createLatencyColumn = (title, gauge) =>
+  createNodeColumn(title, (node) => node.gauges[gauge] / 1000, (millis) => (millis ? formatMillis(millis) : "–"));
+
+function renderMemory(fraction, node) {
+  const meter = createElement("span", `meter ${fraction > 0.8 ? "warning" : "series-0"}`);
+  meter.style.setProperty("--fill", `${100 * fraction}%`);
+  meter.title = `${Math.round(100 * fraction)}% of ${formatBytes(node.memoryLimitBytes)}`;
+  return createElement("span", "", formatBytes(node.residentBytes), meter);
+}
+
+const renderLeaseAge = (millis) =>
+  createElement("span", millis > LATE_RENEWAL_MS ? "badge error" : "", `${(millis / 1000).toFixed(1)} s`);
+
+const NODE_COLUMNS = [
+  createColumn("Node", (node) => node.nodeId),
+  createColumn(
+    "State",
+    (node) => `${SEVERITY_ORDER.indexOf(getStateClass(node))} ${node.state}`,
+    (_, node) => createElement("span", `badge ${getStateClass(node)}`, node.state),
+  ),
+  createColumn("Version", (node) => node.appVersion, (version) => createElement("span", `marker ${getVersionClass(version)}`, version)),
+  createColumn("Zone", (node) => node.zone),
+  createNumericColumn("Joined", (node) => node.startDateSeconds, formatTime),
+  createNodeColumn("Lease age", (node) => node.gauges.lease_age_milliseconds, renderLeaseAge),
+  createNodeColumn("Shards", (node) => node.ownedShardCount),
+  createNodeColumn("Cells", (node) => node.residentCellCount),
+  createNodeColumn("Memory", (node) => node.residentBytes / node.memoryLimitBytes, renderMemory),
+  createNodeColumn("Requests/s", (node) => node.gauges.owner_command_rate + node.gauges.owner_query_rate),
+  createLatencyColumn("Command p50", "owner_command_p50_microseconds"),
+  createLatencyColumn("Command p99", "owner_command_p99_microseconds"),
+  createLatencyColumn("Query p99", "owner_query_p99_microseconds"),
+];
+
+const MOVE_COLUMNS = [
+  createColumn("Time", (move) => move.dateSeconds, formatTime),
+  createColumn("Shard", (move) => move.shard),
+  createColumn("Source", (move) => move.sourceNodeId || "–"),
+  createColumn("Target", (move) => move.targetNodeId || "–"),
+  createColumn("Reason", (move) => move.reason),
+];
+
+const HOT_CELL_COLUMNS = [
+  createColumn("Cell", (cell) => `${cell.type}/${cell.id}`, (name) => Object.assign(createElement("bdi", "", name), { title: name })),
+  createColumn("Owner", (cell) => cell.owner),
+  createNumericColumn("Requests/s", (cell) => cell.requestsPerSecond),
+];
+
+/** By default, the nodes that are not ready come first. */
+let order = { column: NODE_COLUMNS[1], descending: false };
+let nodes = [];
+
+const filterInput = document.getElementById("filter");
+const nodeTable = createTable("nodes", NODE_COLUMNS, createSortButton, "No node matches the filter");
+const moveTable = createTable("moves", MOVE_COLUMNS, (column) => column.title, "No shard has moved");
+const hotCellTable = createTable("hot-cells", HOT_CELL_COLUMNS, (column) => column.title, "No requests");
+filterInput.addEventListener("input", renderNodes);
+
+export function updateTables(latestNodes) {
+  nodes = latestNodes;
+  renderNodes();
+  const moves = nodes.flatMap((node) => node.recentMoves).sort((a, b) => b.dateSeconds - a.dateSeconds);
+  renderRows(moveTable, moves.slice(0, MAX_LIST_ROWS));
+  const hotCells = nodes.flatMap((node) => node.hotCells.map((cell) => ({ ...cell, owner: node.nodeId })));
+  renderRows(hotCellTable, hotCells.sort((a, b) => b.requestsPerSecond - a.requestsPerSecond).slice(0, MAX_LIST_ROWS));
+}
+
+function createTable(id, columns, renderHeading, emptyMessage) {
+  const headings = columns.map((column) => createElement("th", column.numeric ? "numeric" : "", renderHeading(column)));
+  const body = createElement("tbody", "");
+  document.getElementById(id).append(createElement("thead", "", createElement("tr", "", ...headings)), body);
+  return { columns, headings, body, emptyMessage };
+}
+
+function createSortButton(column) {
+  const button = createElement("button", "", column.title);
+  button.addEventListener("click", () => {
+    order = { column, descending: column === order.column ? !order.descending : Boolean(column.numeric) };
+    renderNodes();
+  });
+  return button;
+}
+
+function renderNodes() {
+  const terms = filterInput.value.toLowerCase().split(/\s+/);
+  const { column, descending } = order;
+  const compareValues = column.numeric ? (a, b) => a - b : compareText;
+  const matches = nodes
+    .filter((node) => terms.every((term) => `${node.nodeId} ${node.state} ${node.appVersion} ${node.zone}`.toLowerCase().includes(term)))
+    .sort((a, b) => (descending ? -1 : 1) * compareValues(column.getValue(a), column.getValue(b)));
+  const rows = matches.slice(0, MAX_NODE_ROWS);
+  renderRows(nodeTable, rows);
+  nodeTable.headings.forEach((heading, index) => {
+    heading.ariaSort = NODE_COLUMNS[index] !== column ? null : descending ? "descending" : "ascending";
+  });
+  document.getElementById("node-count").textContent = rows.length < nodes.length ? `${rows.length} of ${nodes.length} shown` : nodes.length;
+}
+
+function renderRows({ columns, body, emptyMessage }, items) {
+  const renderCell = (column, item) => createElement("td", column.numeric ? "numeric" : "", column.render(column.getValue(item), item));
+  const rows = items.map((item) => columns.map((column) => renderCell(column, item)));
+  if (rows.length === 0) rows.push([Object.assign(createElement("td", "empty", emptyMessage), { colSpan: columns.length })]);
+  body.replaceChildren(...rows.map((cells) => createElement("tr", "", ...cells)));
+}

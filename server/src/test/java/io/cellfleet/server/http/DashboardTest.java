@@ -1,0 +1,271 @@
+package io.cellfleet.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.cellfleet.core.proto.NodeDescription;
+import io.cellfleet.server.eventloop.NodeEventLoop;
+import io.cellfleet.server.testing.FakeNode;
+import io.cellfleet.server.testing.TestConfigs;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** Drives the dashboard in headless Chromium, against the admin listeners of two fake nodes. */
+@EnabledIfEnvironmentVariable(named = "CHROMEDRIVER_BINARY", matches = ".+")
+final class DashboardTest {
+  private static final String TOKEN = "admin-token";
+  private static final String MARKUP = "<img src=x onerror=alert(1)><b>\"'&amp;";
+
+  private static ChromeDriver browser;
+
+  private final List<AdminListener> listeners = new ArrayList<>();
+
+  /** Can be stopped and started again on the same port. */
+  private static final class AdminListener {
+    final FakeNode node = new FakeNode();
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    NodeEventLoop loop;
+
+    void startServer(List<String> origins) throws IOException {
+      loop = new NodeEventLoop();
+      var api =
+          new AdminApi(
+              CompletableFuture.completedFuture(node),
+              _ -> "",
+              loop,
+              new BearerToken(TOKEN),
+              new Dashboard(origins));
+      address =
+          new HttpServer(
+                  loop,
+                  TestConfigs.createPauseDetector(loop),
+                  address,
+                  null,
+                  api,
+                  HttpLimits.DEFAULT,
+                  (_, _, _) -> {})
+              .getAddress();
+    }
+
+    String getUrl() {
+      return "http://127.0.0.1:" + address.getPort();
+    }
+  }
+
+  @BeforeAll
+  static void startBrowser() {
+    var options =
+        new ChromeOptions()
+            .addArguments(
+                "--headless",
+                "--window-size=1400,1200",
+                "--disable-dev-shm-usage",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--no-proxy-server",
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox");
+    }
+    var service =
+        new ChromeDriverService.Builder()
+            .usingDriverExecutable(new File(System.getenv("CHROMEDRIVER_BINARY")))
+            .build();
+    browser = new ChromeDriver(service, options);
+  }
+
+  @AfterAll
+  static void stopBrowser() {
+    browser.quit();
+  }
+
+  @BeforeEach
+  void startListeners() throws IOException {
+    for (int index = 0; index < 2; index++) {
+      listeners.add(new AdminListener());
+      listeners.getLast().startServer(List.of());
+    }
+    // The origins are known only once the ports are bound.
+    for (AdminListener listener : listeners) {
+      listener.loop.close();
+      listener.startServer(listOrigins());
+    }
+    setFleet(6, _ -> {});
+    browser.get(listeners.getFirst().getUrl());
+  }
+
+  @AfterEach
+  void stopListeners() {
+    browser.executeScript("sessionStorage.clear()");
+    browser.get("about:blank");
+    listeners.forEach(listener -> listener.loop.close());
+    assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
+        .map(LogEntry::getMessage)
+        .noneMatch(
+            message -> message.contains("Uncaught") || message.contains("Content Security Policy"));
+  }
+
+  @Test
+  void showsFleetOnlyAfterValidTokenAndKeepsItAcrossReload() {
+    signIn("wrong");
+    waitForText("#token-message", "refused");
+    assertThat(getText("body")).doesNotContain("node-0");
+
+    signIn(TOKEN);
+    waitForText("#nodes", "node-5");
+    browser.navigate().refresh();
+
+    waitForText("#nodes", "node-5");
+    assertThat(browser.getCurrentUrl()).doesNotContain(TOKEN);
+  }
+
+  @Test
+  void followsDeploy() {
+    signIn(TOKEN);
+    waitForText("#gate-state", "open");
+
+    listeners.getFirst().node.gateReasons = List.of("Node node-3 is draining");
+    setFleet(
+        6,
+        nodes -> {
+          nodes.get(2).setAppVersion("v2");
+          nodes
+              .get(3)
+              .setState("draining")
+              .addRecentMovesBuilder()
+              .setShard("s01")
+              .setSourceNodeId("node-3")
+              .setTargetNodeId("node-2")
+              .setReason("drain");
+        });
+
+    waitForText("#gate-reasons", "Node node-3 is draining");
+    waitForText("#versions", "v2: 1 of 6");
+    waitForText("#moves", "s01 node-3 node-2 drain");
+    waitForText("#nodes tbody tr", "node-3 draining v1");
+    waitForText("#nodes tbody tr", "0.4 s 16 0 3.0 MiB");
+    waitForText("#charts", "1,500 commands");
+  }
+
+  @Test
+  void staysLiveWhileItsNodeRestartsAndMarksDataStaleWithoutAnyNode() throws IOException {
+    signIn(TOKEN);
+    waitForText("#connection", "Live from node-0");
+
+    listeners.getFirst().loop.close();
+    setFleet(6, nodes -> nodes.getFirst().setState("unreachable").clearGauges());
+    waitForText("#connection", "Live from node-1");
+    waitForText("#nodes", "node-0 unreachable");
+    assertThat(getText("main")).doesNotContain("NaN", "undefined");
+
+    listeners.getLast().loop.close();
+    waitForText("#connection", "Reconnecting");
+    assertThat(getText("main.stale #nodes")).contains("node-5");
+
+    setFleet(6, _ -> {});
+    listeners.getFirst().startServer(listOrigins());
+    waitForText("#connection", "Live from node-0");
+  }
+
+  @Test
+  void rendersCellIdsAndLabelsAsText() {
+    setFleet(
+        6,
+        nodes ->
+            nodes
+                .getLast()
+                .setAppVersion(MARKUP)
+                .setZone(MARKUP)
+                .addHotCellsBuilder()
+                .setType("cart")
+                .setId(MARKUP));
+    signIn(TOKEN);
+
+    waitForText("#hot-cells", "cart/" + MARKUP);
+    waitForText("#versions", MARKUP);
+    assertThat(browser.findElements(By.cssSelector("main img, main b"))).isEmpty();
+    assertThatThrownBy(() -> browser.executeScript("document.body.innerHTML = '<b>text</b>'"))
+        .hasMessageContaining("TrustedHTML");
+  }
+
+  @Test
+  void sortsAndFiltersLargeFleet() {
+    setFleet(600, nodes -> nodes.get(451).setState("isolated"));
+    signIn(TOKEN);
+    waitForText("#node-count", "100 of 600 shown");
+    waitForText("#nodes tbody tr", "node-451 isolated");
+    assertThat(browser.findElements(By.cssSelector("#fleet-map > *"))).hasSize(600);
+
+    browser.findElement(By.xpath("//th/button[.='Memory']")).click();
+    waitForText("#nodes tbody tr", "node-599");
+
+    browser.findElement(By.id("filter")).sendKeys("NODE-37");
+    waitForText("#node-count", "11 of 600 shown");
+  }
+
+  private List<String> listOrigins() {
+    return listeners.stream().map(AdminListener::getUrl).toList();
+  }
+
+  private void setFleet(int nodeCount, Consumer<List<NodeDescription.Builder>> modifier) {
+    List<NodeDescription.Builder> nodes = new ArrayList<>();
+    for (int index = 0; index < nodeCount; index++) {
+      nodes.add(
+          NodeDescription.newBuilder()
+              .setNodeId("node-" + index)
+              .setIncarnation("incarnation-" + index)
+              .setState("ready")
+              .setAppVersion("v1")
+              .setOwnedShardCount(16)
+              .setResidentBytes((long) index << 20)
+              .setMemoryLimitBytes(1L << 30)
+              .putGauges("lease_age_milliseconds", 400)
+              .putGauges("owner_command_rate", 250));
+    }
+    modifier.accept(nodes);
+    for (AdminListener listener : listeners) {
+      listener.node.fleet = nodes.stream().map(NodeDescription.Builder::build).toList();
+      Collections.rotate(nodes, -1);
+    }
+  }
+
+  private static void signIn(String token) {
+    waitForText("#sign-in:not([hidden])", "Admin token");
+    browser.findElement(By.id("token")).sendKeys(token, Keys.ENTER);
+  }
+
+  private static void waitForText(String selector, String expected) {
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(() -> assertThat(getText(selector)).containsIgnoringWhitespaces(expected));
+  }
+
+  /** Reads in one script, because the page replaces its elements on every poll. */
+  private static String getText(String selector) {
+    return (String)
+        browser.executeScript(
+            "return document.querySelector(arguments[0])?.innerText ?? ''", selector);
+  }
+}
