@@ -45,7 +45,7 @@ class DevCommandIT {
 
       String adminFlag = "--admin=" + ports.getAdminUrl(0);
       assertThat(runCommand("drain", adminFlag).stdout()).contains("Drained node-0");
-      var report = runCommand("status", "--json", adminFlag).parseJson().at("/nodes/0/node");
+      var report = runCommand("status", "--json", adminFlag).parseJson().at("/nodes/0");
       assertThat(report.required("state").asString()).isEqualTo("drained");
       assertThat(report.required("ownedShardCount").asInt()).isZero();
       assertThat(addItem(ports, 0)).isEqualTo(4);
