@@ -24,12 +24,8 @@ import java.util.stream.LongStream;
 final class MessagingWorkload {
   private static final long POLL_INTERVAL_NANOS = 10 * Nanos.SECOND;
 
-  /**
-   * A cell that has work to do commits within this time. A node cannot tell a suspension of its
-   * host from a wrong {@code Date}, so it may distrust the date for as long as such a fault can
-   * last.
-   */
-  private static final long PROGRESS_TIMEOUT_NANOS = 2 * Nanos.MINUTE;
+  /** In a healthy fleet, a cell that has work to do commits within this time. */
+  private static final long PROGRESS_TIMEOUT_NANOS = Nanos.MINUTE;
 
   private static final long QUIESCENCE_TIMEOUT_NANOS = 20 * Nanos.MINUTE;
   private static final long PURGE_TIMEOUT_NANOS = 12 * Nanos.MINUTE;
