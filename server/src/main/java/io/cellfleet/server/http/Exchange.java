@@ -25,7 +25,7 @@ final class Exchange {
   boolean awaitsContinue;
   boolean dispatched;
 
-  /** When the end of the body arrived. */
+  /** When the end of the body reached the socket, which may be long before it was read. */
   long receivedNanos;
 
   private final HttpLimits limits;

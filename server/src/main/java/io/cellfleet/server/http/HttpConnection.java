@@ -109,7 +109,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (message instanceof HttpContent chunk && receiving != null) {
       receiving.appendBody(chunk.content());
       if (chunk instanceof LastHttpContent) {
-        receiving.receivedNanos = System.nanoTime();
+        receiving.receivedNanos = server.sweepLag.estimateArrivalNanos(channel);
         receiving.awaitsContinue = false;
         receiving = null;
       }
@@ -193,14 +193,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void dispatch(Exchange exchange, Route.Endpoint endpoint) {
-    // Positive only if an earlier response was still to be sent when this request arrived.
+    // Positive only if the request arrived before the accept, or before an earlier response was
+    // sent.
+
     long waitedNanos = lastProgressNanos - exchange.receivedNanos;
     if (waitedNanos > server.limits.pipelineTimeout().toNanos()) {
       exchange.refuse(
           new Problem(
               HttpResponseStatus.SERVICE_UNAVAILABLE,
               "pipeline_timeout",
-              "The request waited %d ms behind earlier requests on its connection"
+              "The request waited %d ms for its connection to be accepted or free"
                   .formatted(waitedNanos / 1_000_000)));
       return;
     }
@@ -221,20 +223,22 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         });
   }
 
-  /** The node's own deadline starts at the dispatch, so it omits the wait behind other requests. */
+  /** The node's own deadline starts at the dispatch, so it omits every earlier wait. */
   private void expireRunningRequest(long nowNanos) {
     Exchange running = unanswered.peek();
-    Duration timeout = server.limits.responseTimeout();
-    if (running != null
-        && running.dispatched
-        && nowNanos - running.receivedNanos > timeout.toNanos()) {
+
+    if (running == null || !running.dispatched) {
+      return;
+    }
+    long ageNanos = nowNanos - running.receivedNanos;
+    if (ageNanos + server.sweepLag.predictLagNanos() > server.limits.responseTimeout().toNanos()) {
       sendResponse(
           running,
           new Problem(
                   HttpResponseStatus.GATEWAY_TIMEOUT,
                   "outcome_unknown",
                   "The request was still running %d ms after its arrival; retry it with the same Idempotency-Key"
-                      .formatted(timeout.toMillis()))
+                      .formatted(ageNanos / 1_000_000))
               .toResponse());
       advancePipeline();
     }

@@ -34,7 +34,7 @@ public final class HttpServer {
     default void recordRefusal(int status, String code, String detail) {}
   }
 
-  private static final Duration SWEEP_INTERVAL = Duration.ofMillis(500);
+  private static final Duration SWEEP_INTERVAL = Duration.ofMillis(250);
 
   /** At shutdown, how long a request that is already in transit has to reach its connection. */
   private static final Duration IDLE_GRACE_PERIOD = Duration.ofMillis(100);
@@ -50,6 +50,7 @@ public final class HttpServer {
   final HttpLimits limits;
   final RequestBudget budget;
   final Observer observer;
+  final SweepLag sweepLag = new SweepLag(SWEEP_INTERVAL);
 
   private final NodeEventLoop loop;
   private final @Nullable ApiCertificate certificate;
@@ -117,6 +118,7 @@ public final class HttpServer {
 
   private void checkTimeouts() {
     long nowNanos = System.nanoTime();
+    sweepLag.recordSweep(nowNanos);
     listener.forEachHandler(HttpConnection.class, connection -> connection.checkTimeouts(nowNanos));
   }
 

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 final class ListenerTest {
-  private static final int CONNECTION_COUNT = 20;
+  private static final int CONNECTION_COUNT = 100;
 
   @AutoClose private final NodeEventLoop loop = new NodeEventLoop();
 

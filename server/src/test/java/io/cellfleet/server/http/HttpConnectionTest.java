@@ -7,12 +7,14 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.server.testing.FakeNode;
 import io.cellfleet.server.testing.RawHttpClient;
+import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 final class HttpConnectionTest extends HttpServerFixture {
@@ -83,6 +85,26 @@ final class HttpConnectionTest extends HttpServerFixture {
         .join();
     node.clientHandler = echo;
     assertThat(client.sendRequest(COMMAND, "second").readResponse().body()).isEqualTo("second");
+  }
+
+  @Test
+  void countsWaitInAcceptBacklogAgainstTimeout() throws IOException {
+    Assumptions.assumeTrue(Epoll.isAvailable());
+    startServer(new HttpLimits(100, 10, 1000, LONG, SHORT, LONG, LONG), BearerToken.NONE);
+
+    // Sending from the event loop keeps it from accepting meanwhile.
+    RawHttpClient client =
+        loop.getNettyLoop()
+            .submit(() -> {
+              RawHttpClient connection = openConnection().sendRequest(COMMAND, "");
+              Thread.sleep(SHORT.plusSeconds(1));
+              return connection;
+            })
+            .syncUninterruptibly()
+            .getNow();
+
+    assertProblem(client.readResponse(), 503, "pipeline_timeout");
+    assertThat(node.clientRequests).isEmpty();
   }
 
   @Test

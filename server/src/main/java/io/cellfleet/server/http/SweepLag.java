@@ -1,0 +1,54 @@
+package io.cellfleet.server.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Measures how late a listener's timeout sweep runs, and from that the two waits that no timer
+ * covers: that of a request in its socket, and that of an expired request for the next sweep.
+ *
+ * <p>Not thread-safe. The event loop owns each instance.
+ */
+final class SweepLag {
+  /** Below this lag, the age of input is not worth a system call per request. */
+  private static final long NEGLIGIBLE_LAG_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final long intervalNanos;
+  private long dueNanos;
+  private long lastLagNanos;
+  private long sustainedLagNanos;
+
+  SweepLag(Duration interval) {
+    intervalNanos = interval.toNanos();
+    dueNanos = System.nanoTime() + intervalNanos;
+  }
+
+  void recordSweep(long nowNanos) {
+    long lagNanos = Math.max(0, nowNanos - dueNanos);
+    // One late sweep is a pause, which predicts nothing about the next.
+    sustainedLagNanos = Math.min(lagNanos, lastLagNanos);
+    lastLagNanos = lagNanos;
+    dueNanos = nowNanos + intervalNanos;
+  }
+
+  /** Returns a generous estimate of the next sweep's lag. */
+  long predictLagNanos() {
+    return 2 * sustainedLagNanos;
+  }
+
+  /**
+   * Returns when the input just read from {@code channel} reached this machine. Only Linux reports
+   * that, also for input that arrived before the connection was accepted.
+   */
+  long estimateArrivalNanos(Channel channel) {
+    long nowNanos = System.nanoTime();
+    if (Math.max(lastLagNanos, nowNanos - dueNanos) > NEGLIGIBLE_LAG_NANOS
+        && channel instanceof EpollSocketChannel socket
+        && socket.isOpen()) {
+      return nowNanos - TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataRecv());
+    }
+    return nowNanos;
+  }
+}
