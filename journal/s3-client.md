@@ -44,8 +44,21 @@ The SDK's region and credential chains cost 130-150 ms of CPU at start-up, and s
 - **Clock skew.** After a 403 the client signs with the store's `Date`, so a wrong host clock costs one round of requests.
 - **Blocking calls.** DNS lookups and credential refresh have their own threads.
 
+## A second reading of S3's documentation and the SDK's error codes
+
+| Mismatch | Effect | Now |
+| --- | --- | --- |
+| A truncated page can have no key | The listing failed on every retry | The client follows the continuation token, within the call's timeout |
+| PUTs had no checksum | Object Lock buckets refuse them, and over plain HTTP a damaged body would be acknowledged | `x-amz-checksum-crc32`; its cost was not measured |
+| `RequestTimeTooSkewed` and `ExpiredToken` counted as configuration errors | The start-up check gave up before the corrected retry | Transient |
+| Only `SlowDown` and 429 counted as throttling | No backoff for KMS, or for MinIO's `SlowDownWrite` | Throttled |
+| A busy connection lived for ever | It never followed DNS | Replaced after 1 to 2 minutes; no test covers it |
+| `AWS_ENDPOINT_URL` was ignored | Requests went to AWS | Honoured |
+| A redirect's error omitted the region | | It names the `AWS_REGION` to set |
+
+409 on a conditional write, errors with status 200 and partial batch deletes were already indeterminate.
+
 ## Limits
 
 The client has not run against AWS. MinIO verifies its signatures, and tests cover TLS host verification, virtual-hosted
-addressing and session tokens; none covers the clock skew correction. `ListKeys` continues from a key, not a token, so a
-truncated page without keys is reported as indeterminate. A versioned bucket with many delete markers may return one.
+addressing and session tokens.
