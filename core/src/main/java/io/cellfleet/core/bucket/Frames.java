@@ -1,6 +1,7 @@
 package io.cellfleet.core.bucket;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -44,7 +45,9 @@ public final class Frames {
           key,
           "has a frame of %d bytes, expected at least %d".formatted(frame.size(), HEADER_BYTES));
     }
-    ByteBuffer buffer = frame.asReadOnlyByteBuffer();
+    // This is the only copy: the message's byte fields share the array.
+    ByteString contiguous = UnsafeByteOperations.unsafeWrap(frame.toByteArray());
+    ByteBuffer buffer = contiguous.asReadOnlyByteBuffer();
     int format = buffer.getInt();
     if (format != MAGIC_AND_VERSION) {
       throw new CorruptObjectException(
@@ -56,7 +59,9 @@ public final class Frames {
       throw new CorruptObjectException(
           key, "has checksum=%08x, expected %08x".formatted(checksum, expectedChecksum));
     }
-    return parsePayload(key, frame.substring(HEADER_BYTES), parser);
+    CodedInputStream payload = contiguous.substring(HEADER_BYTES).newCodedInput();
+    payload.enableAliasing(true);
+    return parseStream(key, payload, parser);
   }
 
   /**
@@ -64,8 +69,14 @@ public final class Frames {
    * CorruptObjectException}.
    */
   public static <T> T parsePayload(String key, ByteString payload, Parser<T> parser) {
+    return parseStream(key, payload.newCodedInput(), parser);
+  }
+
+  private static <T> T parseStream(String key, CodedInputStream payload, Parser<T> parser) {
     try {
-      return parser.parseFrom(payload);
+      T message = parser.parseFrom(payload);
+      payload.checkLastTagWas(0);
+      return message;
     } catch (InvalidProtocolBufferException failure) {
       throw new CorruptObjectException(key, "cannot be parsed: " + failure.getMessage());
     }

@@ -8,7 +8,7 @@ package io.cellfleet.core.bucket;
  * them: one wrong header must not stop this clock until real time has caught up.
  */
 public final class StoreClock {
-  private static final long MAX_LAG_SECONDS = 30;
+  private static final long MAX_LAG_SECONDS = 2;
   private static final int MAX_LAGGING_DATES = 8;
 
   private long dateSeconds;

@@ -10,6 +10,7 @@ import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.Shard;
+import io.cellfleet.core.proto.BlockHandle;
 import io.cellfleet.core.proto.Layer;
 import java.math.RoundingMode;
 import java.time.Duration;
@@ -161,9 +162,17 @@ public final class CheckpointScheduler {
         || shard.getLayers().stream().anyMatch(this::isOversized);
   }
 
+  /**
+   * Each split rewrites the shard, so one that is mostly a single large cell is not split further.
+   */
   private boolean isOversized(Layer layer) {
-    return LayerStore.countBytes(layer) > maxShardBytes
-        && layer.getBlocksList().getFirst().getFirstHash()
-            != layer.getBlocksList().getLast().getLastHash();
+    long bytes = LayerStore.countBytes(layer);
+    return bytes > maxShardBytes
+        && bytes
+                - layer.getBlocksList().stream()
+                    .mapToInt(BlockHandle::getLength)
+                    .max()
+                    .orElseThrow()
+            > maxShardBytes / 4;
   }
 }

@@ -137,9 +137,7 @@ public final class Balancer {
   }
 
   private boolean isDeployInProgress() {
-    boolean mixedVersions =
-        membership.getMembers().stream()
-            .anyMatch(member -> !member.getLease().getAppVersion().equals(appVersion));
+    boolean mixedVersions = membership.hasOtherAppVersion(appVersion);
     return !scope.hasElapsed(
         membership.getLastDrainNanos(),
         mixedVersions ? MIXED_VERSION_QUIET_PERIOD : DRAIN_QUIET_PERIOD);

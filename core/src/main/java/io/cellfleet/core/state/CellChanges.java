@@ -1,7 +1,6 @@
 package io.cellfleet.core.state;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.cellfleet.core.proto.CellChange;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +28,7 @@ public final class CellChanges {
   }
 
   public static boolean deletesCell(CellChange change) {
-    return SortedRun.containsRangeTombstone(change.getData().toByteArray());
+    return SortedRun.containsRangeTombstone(change.getData());
   }
 
   /** Fails unless {@code change} continues at {@code version}, so a gap never becomes a state. */
@@ -58,19 +57,15 @@ public final class CellChanges {
   }
 
   private static ByteString mergeRuns(ByteString older, ByteString newer, boolean keepDeletions) {
-    byte[] newerRun = newer.toByteArray();
-    return UnsafeByteOperations.unsafeWrap(
-        SortedRun.merge(
-            SortedRun.skipDeletedRange(older.toByteArray(), newerRun),
-            new SortedRun.Cursor(newerRun),
-            keepDeletions));
+    return SortedRun.merge(
+        SortedRun.skipDeletedRange(older, newer), SortedRun.openCursor(newer), keepDeletions);
   }
 
   private static CellChange removeRepliesBelow(CellChange change, byte[] bound) {
-    var cursor = new SortedRun.Cursor(change.getReplies().toByteArray());
-    cursor.advanceTo(bound);
-    return cursor.getOffset() == 0
+    int expiredBytes =
+        SortedRun.openCursor(change.getReplies()).advanceTo(bound).getRemainingBytes();
+    return expiredBytes == 0
         ? change
-        : change.toBuilder().setReplies(change.getReplies().substring(cursor.getOffset())).build();
+        : change.toBuilder().setReplies(change.getReplies().substring(expiredBytes)).build();
   }
 }

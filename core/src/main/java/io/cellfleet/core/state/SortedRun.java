@@ -46,7 +46,7 @@ final class SortedRun {
   }
 
   /** Consumes both cursors. Of two entries with one key, the one in {@code newer} wins. */
-  static byte[] merge(Cursor older, Cursor newer, boolean keepDeletions) {
+  static ByteString merge(Cursor older, Cursor newer, boolean keepDeletions) {
     ByteBuffer merged = ByteBuffer.allocate(older.getRemainingBytes() + newer.getRemainingBytes());
     while (older.hasEntry() || newer.hasEntry()) {
       int order =
@@ -62,24 +62,30 @@ final class SortedRun {
         older.advance();
       }
     }
-    return merged.hasRemaining()
-        ? Arrays.copyOf(merged.array(), merged.position())
-        : merged.array();
+    return UnsafeByteOperations.unsafeWrap(merged.array(), 0, merged.position());
   }
 
   /**
    * Returns a cursor over the entries of {@code older} that no range tombstone in {@code newer}
    * deletes.
    */
-  static Cursor skipDeletedRange(byte[] older, byte[] newer) {
-    var cursor = new Cursor(older);
+  static Cursor skipDeletedRange(ByteString older, ByteString newer) {
+    Cursor cursor = openCursor(older);
     return containsRangeTombstone(newer) ? cursor.advanceTo(RANGE_TOMBSTONE_BOUND) : cursor;
   }
 
-  static boolean containsRangeTombstone(byte[] run) {
-    var cursor = new Cursor(run);
+  static boolean containsRangeTombstone(ByteString run) {
+    Cursor cursor = openCursor(run);
     cursor.advanceTo(RANGE_TOMBSTONE_BOUND);
     return cursor.hasEntry() && cursor.compareKey(RANGE_TOMBSTONE_BOUND, 0) == 0;
+  }
+
+  /**
+   * Returns a cursor on the array behind {@code run}, so that a large cell is not copied for each
+   * merge.
+   */
+  static Cursor openCursor(ByteString run) {
+    return BackingArray.openCursor(run);
   }
 
   /** Returns a run whose only entry has {@code key}, for use as a search bound. */
@@ -104,7 +110,7 @@ final class SortedRun {
       this(run, 0, run.length);
     }
 
-    private Cursor(byte[] run, int offset, int endOffset) {
+    Cursor(byte[] run, int offset, int endOffset) {
       this.run = run;
       this.offset = offset;
       this.endOffset = endOffset;
@@ -112,6 +118,21 @@ final class SortedRun {
 
     boolean hasEntry() {
       return offset < endOffset;
+    }
+
+    boolean containsDeletion() {
+      var scan = new Cursor(run, offset, endOffset);
+      while (scan.hasEntry() && scan.getValueLength() >= 0) {
+        scan.advance();
+      }
+      return scan.hasEntry();
+    }
+
+    /** Returns an array of just the entries from {@code startOffset} up to this position. */
+    byte[] extractFrom(int startOffset) {
+      return startOffset == 0 && offset == run.length
+          ? run
+          : Arrays.copyOfRange(run, startOffset, offset);
     }
 
     int getOffset() {
@@ -138,6 +159,10 @@ final class SortedRun {
           UnsafeByteOperations.unsafeWrap(run, offset + HEADER_BYTES, keyLength),
           UnsafeByteOperations.unsafeWrap(
               run, offset + HEADER_BYTES + keyLength, getValueLength()));
+    }
+
+    void advanceToEnd() {
+      offset = endOffset;
     }
 
     void advance() {

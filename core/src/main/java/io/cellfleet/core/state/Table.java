@@ -135,12 +135,12 @@ public final class Table implements StateSnapshot {
     if (run.isEmpty()) {
       return this;
     }
-    byte[] mutations = run.toByteArray();
+
     Table base =
-        SortedRun.containsRangeTombstone(mutations)
+        SortedRun.containsRangeTombstone(run)
             ? retainBelow(SortedRun.encodeBound(SystemKeys.RANGE_TOMBSTONE))
             : this;
-    List<Table> level = base.applyMutations(new SortedRun.Cursor(mutations));
+    List<Table> level = base.applyMutations(SortedRun.openCursor(run));
     while (level.size() > 1) {
       level = groupNodes(level);
     }
@@ -154,7 +154,11 @@ public final class Table implements StateSnapshot {
   /** Returns the zero or more nodes of this node's height that replace it. */
   private List<Table> applyMutations(SortedRun.Cursor mutations) {
     if (children.length == 0) {
-      return splitIntoLeaves(SortedRun.merge(new SortedRun.Cursor(page), mutations, false));
+      return splitIntoLeaves(
+          page.length == 0 && !mutations.containsDeletion()
+              ? mutations
+              : SortedRun.openCursor(
+                  SortedRun.merge(new SortedRun.Cursor(page), mutations, false)));
     }
     List<Table> current = Arrays.asList(children);
     List<Table> updated = new ArrayList<>(children.length + 1);
@@ -174,19 +178,20 @@ public final class Table implements StateSnapshot {
   }
 
   /** Cuts an oversized run into half-full pages. A large entry gets a page of its own. */
-  private static List<Table> splitIntoLeaves(byte[] run) {
-    if (run.length <= MAX_PAGE_BYTES) {
-      return run.length == 0 ? List.of() : List.of(new Table(run));
+  private static List<Table> splitIntoLeaves(SortedRun.Cursor cursor) {
+    if (cursor.hasEntry() && cursor.getRemainingBytes() <= MAX_PAGE_BYTES) {
+      int startOffset = cursor.getOffset();
+      cursor.advanceToEnd();
+      return List.of(new Table(cursor.extractFrom(startOffset)));
     }
     List<Table> leaves = new ArrayList<>();
-    var cursor = new SortedRun.Cursor(run);
     while (cursor.hasEntry()) {
       int startOffset = cursor.getOffset();
       do {
         cursor.advance();
       } while (cursor.hasEntry()
           && cursor.getOffset() + cursor.getEntryBytes() - startOffset <= MAX_PAGE_BYTES * 2 / 3);
-      leaves.add(new Table(Arrays.copyOfRange(run, startOffset, cursor.getOffset())));
+      leaves.add(new Table(cursor.extractFrom(startOffset)));
     }
     return leaves;
   }
