@@ -8,7 +8,7 @@ import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.state.Alarms;
 import io.cellfleet.core.state.Outbox;
-import io.cellfleet.server.app.StateKeys;
+import io.cellfleet.executor.StateKeys;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

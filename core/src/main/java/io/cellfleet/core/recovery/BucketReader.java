@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -50,6 +51,9 @@ public final class BucketReader {
     public static final OwnerLog EMPTY = new OwnerLog(List.of());
   }
 
+  /** What the bucket holds for a range of one shard. */
+  public record StoredShard(OwnershipRecord record, Map<CellId, CellState> cells) {}
+
   private final TaskScope scope;
   private final Bucket bucket;
   private final LeaseStore leases;
@@ -66,6 +70,31 @@ public final class BucketReader {
 
   public static String getRecordKey(ShardId shard) {
     return "shards/" + shard;
+  }
+
+  /**
+   * Runs all steps for the shard below {@code ancestor} that contains the lowest of {@code hashes}.
+   * A scan of many shards should share each {@link OwnerLog} instead.
+   */
+  public CompletableFuture<StoredShard> readShard(ShardId ancestor, Range<Long> hashes) {
+    Supplier<CompletableFuture<OwnershipRecord>> readLeaf =
+        () ->
+            new OwnershipStore(scope, bucket)
+                .readWithoutRepair(ancestor, hashes.lowerEndpoint(), PRIORITY);
+    return readLeaf
+        .get()
+        .thenCompose(record ->
+            record.getOwner().isEmpty()
+                ? completedFuture(OwnerLog.EMPTY)
+                : readLease(record.getOwner()).thenCompose(this::readOwnerLog))
+        .thenCompose(log ->
+            readLeaf
+                .get()
+                .thenCompose(record ->
+                    readCells(
+                            getContent(record, log),
+                            hashes.intersection(ShardId.of(record).getHashRange()))
+                        .thenApply(cells -> new StoredShard(record, cells))));
   }
 
   /** Lists the shards of all ownership records, split ones included. */
