@@ -99,7 +99,8 @@ public final class HandoffReceiver {
     boolean isDrain = offer.getSourceShare() == 0;
     if (!acceptingShards.getAsBoolean()
         || reservations.size() >= MAX_RESERVATIONS
-        || !(isDrain ? fitsShareLimit(offer) : improvesBalance(offer))) {
+        || !fitsShareLimit(offer)
+        || !(isDrain || improvesBalance(offer))) {
       return OptionalLong.empty();
     }
     long bytes = Math.clamp(memory.getFreeBytes(), 0, offer.getResidentBytes());
