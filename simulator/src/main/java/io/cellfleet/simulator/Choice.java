@@ -6,10 +6,13 @@ package io.cellfleet.simulator;
  */
 enum Choice {
   // Scenario
-  SHARED_HOSTS,
+  ONE_NODE, TWO_NODES, SHARED_HOSTS,
   SMALL_MEMORY,
   ONLY_CLOCK_RATE,
-  ONLY_STORE_DATE,
+  ONLY_STORE_DATE, ONLY_ZOMBIE,
+
+// FaultInjector and ZombieFault
+LONG_FAULTS,
 
   // ZombieFault, before the fence
   WITNESS_CHANGE,
@@ -18,7 +21,7 @@ enum Choice {
   DISRUPTED_COMMITS,
   DELAYED_CONFIRMATIONS,
   DELAYED_SEALING,
-  IMMEDIATE_FENCE,
+  IMMEDIATE_FENCE, TRUNCATED_LOG, IDLE_ZOMBIE,
   SLOW_ZOMBIE_CLOCK,
   CORRECT_ZOMBIE_CLOCK,
 

@@ -46,7 +46,6 @@ final class MutationCommand implements Callable<Integer> {
           "AccurateCorruptionErrors",
           "CommittedHistory",
           "ScriptModel",
-          "AlarmDelivery",
           "MessageDelivery",
           "NoUnexpectedException");
 

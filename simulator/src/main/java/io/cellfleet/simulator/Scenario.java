@@ -76,8 +76,9 @@ record Scenario(
     long maxCellBytes = load.keyCount() * (load.maxValueBytes() + 16L) + 64;
     boolean targeted = mode == Mode.FENCING || mode == Mode.OWNERSHIP;
     int nodeCount = targeted ? random.nextInt(3, 6) : random.nextInt(1, MAX_NODE_COUNT + 1);
-    return new Scenario(
-        nodeCount,
+    nodeCount = random.applyFocus(Choice.ONE_NODE, 1, nodeCount);
+nodeCount = random.applyFocus(Choice.TWO_NODES, 2, nodeCount);
+return new Scenario(nodeCount,
         random.drawChoice(Choice.SHARED_HOSTS, 0.25)
             ? random.nextInt(1, nodeCount + 1)
             : Integer.MAX_VALUE,
@@ -119,7 +120,7 @@ record Scenario(
     if (random.isForced(Choice.ONLY_STORE_DATE)) {
       return EnumSet.of(FaultKind.STORE_DATE);
     }
-    if (mode == Mode.FENCING) {
+    if (mode == Mode.FENCING || random.isForced(Choice.ONLY_ZOMBIE)) {
       return EnumSet.of(FaultKind.ZOMBIE);
     }
     if (mode == Mode.OWNERSHIP) {

@@ -29,7 +29,10 @@ final class SeededRandom implements RandomGenerator {
     return focus.contains(choice);
   }
 
-  boolean drawChoice(Choice choice, double probability) {
+  /** Returns {@code forcedValue} if the focus has {@code choice}, or else {@code drawnValue}. */
+<T> T applyFocus(Choice choice, T forcedValue, T drawnValue) { return isForced(choice) ? forcedValue : drawnValue; }
+
+boolean drawChoice(Choice choice, double probability) {
     return nextBoolean(probability) || isForced(choice);
   }
 

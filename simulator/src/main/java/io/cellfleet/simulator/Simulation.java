@@ -28,13 +28,15 @@ final class Simulation {
   private final Convergence convergence;
   private final BoundedBucketGrowth bucketGrowth;
   private final ScriptCell scriptCell;
+private final InitialDates initialDates;
 
   private Simulation(EventQueue queue, Trace trace, Scenario scenario, NodeFactory nodeFactory) {
     this.scenario = scenario;
     world = World.create(queue, trace, scenario.listPageSize(), scenario.maxStoreLatencyNanos());
     corruption = new ObjectCorruption(world);
     bucketGrowth = new BoundedBucketGrowth(world);
-    var invariants =
+    initialDates = new InitialDates(world.bucket());
+var invariants =
         new ArrayList<>(
             List.of(
                 new ResponseDeadline(queue),
@@ -43,7 +45,7 @@ final class Simulation {
                 new HealthyNodeNeverFenced(),
                 new MutableKeysNeverDeleted(),
                 new AccurateCorruptionErrors(corruption),
-                bucketGrowth));
+                bucketGrowth, initialDates));
     if (scenario.faultKinds().isEmpty()) {
       invariants.add(new NoFailureWithoutFault());
     }
@@ -121,7 +123,7 @@ final class Simulation {
 
   private void runMessagingPhases() {
     SeededRandom random = world.random();
-    var workload = new MessagingWorkload(world, scriptCell);
+    var workload = new MessagingWorkload(world, scriptCell, initialDates);
     clients.setAttemptListener(workload::drawRequest);
     runActions();
     if (!scenario.faultKinds().isEmpty() && random.drawChoice(Choice.DELIVERY_FAULT, 0.3)) {

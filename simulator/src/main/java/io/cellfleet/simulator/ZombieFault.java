@@ -35,6 +35,7 @@ import java.util.function.Predicate;
  */
 final class ZombieFault {
   private static final long FENCE_TIMEOUT_NANOS = 6 * Nanos.SECOND;
+private static final long MAX_DURATION_NANOS = 30 * Nanos.SECOND;
 
   private final World world;
   private final SeededRandom random;
@@ -70,7 +71,7 @@ final class ZombieFault {
     random = world.random();
     incarnation = zombie.getIncarnation().orElse("");
     leaseKey = "leases/" + incarnation;
-    durationNanos = random.nextLogUniform(6 * Nanos.SECOND, 30 * Nanos.SECOND);
+    durationNanos = random.applyFocus(Choice.LONG_FAULTS, MAX_DURATION_NANOS, random.nextLogUniform(6 * Nanos.SECOND, MAX_DURATION_NANOS));
     messages = new MessageFaults(schedule, durationNanos, 1);
   }
 
@@ -102,7 +103,7 @@ final class ZombieFault {
       case DELAYED_SEALING -> writer.ifPresent(this::delaySealing);
       default -> {}
     }
-    if (random.nextBoolean(0.4)) {
+    if (random.nextBoolean(0.4) && !random.isForced(Choice.IDLE_ZOMBIE)) {
       clients.sendWriteBurst(zombie, 0, Nanos.SECOND);
     }
     if (random.drawChoice(Choice.SLOW_ZOMBIE_CLOCK, 0.4)
@@ -193,7 +194,7 @@ final class ZombieFault {
     clients.stopTraffic();
     world.queue().runFor(4 * Nanos.SECOND);
     boolean closing =
-        writer.isReady() && fleet.getServingProcesses().size() > 2 && random.nextBoolean();
+        writer.isReady() && fleet.getServingProcesses().size() > 2 && random.nextBoolean() && !random.isForced(Choice.TRUNCATED_LOG);
     long delayNanos = closing ? durationNanos / 2 : durationNanos - Nanos.SECOND;
     for (NodeProcess peer : fleet.findProcesses(process -> !process.equals(writer))) {
       new MessageFaults(schedule, delayNanos, 1)

@@ -1,5 +1,6 @@
 package io.cellfleet.simulator;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellfleet.simulator.Scenario.Mode;
@@ -18,7 +19,7 @@ class SimulationTest {
   private static final int REPLAYED_SEED_COUNT = 10;
 
   @ParameterizedTest
-  @CsvSource({"MIXED, 120", "FENCING, 30", "OWNERSHIP, 10", "FAULT_FREE, 15", "CORRUPTION, 60"})
+  @CsvSource({"MIXED, 120", "FENCING, 30", "OWNERSHIP, 10", "FAULT_FREE, 15", "CORRUPTION, 60", "MESSAGING, 20"})
   void keepsEveryInvariant(Mode mode, int seedCount) {
     List<String> failures =
         LongStream.range(0, seedCount)

@@ -10,10 +10,12 @@ public final class AlarmDelivery {
   private static final long MAX_CLOCK_LEAD_SECONDS = 300;
 
   private final LongSupplier maxDateLeadSeconds;
+private final LongSupplier maxInitialLeadSeconds;
 
-  /** {@code maxDateLeadSeconds} returns how far the store's {@code Date} has ever been ahead. */
-  public AlarmDelivery(LongSupplier maxDateLeadSeconds) {
+  /** The parameters return how far the store's {@code Date} has been ahead at any time, and at the start of a process. */
+  public AlarmDelivery(LongSupplier maxDateLeadSeconds, LongSupplier maxInitialLeadSeconds) {
     this.maxDateLeadSeconds = maxDateLeadSeconds;
+this.maxInitialLeadSeconds = maxInitialLeadSeconds;
   }
 
   void checkAlarm(Execution execution, CellContent.@Nullable PendingAlarm pending) {
@@ -24,7 +26,7 @@ public final class AlarmDelivery {
           execution + " pending=" + pending);
     }
     long leadSeconds = pending.dateSeconds() - execution.trueDateSeconds();
-    if (leadSeconds > Math.min(MAX_CLOCK_LEAD_SECONDS, maxDateLeadSeconds.getAsLong())) {
+    if (leadSeconds > Math.min(MAX_CLOCK_LEAD_SECONDS, maxDateLeadSeconds.getAsLong()) && leadSeconds > maxInitialLeadSeconds.getAsLong()) {
       throw new InvariantViolation(
           getClass(), "an alarm fired early", execution + " leadSeconds=" + leadSeconds);
     }

@@ -1,0 +1,35 @@
+package io.cellfleet.simulator;
+
+import java.util.Set;
+import io.cellfleet.core.spi.StoreRequest;
+import java.util.HashSet;
+import io.cellfleet.core.spi.StoreResult;
+/** Observes the {@code Date} that each process sees first, which it has no means to verify. */
+final class InitialDates implements FleetInvariant {
+  private final Bucket bucket;
+  private final Set<NodeProcess> joinedProcesses = new HashSet<>();
+  private long maxLeadSeconds;
+
+  InitialDates(Bucket bucket) {
+    this.bucket = bucket;
+  }
+
+  /** Returns how far the {@code Date} has been ahead before a process's first incarnation. */
+  long getMaxLeadSeconds() {
+    return maxLeadSeconds;
+  }
+
+  @Override
+  public void checkStoreRequest(NodeProcess process, StoreRequest request, StoreResult result) {
+    checkProcess(process);
+  }
+
+  @Override
+  public void checkProcess(NodeProcess process) {
+    if (process.getIncarnation().isPresent()) {
+      joinedProcesses.add(process);
+    } else if (!joinedProcesses.contains(process)) {
+      maxLeadSeconds = Math.max(maxLeadSeconds, bucket.getDateOffsetSeconds());
+    }
+  }
+}
