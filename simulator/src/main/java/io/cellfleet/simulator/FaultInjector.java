@@ -32,7 +32,11 @@ final class FaultInjector {
   void injectFault(FaultKind kind) {
     fleet
         .pickProcess(_ -> true)
-        .ifPresent(target -> injectFault(kind, target, random.applyFocus(Choice.LONG_FAULTS, Nanos.MINUTE, drawDurationNanos())));
+        .ifPresent(target ->
+            injectFault(
+                kind,
+                target,
+                random.applyFocus(Choice.LONG_FAULTS, Nanos.MINUTE, drawDurationNanos())));
   }
 
   /** Starts one fault. Kinds that affect several nodes draw their own targets and durations. */

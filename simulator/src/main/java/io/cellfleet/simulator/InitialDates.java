@@ -1,9 +1,10 @@
 package io.cellfleet.simulator;
 
-import java.util.Set;
 import io.cellfleet.core.spi.StoreRequest;
-import java.util.HashSet;
 import io.cellfleet.core.spi.StoreResult;
+import java.util.HashSet;
+import java.util.Set;
+
 /** Observes the {@code Date} that each process sees first, which it has no means to verify. */
 final class InitialDates implements FleetInvariant {
   private final Bucket bucket;

@@ -60,7 +60,10 @@ final class MessagingWorkload {
             .toList();
     generator = new ScriptGenerator(random, cells);
     model =
-        new ScriptModel(new AlarmDelivery(world.bucket()::getMaxDateOffsetSeconds, initialDates::getMaxLeadSeconds), deletedBytes);
+        new ScriptModel(
+            new AlarmDelivery(
+                world.bucket()::getMaxDateOffsetSeconds, initialDates::getMaxLeadSeconds),
+            deletedBytes);
     history = new CommittedHistory(scriptCell, model);
     requestProbability = random.nextDouble(0.05, 0.4);
   }
@@ -124,9 +127,11 @@ final class MessagingWorkload {
 
   /** Checks that the deletions that are known now have left no bytes 12 minutes later. */
   void checkPurge() {
-// The purge is late by as much as the Date was ahead, and hours cost too many events.
-long delayNanos = world.bucket().getMaxDateOffsetSeconds() * Nanos.SECOND;
-if (delayNanos > PURGE_TIMEOUT_NANOS) { return; }
+    // The purge is late by as much as the Date was ahead, and hours cost too many events.
+    long delayNanos = world.bucket().getMaxDateOffsetSeconds() * Nanos.SECOND;
+    if (delayNanos > PURGE_TIMEOUT_NANOS) {
+      return;
+    }
     world.trace().printLine("phase", () -> "wait for the purge");
     world.queue().runFor(PURGE_TIMEOUT_NANOS + delayNanos);
     world

@@ -77,8 +77,9 @@ record Scenario(
     boolean targeted = mode == Mode.FENCING || mode == Mode.OWNERSHIP;
     int nodeCount = targeted ? random.nextInt(3, 6) : random.nextInt(1, MAX_NODE_COUNT + 1);
     nodeCount = random.applyFocus(Choice.ONE_NODE, 1, nodeCount);
-nodeCount = random.applyFocus(Choice.TWO_NODES, 2, nodeCount);
-return new Scenario(nodeCount,
+    nodeCount = random.applyFocus(Choice.TWO_NODES, 2, nodeCount);
+    return new Scenario(
+        nodeCount,
         random.drawChoice(Choice.SHARED_HOSTS, 0.25)
             ? random.nextInt(1, nodeCount + 1)
             : Integer.MAX_VALUE,

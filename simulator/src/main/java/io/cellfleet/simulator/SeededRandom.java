@@ -30,9 +30,11 @@ final class SeededRandom implements RandomGenerator {
   }
 
   /** Returns {@code forcedValue} if the focus has {@code choice}, or else {@code drawnValue}. */
-<T> T applyFocus(Choice choice, T forcedValue, T drawnValue) { return isForced(choice) ? forcedValue : drawnValue; }
+  <T> T applyFocus(Choice choice, T forcedValue, T drawnValue) {
+    return isForced(choice) ? forcedValue : drawnValue;
+  }
 
-boolean drawChoice(Choice choice, double probability) {
+  boolean drawChoice(Choice choice, double probability) {
     return nextBoolean(probability) || isForced(choice);
   }
 

@@ -28,7 +28,7 @@ final class Simulation {
   private final Convergence convergence;
   private final BoundedBucketGrowth bucketGrowth;
   private final ScriptCell scriptCell;
-private final InitialDates initialDates;
+  private final InitialDates initialDates;
 
   private Simulation(EventQueue queue, Trace trace, Scenario scenario, NodeFactory nodeFactory) {
     this.scenario = scenario;
@@ -36,7 +36,7 @@ private final InitialDates initialDates;
     corruption = new ObjectCorruption(world);
     bucketGrowth = new BoundedBucketGrowth(world);
     initialDates = new InitialDates(world.bucket());
-var invariants =
+    var invariants =
         new ArrayList<>(
             List.of(
                 new ResponseDeadline(queue),
@@ -45,7 +45,8 @@ var invariants =
                 new HealthyNodeNeverFenced(),
                 new MutableKeysNeverDeleted(),
                 new AccurateCorruptionErrors(corruption),
-                bucketGrowth, initialDates));
+                bucketGrowth,
+                initialDates));
     if (scenario.faultKinds().isEmpty()) {
       invariants.add(new NoFailureWithoutFault());
     }

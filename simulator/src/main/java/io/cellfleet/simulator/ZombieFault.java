@@ -35,7 +35,7 @@ import java.util.function.Predicate;
  */
 final class ZombieFault {
   private static final long FENCE_TIMEOUT_NANOS = 6 * Nanos.SECOND;
-private static final long MAX_DURATION_NANOS = 30 * Nanos.SECOND;
+  private static final long MAX_DURATION_NANOS = 30 * Nanos.SECOND;
 
   private final World world;
   private final SeededRandom random;
@@ -71,7 +71,11 @@ private static final long MAX_DURATION_NANOS = 30 * Nanos.SECOND;
     random = world.random();
     incarnation = zombie.getIncarnation().orElse("");
     leaseKey = "leases/" + incarnation;
-    durationNanos = random.applyFocus(Choice.LONG_FAULTS, MAX_DURATION_NANOS, random.nextLogUniform(6 * Nanos.SECOND, MAX_DURATION_NANOS));
+    durationNanos =
+        random.applyFocus(
+            Choice.LONG_FAULTS,
+            MAX_DURATION_NANOS,
+            random.nextLogUniform(6 * Nanos.SECOND, MAX_DURATION_NANOS));
     messages = new MessageFaults(schedule, durationNanos, 1);
   }
 
@@ -194,7 +198,10 @@ private static final long MAX_DURATION_NANOS = 30 * Nanos.SECOND;
     clients.stopTraffic();
     world.queue().runFor(4 * Nanos.SECOND);
     boolean closing =
-        writer.isReady() && fleet.getServingProcesses().size() > 2 && random.nextBoolean() && !random.isForced(Choice.TRUNCATED_LOG);
+        writer.isReady()
+            && fleet.getServingProcesses().size() > 2
+            && random.nextBoolean()
+            && !random.isForced(Choice.TRUNCATED_LOG);
     long delayNanos = closing ? durationNanos / 2 : durationNanos - Nanos.SECOND;
     for (NodeProcess peer : fleet.findProcesses(process -> !process.equals(writer))) {
       new MessageFaults(schedule, delayNanos, 1)

@@ -1,6 +1,5 @@
 package io.cellfleet.simulator;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellfleet.simulator.Scenario.Mode;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -19,7 +19,14 @@ class SimulationTest {
   private static final int REPLAYED_SEED_COUNT = 10;
 
   @ParameterizedTest
-  @CsvSource({"MIXED, 120", "FENCING, 30", "OWNERSHIP, 10", "FAULT_FREE, 15", "CORRUPTION, 60", "MESSAGING, 20"})
+  @CsvSource({
+    "MIXED, 120",
+    "FENCING, 30",
+    "OWNERSHIP, 10",
+    "FAULT_FREE, 15",
+    "CORRUPTION, 60",
+    "MESSAGING, 20"
+  })
   void keepsEveryInvariant(Mode mode, int seedCount) {
     List<String> failures =
         LongStream.range(0, seedCount)

@@ -10,12 +10,15 @@ public final class AlarmDelivery {
   private static final long MAX_CLOCK_LEAD_SECONDS = 300;
 
   private final LongSupplier maxDateLeadSeconds;
-private final LongSupplier maxInitialLeadSeconds;
+  private final LongSupplier maxInitialLeadSeconds;
 
-  /** The parameters return how far the store's {@code Date} has been ahead at any time, and at the start of a process. */
+  /**
+   * The parameters return how far the store's {@code Date} has been ahead at any time, and at the
+   * start of a process.
+   */
   public AlarmDelivery(LongSupplier maxDateLeadSeconds, LongSupplier maxInitialLeadSeconds) {
     this.maxDateLeadSeconds = maxDateLeadSeconds;
-this.maxInitialLeadSeconds = maxInitialLeadSeconds;
+    this.maxInitialLeadSeconds = maxInitialLeadSeconds;
   }
 
   void checkAlarm(Execution execution, CellContent.@Nullable PendingAlarm pending) {
@@ -26,7 +29,8 @@ this.maxInitialLeadSeconds = maxInitialLeadSeconds;
           execution + " pending=" + pending);
     }
     long leadSeconds = pending.dateSeconds() - execution.trueDateSeconds();
-    if (leadSeconds > Math.min(MAX_CLOCK_LEAD_SECONDS, maxDateLeadSeconds.getAsLong()) && leadSeconds > maxInitialLeadSeconds.getAsLong()) {
+    if (leadSeconds > Math.min(MAX_CLOCK_LEAD_SECONDS, maxDateLeadSeconds.getAsLong())
+        && leadSeconds > maxInitialLeadSeconds.getAsLong()) {
       throw new InvariantViolation(
           getClass(), "an alarm fired early", execution + " leadSeconds=" + leadSeconds);
     }

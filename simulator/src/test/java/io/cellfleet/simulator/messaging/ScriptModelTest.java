@@ -22,7 +22,8 @@ class ScriptModelTest {
 
   private final ScriptCell scriptCell = new ScriptCell(() -> DATE_SECONDS, _ -> {});
   private final DeletedBytesPurged deletedBytes = new DeletedBytesPurged();
-  private final ScriptModel model = new ScriptModel(new AlarmDelivery(() -> 0, () -> 0), deletedBytes);
+  private final ScriptModel model =
+      new ScriptModel(new AlarmDelivery(() -> 0, () -> 0), deletedBytes);
   private final CommittedHistory history = new CommittedHistory(scriptCell, model);
   private Table data = CellState.EMPTY.data();
   private int scriptCount;
