@@ -169,6 +169,10 @@ public final class LocalProcesses implements AutoCloseable {
     history.recordEvent(EventType.RESUMED, nodeId);
   }
 
+  public boolean hasExited(NodeMonitor node) {
+    return getChild(node.getNodeId()).exitRecorded.isDone();
+  }
+
   void requireRunning(String processName) {
     Process process = getChild(processName).process;
     if (!process.isAlive()) {

@@ -137,6 +137,9 @@ public final class ScenarioRunner {
   private void findPeak(Step.FindPeak action) throws IOException, InterruptedException {
     var search = new PeakSearch(action.initialMultiplier());
     while (!search.isFinished()) {
+      // An overload can end a process. The checker reports that, and the search continues.
+      restartNodes(
+          fleet, fleet.getNodes().stream().filter(fleet.getProcesses()::hasExited).toList());
       fleet.waitUntilReady(fleet.getNodes());
       load.waitForEarlierRequests();
       boolean hasBacklog;
