@@ -146,6 +146,16 @@ public final class CellMethod {
     return json;
   }
 
+  private Object decodeStoredArgument(ByteString json) {
+    try {
+      return argumentCodec.decodeStoredArgument(json);
+    } catch (InvalidArgumentException e) {
+      throw new InvalidArgumentException(
+          "This version of %s cannot read the argument of an alarm or message: %s"
+              .formatted(this, e.getMessage()));
+    }
+  }
+
   private ByteString encodeArgument(Record argument) {
     checkNotNull(argument, "The argument for %s is null", this);
     return argumentCodec.encodeArgument(argumentType.cast(argument));
@@ -171,7 +181,7 @@ public final class CellMethod {
       throws Throwable {
     Object argument =
         hasTrigger(request)
-            ? argumentCodec.decodeStoredArgument(request.getArgument())
+            ? decodeStoredArgument(request.getArgument())
             : argumentCodec.decodeArgument(request.getArgument());
     Object context = new TransactionContext(application, request, transaction);
     Object cell = (Object) constructor.invokeExact(context);

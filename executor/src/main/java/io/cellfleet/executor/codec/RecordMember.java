@@ -111,7 +111,7 @@ final class RecordMember {
     }
     return codec
         .findZeroValue()
-        .filter(_ -> source == TypeCodec.Source.STORAGE)
+        .filter(_ -> source != TypeCodec.Source.REQUEST)
         .orElseThrow(
             () -> new DecodingException("required, but missing").prependPath(name.getValue()));
   }

@@ -9,7 +9,6 @@ import io.cellfleet.core.Node;
 import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
-import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.spi.Scheduler;
 import io.cellfleet.executor.Application;
 import io.cellfleet.executor.CellMethod;
@@ -131,20 +130,7 @@ public final class CellApi implements HttpApi {
     String method = cellRequest.getMethod();
     Optional<MethodKind> kind = application.findMethod(type, method).map(CellMethod::getKind);
     if (kind.isEmpty() || kind.get() == MethodKind.HANDLER) {
-      return (Route.Endpoint)
-          _ ->
-              node.describeFleet()
-                  .thenApply(fleet ->
-                      describeUnknownMethod(
-                              type,
-                              method,
-                              kind.isEmpty()
-                                  && fleet.stream()
-                                          .map(NodeDescription::getAppVersion)
-                                          .distinct()
-                                          .count()
-                                      > 1)
-                          .toResponse());
+      return describeUnknownMethod(type, method, kind.isEmpty() && node.hasMixedAppVersions());
     }
     boolean isCommand = kind.get() == MethodKind.COMMAND;
     HttpMethod allowed = isCommand ? HttpMethod.POST : HttpMethod.GET;

@@ -152,6 +152,13 @@ final class CellApiTest extends HttpServerFixture {
   }
 
   @Test
+  void unknownMethodIsRetryableWhileVersionsAreMixed() throws IOException {
+    node.mixedAppVersions = true;
+    assertProblem(fetchResponse("POST /v1/cells/cart/c1/merge", "{}"), 503, "method_unavailable");
+    assertProblem(fetchResponse("GET /v1/cells/wallet/c1/get", ""), 503, "method_unavailable");
+  }
+
+  @Test
   void listsRoutes() throws IOException {
     assertThat(fetchResponse("GET /v1/routes", "").body().replace('"', '\''))
         .isEqualTo("{'nodes':[{'nodeId':'n1','url':'http://n1:8080','shards':['s0','s10']}]}");

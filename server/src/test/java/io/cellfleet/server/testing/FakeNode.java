@@ -38,6 +38,7 @@ public final class FakeNode implements Node {
   public volatile Function<ByteString, CompletableFuture<ByteString>> peerHandler =
       CompletableFuture::completedFuture;
   public volatile PeerAddress peerAddress;
+  public volatile boolean mixedAppVersions;
   public volatile String state = "ready";
   public volatile List<String> gateReasons = List.of();
   public volatile List<NodeDescription> fleet = List.of();
@@ -98,7 +99,7 @@ public final class FakeNode implements Node {
 
   @Override
   public boolean hasMixedAppVersions() {
-    return false;
+    return mixedAppVersions;
   }
 
   @Override
