@@ -22,6 +22,7 @@
     <module>store</module>
     <module>examples</module>
     <module>executor</module>
+    <module>testkit</module>
     <module>server</module>
     <module>client</module>
     <module>bench</module>
@@ -42,6 +43,7 @@
     <cellfleet-store.allowed>none</cellfleet-store.allowed>
     <cellfleet-examples.allowed>*:cellfleet-api</cellfleet-examples.allowed>
     <cellfleet-executor.allowed>*:cellfleet-api,*:cellfleet-core</cellfleet-executor.allowed>
+    <cellfleet-testkit.allowed>*:cellfleet-executor</cellfleet-testkit.allowed>
     <cellfleet-server.allowed>*:cellfleet-core,*:cellfleet-executor</cellfleet-server.allowed>
     <cellfleet-client.allowed>*:cellfleet-api</cellfleet-client.allowed>
     <cellfleet-bench.allowed>*:cellfleet-api,*:cellfleet-client</cellfleet-bench.allowed>

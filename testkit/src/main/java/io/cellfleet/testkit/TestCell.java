@@ -1,0 +1,58 @@
+package io.cellfleet.testkit;
+
+import io.cellfleet.api.MethodReference;
+import io.cellfleet.executor.Empty;
+import java.io.Serializable;
+
+/**
+ * Calls the commands and queries of one cell of a {@link TestFleet}, as in {@code
+ * cart.callMethod(Cart::addItem, addition)}.
+ *
+ * <p>Arguments and results pass through their wire format and its validation. If a method throws,
+ * its writes are rolled back and the call throws the same exception; a checked one is wrapped in
+ * {@link IllegalStateException}.
+ */
+@SuppressWarnings({
+  "FunctionalInterfaceClash",
+  "overloads"
+}) // A reference to a cell method, which cannot be overloaded, is never ambiguous.
+public final class TestCell<C> {
+  /** Names a method that returns a record. */
+  @FunctionalInterface
+  public interface ResultReference<C, A extends Record, R extends Record> extends Serializable {
+    R invokeMethod(C cell, A argument) throws Exception;
+
+    /** Names a method without a parameter. */
+    @FunctionalInterface
+    interface WithoutArgument<C, R extends Record> extends Serializable {
+      R invokeMethod(C cell) throws Exception;
+    }
+  }
+
+  private final TestFleet fleet;
+  private final String cellId;
+
+  TestCell(TestFleet fleet, String cellId) {
+    this.fleet = fleet;
+    this.cellId = cellId;
+  }
+
+  @SuppressWarnings("unchecked") // R is the return type of the method.
+  public <A extends Record, R extends Record> R callMethod(
+      ResultReference<C, A, R> method, A argument) {
+    return (R) fleet.callMethod(cellId, method, argument);
+  }
+
+  @SuppressWarnings("unchecked") // R is the return type of the method.
+  public <R extends Record> R callMethod(ResultReference.WithoutArgument<C, R> method) {
+    return (R) fleet.callMethod(cellId, method, new Empty());
+  }
+
+  public <A extends Record> void callMethod(MethodReference<C, A> method, A argument) {
+    fleet.callMethod(cellId, method, argument);
+  }
+
+  public void callMethod(MethodReference.WithoutArgument<C> method) {
+    fleet.callMethod(cellId, method, new Empty());
+  }
+}

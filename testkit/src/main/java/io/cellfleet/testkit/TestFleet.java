@@ -1,0 +1,246 @@
+package io.cellfleet.testkit;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.cell.SystemCommands;
+import io.cellfleet.core.proto.Acknowledgement;
+import io.cellfleet.core.proto.Alarm;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.Delivery;
+import io.cellfleet.core.proto.OutboxEntry;
+import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.state.Alarms;
+import io.cellfleet.core.state.CellId;
+import io.cellfleet.core.state.CellState;
+import io.cellfleet.core.state.Inbox;
+import io.cellfleet.core.state.Outbox;
+import io.cellfleet.executor.Application;
+import io.cellfleet.executor.CellMethod;
+import io.cellfleet.executor.MethodKind;
+import io.cellfleet.executor.Names;
+import io.cellfleet.executor.TransactionRunner;
+import io.cellfleet.executor.codec.ValueCodec;
+import java.io.Serializable;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Cells in memory, run by the transaction, JSON, alarm and message code of a node.
+ *
+ * <p>Invariant: nothing happens in the background. Messages wait for {@link #deliverMessages} and
+ * alarms for {@link #advanceTime}, so a test is deterministic and can examine the states in
+ * between. A node's limits on time, memory and cell size do not apply.
+ *
+ * <p>Not thread-safe. Cell code runs on the calling thread.
+ */
+public final class TestFleet {
+  private static final Instant START_TIME = Instant.parse("2030-01-01T00:00:00Z");
+
+  /** Fails a test whose alarms or messages cause each other without end. */
+  private static final int MAX_STEP_COUNT = 100_000;
+
+  private final Map<CellId, CellState> states = new TreeMap<>();
+  private Application application;
+  private Instant currentTime = START_TIME;
+
+  /**
+   * Validates {@code cellClasses} as a node does at start-up. The clock starts at
+   * 2030-01-01T00:00:00Z.
+   */
+  public TestFleet(Class<?>... cellClasses) {
+    application = Application.fromClasses(List.of(cellClasses));
+  }
+
+  /**
+   * Replaces the cell classes and keeps all state, alarms and messages, as an upgrade or a rollback
+   * does.
+   */
+  public void deployVersion(Class<?>... cellClasses) {
+    application = Application.fromClasses(List.of(cellClasses));
+  }
+
+  /** Returns a handle to a cell, which need not have been written. */
+  public <C> TestCell<C> getCell(Class<C> cellClass, String cellId) {
+    var _ = application.getTypeName(cellClass);
+    Names.checkId("cell id", cellId);
+    return new TestCell<>(this, cellId);
+  }
+
+  /** Returns the clock's time. Cells see it in whole seconds. */
+  public Instant getCurrentTime() {
+    return currentTime;
+  }
+
+  /**
+   * Delivers all messages, including those that their handlers send.
+   *
+   * @throws IllegalStateException if a handler failed, after delivering the messages of all other
+   *     pairs of cells. The next call retries it.
+   */
+  public void deliverMessages() {
+    List<IllegalStateException> failures = new ArrayList<>();
+    for (int stepCount = 0; deliverNextMessages(failures); stepCount++) {
+      checkStepCount(stepCount);
+      failures.clear();
+    }
+    if (!failures.isEmpty()) {
+      throw failures.getFirst();
+    }
+  }
+
+  /**
+   * Moves the clock forwards. Each alarm fires at its own time, and messages are delivered before
+   * and after it.
+   *
+   * @throws IllegalStateException if a handler failed. The clock stops there, and the next call
+   *     retries it.
+   */
+  public void advanceTime(Duration duration) {
+    checkArgument(!duration.isNegative(), "duration=%s is negative", duration);
+    Instant endTime = currentTime.plus(duration);
+    int stepCount = 0;
+    do {
+      checkStepCount(stepCount++);
+      deliverMessages();
+    } while (fireNextAlarm(endTime));
+    currentTime = endTime;
+  }
+
+  Object callMethod(String cellId, Serializable reference, Record argument) {
+    CellMethod method = application.resolveReference(reference);
+    checkArgument(
+        method.getKind() != MethodKind.HANDLER,
+        "%s is a @Handler, which only an alarm or message can call",
+        method);
+    ByteString result = executeRequest(method.createRequest(cellId, argument));
+    return new ValueCodec<>(method.getResultType()).decodeValue(result, "result");
+  }
+
+  /** Delivers the first message of each pair of cells, and returns whether any succeeded. */
+  private boolean deliverNextMessages(List<IllegalStateException> failures) {
+    boolean delivered = false;
+    for (CellId sender : List.copyOf(states.keySet())) {
+      List<OutboxEntry> queue = Outbox.readNextQueue(getState(sender).data(), 0, 1);
+      while (!queue.isEmpty()) {
+        OutboxEntry message = queue.getFirst();
+        try {
+          deliverMessage(sender, message);
+          delivered = true;
+        } catch (IllegalStateException e) {
+          failures.add(e);
+        }
+        queue =
+            Outbox.readNextQueue(getState(sender).data(), Outbox.getReceiverHash(message) + 1, 1);
+      }
+    }
+    return delivered;
+  }
+
+  private void deliverMessage(CellId sender, OutboxEntry message) {
+    runHandler(
+        createCommand(message.getType(), message.getId())
+            .setMethod(message.getMethod())
+            .setArgument(message.getArgument())
+            .setIdempotencyKey(Inbox.getMessageKey(sender, message))
+            .setDelivery(Delivery.getDefaultInstance()));
+    executeRequest(
+        createCommand(sender.type(), sender.id())
+            .setAcknowledgement(
+                Acknowledgement.newBuilder().addReleasedKeys(Outbox.getKey(message))));
+  }
+
+  private boolean fireNextAlarm(Instant endTime) {
+    Optional<Map.Entry<CellId, Alarm>> next =
+        states.keySet().stream()
+            .flatMap(cell ->
+                Alarms.listDueAlarms(getState(cell).data(), endTime.getEpochSecond(), 1).stream()
+                    .map(alarm -> Map.entry(cell, alarm)))
+            .min(Comparator.comparingLong(entry -> entry.getValue().getDateSeconds()));
+    if (next.isEmpty()) {
+      return false;
+    }
+    CellId cell = next.get().getKey();
+    Alarm alarm = next.get().getValue();
+    if (alarm.getDateSeconds() > currentTime.getEpochSecond()) {
+      currentTime = Instant.ofEpochSecond(alarm.getDateSeconds());
+    }
+    runHandler(
+        createCommand(cell.type(), cell.id())
+            .setAlarmName(alarm.getName())
+            .setMethod(alarm.getMethod())
+            .setArgument(alarm.getArgument()));
+    return true;
+  }
+
+  private void runHandler(CellRequest.Builder command) {
+    try {
+      executeRequest(command);
+    } catch (RuntimeException e) {
+      throw new IllegalStateException(
+          "%s.%s failed on cell '%s', and a fleet would retry it: %s"
+              .formatted(command.getType(), command.getMethod(), command.getId(), e.getMessage()),
+          e);
+    }
+  }
+
+  /** Commits the request's writes and returns its result, or throws what the cell threw. */
+  private ByteString executeRequest(CellRequest.Builder builder) {
+    CellRequest request = builder.setDateSeconds(currentTime.getEpochSecond()).build();
+    var cell =
+        new CellId(
+            CellId.computeHash(request.getType(), request.getId()),
+            request.getType(),
+            request.getId());
+    CellState state = getState(cell);
+    List<Throwable> thrown = new ArrayList<>(1);
+    var runner = new TransactionRunner(application, (_, exception) -> thrown.add(exception));
+    ExecutionResult result =
+        SystemCommands.isSystemCommand(request)
+            ? SystemCommands.execute(
+                    request,
+                    state,
+                    (command, data) ->
+                        CompletableFuture.completedFuture(runner.runTransaction(command, data)))
+                .join()
+            : runner.runTransaction(request, state.data());
+    if (result instanceof ExecutionResult.Returned returned) {
+      if (!returned.mutations().isEmpty()) {
+        states.put(
+            cell,
+            state.applyChange(
+                state.createChange(cell, request, returned, request.getDateSeconds())));
+      }
+      return returned.body();
+    }
+    if (thrown.isEmpty()) {
+      throw new IllegalStateException(((ExecutionResult.Failed) result).error().getDetail());
+    }
+    Throwables.throwIfUnchecked(thrown.getFirst());
+    throw new IllegalStateException(thrown.getFirst());
+  }
+
+  private CellState getState(CellId cell) {
+    return states.getOrDefault(cell, CellState.EMPTY);
+  }
+
+  private static CellRequest.Builder createCommand(String type, String cellId) {
+    return CellRequest.newBuilder().setType(type).setId(cellId).setCommand(true);
+  }
+
+  private static void checkStepCount(int stepCount) {
+    checkState(
+        stepCount < MAX_STEP_COUNT,
+        "Alarms or messages are still due after %s steps; check the handlers for a cycle",
+        MAX_STEP_COUNT);
+  }
+}

@@ -1,0 +1,134 @@
+package io.cellfleet.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cellfleet.examples.Calendar;
+import io.cellfleet.examples.Cart;
+import io.cellfleet.examples.Inventory;
+import io.cellfleet.examples.Order;
+import io.cellfleet.examples.Page;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExamplesTest {
+  private static final Page FIRST_PAGE = new Page(Optional.empty(), Optional.of(10_000));
+  private static final Cart.OrderId ORDER_ID = new Cart.OrderId("order");
+
+  private final TestFleet fleet = new TestFleet(Cart.class, Inventory.class, Calendar.class);
+  private final TestCell<Cart> cart = fleet.getCell(Cart.class, "alice");
+  private final TestCell<Calendar> calendar = fleet.getCell(Calendar.class, "room");
+
+  @Test
+  void checkoutReleasesReservedStockIfOneSkuIsUnavailable() {
+    addStock("tea", 5);
+    addItem(cart, "tea", 2);
+    addItem(cart, "milk", 1);
+
+    assertThat(cart.callMethod(Cart::startCheckout, ORDER_ID).status())
+        .isEqualTo(Order.Status.PENDING);
+    assertThatThrownBy(() -> cart.callMethod(Cart::deleteCart))
+        .hasFieldOrPropertyWithValue("code", "checkout_in_progress");
+    fleet.deliverMessages();
+
+    Order order = cart.callMethod(Cart::getOrder, ORDER_ID);
+    assertThat(order.status()).isEqualTo(Order.Status.REJECTED);
+    assertThat(order.lines())
+        .map(Order.Line::state)
+        .containsExactly(Order.LineState.UNAVAILABLE, Order.LineState.RELEASED);
+    assertThat(getStock("tea")).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void concurrentCheckoutsConserveStock(long seed) {
+    Random random = new Random(seed);
+    List<String> skus = List.of("a", "b", "c", "d");
+    skus.forEach(sku -> addStock(sku, 100));
+    List<TestCell<Cart>> carts =
+        IntStream.range(0, 5).mapToObj(index -> fleet.getCell(Cart.class, "cart" + index)).toList();
+    for (int index = 0; index < 100; index++) {
+      TestCell<Cart> buyer = carts.get(random.nextInt(carts.size()));
+      random
+          .ints(3, 0, skus.size())
+          .forEach(sku -> addItem(buyer, skus.get(sku), random.nextInt(1, 5)));
+      buyer.callMethod(Cart::startCheckout, new Cart.OrderId("order" + index));
+      if (random.nextInt(10) == 0) {
+        fleet.deliverMessages();
+      }
+    }
+    fleet.deliverMessages();
+
+    List<Order> orders =
+        carts.stream()
+            .flatMap(buyer -> buyer.callMethod(Cart::listOrders, FIRST_PAGE).orders().stream())
+            .toList();
+    assertThat(orders)
+        .hasSize(100)
+        .map(Order::status)
+        .containsOnly(Order.Status.CONFIRMED, Order.Status.REJECTED);
+    for (String sku : skus) {
+      long soldQuantity =
+          orders.stream()
+              .filter(order -> order.status() == Order.Status.CONFIRMED)
+              .flatMap(order -> order.lines().stream())
+              .filter(line -> line.sku().equals(sku))
+              .mapToLong(Order.Line::quantity)
+              .sum();
+      assertThat(getStock(sku) + soldQuantity).isEqualTo(100);
+    }
+  }
+
+  @Test
+  void cartIsDeletedAtItsLatestExpiryTime() {
+    addItem(cart, "tea", 2);
+    cart.callMethod(Cart::setExpiry, new Cart.Timeout(10));
+    cart.callMethod(Cart::setExpiry, new Cart.Timeout(60));
+
+    fleet.advanceTime(Duration.ofSeconds(59));
+    assertThat(cart.callMethod(Cart::listItems, FIRST_PAGE).items()).hasSize(1);
+    fleet.advanceTime(Duration.ofSeconds(1));
+    assertThat(cart.callMethod(Cart::listItems, FIRST_PAGE).items()).isEmpty();
+    assertThat(cart.callMethod(Cart::getExpiry).expiresAt()).isEmpty();
+  }
+
+  @Test
+  void holdExpiresUnlessConfirmedAndNeverCancelsLaterBooking() {
+    for (String slot : List.of("confirmed", "expired", "rebooked")) {
+      calendar.callMethod(Calendar::holdSlot, new Calendar.HoldRequest(slot, "alice", 30));
+    }
+    calendar.callMethod(Calendar::confirmHold, new Calendar.Slot("confirmed"));
+    calendar.callMethod(Calendar::cancelBooking, new Calendar.Slot("rebooked"));
+    calendar.callMethod(
+        Calendar::bookSlot, new Calendar.Booking("rebooked", "bob", Optional.empty()));
+
+    fleet.advanceTime(Duration.ofSeconds(30));
+
+    assertThat(calendar.callMethod(Calendar::listBookings, FIRST_PAGE).bookings())
+        .map(Calendar.Booking::slot)
+        .containsExactly("confirmed", "rebooked");
+    assertThatThrownBy(
+            () -> calendar.callMethod(Calendar::confirmHold, new Calendar.Slot("expired")))
+        .hasFieldOrPropertyWithValue("code", "hold_not_found");
+  }
+
+  private static void addItem(TestCell<Cart> cart, String sku, long quantity) {
+    cart.callMethod(Cart::addItem, new Cart.Addition(sku, quantity, Optional.empty()));
+  }
+
+  private void addStock(String sku, long quantity) {
+    fleet
+        .getCell(Inventory.class, sku)
+        .callMethod(Inventory::addStock, new Inventory.Amount(quantity));
+  }
+
+  private long getStock(String sku) {
+    return fleet.getCell(Inventory.class, sku).callMethod(Inventory::getStock).available();
+  }
+}
