@@ -34,7 +34,7 @@ final class BackingArray extends ByteOutput {
   @Override
   public void writeLazy(byte[] value, int offset, int length) {
     if (length == size) {
-      whole = new SortedRun.Cursor(value, offset, length);
+      whole = new SortedRun.Cursor(value, offset, offset + length);
     }
   }
 
