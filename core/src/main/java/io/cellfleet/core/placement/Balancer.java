@@ -10,6 +10,7 @@ import io.cellfleet.core.ownership.Shard;
 import io.cellfleet.core.proto.HandoffOffer;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -78,10 +79,9 @@ public final class Balancer {
             - mover.getShardsInFlight().stream()
                 .mapToDouble(shard -> shard.getId().getShare())
                 .sum();
-    Predicate<Member> isUnderloaded =
-        target ->
-            mover.getProjectedShare(target)
-                < (ownShare > (1 + TOLERANCE) * meanShare ? 1 : 1 - TOLERANCE) * meanShare;
+    double underloadedShare =
+        (ownShare > (1 + TOLERANCE) * meanShare ? 1 : 1 - TOLERANCE) * meanShare;
+    Predicate<Member> isUnderloaded = target -> mover.getProjectedShare(target) < underloadedShare;
     if (ownShare <= meanShare
         || !enabled.getAsBoolean()
         || membership.listMembers(Member::isAcceptingShards).stream().noneMatch(isUnderloaded)) {
@@ -96,18 +96,27 @@ public final class Balancer {
         || !(severe || scope.hasElapsed(balancedNanos, MIN_IMBALANCE_DURATION))) {
       return;
     }
+    List<Shard> movableShards =
+        shards.listShards().stream()
+            .filter(shard ->
+                !shard.isBusy() && (severe || !mover.hasMovedWithin(shard, SHARD_COOLDOWN)))
+            .toList();
+    if (movableShards.isEmpty()) {
+      return;
+    }
     for (Member target :
-        mover.listTargets().stream()
-            .filter(isUnderloaded.and(candidate -> !mover.hasJustRefused(candidate)))
-            .sorted(Comparator.comparingDouble(mover::getProjectedShare))
-            .toList()) {
-      Optional<Shard> shard = chooseShard(target, ownShare, severe);
+        mover.listTargetsByShare(isUnderloaded.and(member -> !mover.hasJustRefused(member)))) {
+      Optional<Shard> shard = chooseShard(movableShards, target, ownShare);
       if (shard.isPresent()) {
         scope.spawn(
             mover.moveShard(
                 shard.get(),
                 target,
-                HandoffOffer.newBuilder().setSourceShare(ownShare),
+                // Other sources see the same routes, so the target checks that it is still
+                // underloaded.
+                HandoffOffer.newBuilder()
+                    .setSourceShare(ownShare)
+                    .setMaxTargetShare(underloadedShare + shard.get().getId().getShare()),
                 scope.readNanos() + STATE_TRANSFER_TIMEOUT.toNanos()));
         startMoves();
         return;
@@ -119,18 +128,15 @@ public final class Balancer {
    * Returns the widest shard that moves at most half of the difference in shares, and fits the
    * target.
    */
-  private Optional<Shard> chooseShard(Member target, double ownShare, boolean severe) {
+  private Optional<Shard> chooseShard(List<Shard> movableShards, Member target, double ownShare) {
     double targetShare = mover.getProjectedShare(target);
-    return shards.listShards().stream()
-        .filter(
-            shard -> !shard.isBusy() && shard.getId().getShare() <= (ownShare - targetShare) / 2)
+    return movableShards.stream()
+        .filter(shard -> shard.getId().getShare() <= (ownShare - targetShare) / 2)
         .filter(shard ->
             shard.getHeapBytes() <= MemoryBudget.computeSpareBytes(target.getStatus())
                 || HandoffReceiver.justifiesEviction(
                     targetShare + shard.getId().getShare(), ownShare))
-        .filter(shard ->
-            !mover.wouldReturn(shard, target)
-                && (severe || !mover.hasMovedWithin(shard, SHARD_COOLDOWN)))
+        .filter(shard -> !mover.wouldReturn(shard, target))
         .min(
             Comparator.comparingInt((Shard shard) -> shard.getId().getDepth())
                 .thenComparingLong(Shard::getHeapBytes));

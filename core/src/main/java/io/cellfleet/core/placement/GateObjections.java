@@ -24,6 +24,9 @@ public final class GateObjections {
   private static final int MAX_PENDING_LOADS = 24;
   private static final Duration MAX_COMMIT_LAG = Duration.ofSeconds(1);
 
+  /** Every status carries the objections, so their size must not grow with the fleet's. */
+  private static final int MAX_NAMED_SUSPECTS = 3;
+
   private final TaskScope scope;
   private final NodeConfig config;
   private final OwnedShards shards;
@@ -57,8 +60,8 @@ public final class GateObjections {
 
   public List<String> listObjections() {
     List<String> objections = new ArrayList<>();
-    detector
-        .listSuspects()
+    detector.listSuspects().stream()
+        .limit(MAX_NAMED_SUSPECTS)
         .forEach(suspect ->
             objections.add("waits for incarnation " + suspect + " to answer or be recovered"));
     if (orphans.countOrphans() > 0) {

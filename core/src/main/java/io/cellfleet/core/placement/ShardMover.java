@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Starts handoffs, and accounts for those in flight, for both the drainer and the balancer. */
@@ -63,6 +64,16 @@ public final class ShardMover {
     return targets;
   }
 
+  /** Returns the targets that pass {@code filter}, in ascending order of projected share. */
+  List<Member> listTargetsByShare(Predicate<Member> filter) {
+    return listTargets().stream()
+        .filter(filter)
+        .map(target -> Map.entry(target, getProjectedShare(target)))
+        .sorted(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /**
    * Returns each node's share of all hashes in a balanced fleet of this node and the accepting
    * peers.
@@ -73,12 +84,12 @@ public final class ShardMover {
 
   /** Returns the share that {@code target} has once this node's moves in flight are complete. */
   double getProjectedShare(Member target) {
-    double knownShare =
-        routes.getShare(target.getIncarnation())
-            + targetsInFlight.entrySet().stream()
-                .filter(move -> move.getValue().equals(target))
-                .mapToDouble(move -> move.getKey().getId().getShare())
-                .sum();
+    double knownShare = routes.getShare(target.getIncarnation());
+    for (Map.Entry<Shard, Member> move : targetsInFlight.entrySet()) {
+      if (move.getValue().equals(target)) {
+        knownShare += move.getKey().getId().getShare();
+      }
+    }
     return Math.max(knownShare, reportedShares.getOrDefault(target, 0.0));
   }
 
