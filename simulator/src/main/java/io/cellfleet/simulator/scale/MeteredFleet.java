@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -78,6 +79,13 @@ final class MeteredFleet {
     List.copyOf(processes.subList(0, count)).forEach(this::endProcess);
   }
 
+  /**
+   * Crashes the node with the lowest incarnation, which is always elected to write a shared log.
+   */
+  void crashLogWriter() {
+    endProcess(Collections.min(processes, Comparator.comparing(MeteredProcess::getIncarnation)));
+  }
+
   void crashAndRestartAll() {
     for (MeteredProcess process : List.copyOf(processes)) {
       endProcess(process);
@@ -91,9 +99,17 @@ final class MeteredFleet {
     stopNextNode(/* restart= */ true);
   }
 
+  /**
+   * Stops {@code count} nodes: at once if that many may be unavailable, or else behind the gate.
+   */
   void removeNodes(int count) {
-    pendingStops.addAll(processes.reversed().subList(0, count));
-    stopNextNode(/* restart= */ false);
+    List<MeteredProcess> removed = processes.reversed().subList(0, count);
+    if (count <= options.maxUnavailable) {
+      removed.forEach(process -> stopProcess(process, /* restart= */ false));
+    } else {
+      pendingStops.addAll(removed);
+      stopNextNode(/* restart= */ false);
+    }
   }
 
   /** Stops the pending nodes, each after a check of the rollout gate. */

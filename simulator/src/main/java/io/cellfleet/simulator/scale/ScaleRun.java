@@ -73,7 +73,7 @@ final class ScaleRun {
       case FORM -> fleet.addNodes(options.nodeCount);
       case STEADY -> system.runFor(Duration.ofSeconds(options.steadySeconds));
       case DEPLOY -> fleet.startDeploy();
-      case CRASH_ONE -> fleet.crashNodes(1);
+      case CRASH_ONE -> fleet.crashLogWriter();
       case CRASH_THIRD -> fleet.crashNodes(nodeCount / 3);
       case CRASH_ALL -> fleet.crashAndRestartAll();
       case DOUBLE -> fleet.addNodes(nodeCount);
