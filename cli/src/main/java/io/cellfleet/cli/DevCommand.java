@@ -8,12 +8,13 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -43,13 +44,17 @@ final class DevCommand implements Callable<Integer> {
   @Option(
       names = "--app",
       paramLabel = "JAR",
-      description = "The cell types to load instead of the examples.")
-  private @Nullable Path appJar;
+      split = ",",
+      description = "The JARs of the application. Default: the example cell types.",
+      showDefaultValue = Visibility.NEVER)
+  private List<Path> applicationJars = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (appJar != null && !Files.exists(appJar)) {
-      throw new CommandException("--app %s does not exist".formatted(appJar));
+    for (Path jar : applicationJars) {
+      if (!Files.exists(jar)) {
+        throw new CommandException("--app %s does not exist".formatted(jar));
+      }
     }
     DevPorts ports = new DevPorts(basePort, nodeCount);
     ports.checkAvailability();
@@ -71,7 +76,7 @@ final class DevCommand implements Callable<Integer> {
     System.out.printf("Starting the fleet. Data: %s, logs: %s%n", dataDirectory, logDirectory);
     DevFleet fleet = new DevFleet(ports, dataDirectory.resolve("store"), logDirectory, stopSignal);
     try {
-      fleet.startNodes(appJar == null ? List.of() : List.of("--app=" + appJar));
+      fleet.startNodes(applicationJars.stream().map(jar -> "--app=" + jar).toList());
       if (!stopSignal.isDone()) {
         System.out.printf(
             "%n%s%n%nTry it:%n%s%nThe fleet is ready. Press Ctrl-C to stop it.%n",
@@ -91,10 +96,10 @@ final class DevCommand implements Callable<Integer> {
             ? "curl"
             : "curl -H \"Authorization: Bearer $CELLFLEET_API_TOKEN\"";
     String command =
-        appJar == null
+        applicationJars.isEmpty()
             ? "cart/alice/addItem -d '{\"sku\": \"tea\", \"quantity\": 2}'"
             : "TYPE/ID/COMMAND -d '{}'";
-    String query = appJar == null ? "cart/alice/listItems" : "TYPE/ID/QUERY";
+    String query = applicationJars.isEmpty() ? "cart/alice/listItems" : "TYPE/ID/QUERY";
     return "%s %s/v1/cells/%s\n%s %s/v1/cells/%s"
         .formatted(
             curl, ports.getCellUrl(0), command, curl, ports.getCellUrl(nodeCount - 1), query);
