@@ -32,7 +32,7 @@ separately.
 
 ## A hang after mass connection failures
 
-`LoadGenerator.close()` was once seen to wait forever. Pausing 100 mock nodes until the generator ran out of file descriptors
-did not reproduce that, so the cause is unknown. The wait now has a timeout, after which the remaining requests enter the history
-with an unknown outcome. One candidate is removed: an unchecked exception ended the history's writer thread, after which its
-full queue would block every event loop.
+`LoadGenerator.close()` could wait forever. It now has a timeout, after which the remaining requests enter the history with an
+unknown outcome and the run ends without a read-back. The cause is still unknown. Pausing 100 mock nodes until the generator ran
+out of file descriptors did not reproduce it. Killing three workerd nodes after a peak search did: 4 requests had not ended
+120 s later, which points to lost completions in `CellClient` or its connection pools.
