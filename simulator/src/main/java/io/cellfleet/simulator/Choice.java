@@ -12,9 +12,11 @@ enum Choice {
   SMALL_MEMORY,
   ONLY_CLOCK_RATE,
   ONLY_STORE_DATE,
+  ONLY_PEER_LOSS,
+  ONLY_STORE_DUPLICATE,
   ONLY_ZOMBIE,
 
-  // FaultInjector and ZombieFault
+  // FaultInjector
   LONG_FAULTS,
 
   // ZombieFault, before the fence
@@ -41,6 +43,7 @@ enum Choice {
   // OwnershipRaces
   STALLED_RECOVERY,
   RETURNED_SHARD,
+  WRITES_AFTER_RETURN,
   DELAYED_FORWARDS,
   ISOLATION_WITH_WRONG_CLOCK,
   SUCCESSIVE_DRAINS,
@@ -51,5 +54,6 @@ enum Choice {
   LOST_DELIVERY_REPLIES,
   DELAYED_DELIVERIES,
   FULL_RESTART,
+  NO_RESTART,
   PURGE_CHECK
 }

@@ -107,6 +107,11 @@ record OwnershipRaces(
     if (joiner.isReady()) {
       operator.terminateNode(joiner, 0, /* restart= */ false);
     }
+    if (world.random().isForced(Choice.WRITES_AFTER_RETURN)) {
+      // A command that was rejected can now succeed, when its delayed forward arrives.
+      clients.sendWriteBurst(owners.getFirst(), 0, 2 * Nanos.SECOND);
+      world.queue().runFor(15 * Nanos.SECOND);
+    }
     world.queue().runFor(world.random().nextLogUniform(Nanos.SECOND / 2, 10 * Nanos.SECOND));
     owners.forEach(owner -> crashProcess(owner, Nanos.SECOND));
     world.queue().runFor(10 * Nanos.SECOND);

@@ -1,9 +1,11 @@
 package io.cellfleet.simulator;
 
+import com.google.common.collect.ImmutableMap;
 import io.cellfleet.core.config.Tuning;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -30,6 +32,14 @@ record Scenario(
     long maxActionIntervalNanos,
     boolean soak) {
   static final int MAX_NODE_COUNT = 7;
+
+  private static final ImmutableMap<Choice, FaultKind> SINGLE_FAULTS =
+      ImmutableMap.of(
+          Choice.ONLY_CLOCK_RATE, FaultKind.CLOCK_RATE,
+          Choice.ONLY_STORE_DATE, FaultKind.STORE_DATE,
+          Choice.ONLY_PEER_LOSS, FaultKind.PEER_LOSS,
+          Choice.ONLY_STORE_DUPLICATE, FaultKind.STORE_DUPLICATE,
+          Choice.ONLY_ZOMBIE, FaultKind.ZOMBIE);
 
   /** The family of scenarios that seeds are drawn from. */
   enum Mode {
@@ -115,13 +125,12 @@ record Scenario(
   }
 
   private static Set<FaultKind> drawFaultKinds(Mode mode, SeededRandom random) {
-    if (random.isForced(Choice.ONLY_CLOCK_RATE)) {
-      return EnumSet.of(FaultKind.CLOCK_RATE);
+    for (Map.Entry<Choice, FaultKind> single : SINGLE_FAULTS.entrySet()) {
+      if (random.isForced(single.getKey())) {
+        return EnumSet.of(single.getValue());
+      }
     }
-    if (random.isForced(Choice.ONLY_STORE_DATE)) {
-      return EnumSet.of(FaultKind.STORE_DATE);
-    }
-    if (mode == Mode.FENCING || random.isForced(Choice.ONLY_ZOMBIE)) {
+    if (mode == Mode.FENCING) {
       return EnumSet.of(FaultKind.ZOMBIE);
     }
     if (mode == Mode.OWNERSHIP) {

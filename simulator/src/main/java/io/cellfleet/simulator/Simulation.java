@@ -135,7 +135,7 @@ final class Simulation {
     checkConvergence();
     clients.stopTraffic();
     clients.setAttemptListener(_ -> {});
-    if (random.drawChoice(Choice.FULL_RESTART, 0.5)) {
+    if (random.drawChoice(Choice.FULL_RESTART, 0.5) && !random.isForced(Choice.NO_RESTART)) {
       if (random.nextBoolean(0.3)) {
         stopEveryNode();
       }

@@ -1,38 +1,25 @@
 package io.cellfleet.simulator;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.StoreClock;
-import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.ownership.ShardId;
-import io.cellfleet.core.proto.OwnershipRecord;
-import io.cellfleet.core.proto.SplitState;
 import io.cellfleet.core.recovery.BucketReader;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
-import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
 import io.cellfleet.simulator.history.InvariantViolation;
 import io.cellfleet.simulator.messaging.ScriptCell;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads every {@link ScriptCell} with {@link BucketReader}, which no node can notice. */
 final class StoredCells {
-  private final EventQueue queue;
-  private final BucketReader reader;
-  private final Map<String, BucketReader.OwnerLog> logsByOwner =
-      new HashMap<>(Map.of("", BucketReader.OwnerLog.EMPTY));
-  private final Map<String, CellState> cells = new TreeMap<>();
-
-  private StoredCells(World world) {
-    queue = world.queue();
-    reader = createReader(world);
-  }
+  private StoredCells() {}
 
   /** Reads {@code bucket} on an event queue of its own, so the fleet's time does not advance. */
   static Map<String, CellState> readCells(Bucket bucket) {
@@ -45,33 +32,18 @@ final class StoredCells {
             bucket,
             new FaultScope(queue, null),
             Nanos.MILLISECOND);
-    var stored = new StoredCells(world);
-    stored.addShard(ShardId.ROOT);
-    return stored.cells;
-  }
-
-  private void addShard(ShardId shard) {
-    OwnershipRecord record = queue.runUntilDone(reader.readRecord(shard));
-    if (record.getSplitState() == SplitState.SPLIT_PENDING) {
-      record.getChildrenList().forEach(this::addLeaf);
-    } else if (OwnershipStore.isSplit(record)) {
-      shard.getChildren().forEach(this::addShard);
-    } else {
-      addLeaf(record);
+    BucketReader reader = createReader(world);
+    Map<String, CellState> cells = new TreeMap<>();
+    long endHash = ShardId.ROOT.getEndHash();
+    long hash = 0;
+    while (hash < endHash) {
+      BucketReader.StoredShard shard =
+          queue.runUntilDone(reader.readShard(ShardId.ROOT, Range.closedOpen(hash, endHash)));
+      Maps.filterKeys(shard.cells(), cell -> cell.type().equals(ScriptCell.TYPE))
+          .forEach((cell, state) -> cells.put(cell.id(), state));
+      hash = ShardId.of(shard.record()).getEndHash();
     }
-  }
-
-  private void addLeaf(OwnershipRecord record) {
-    BucketReader.OwnerLog log =
-        logsByOwner.computeIfAbsent(
-            record.getOwner(),
-            owner -> queue.runUntilDone(reader.readLease(owner).thenCompose(reader::readOwnerLog)));
-    Map<CellId, CellState> states =
-        queue.runUntilDone(
-            reader.readCells(
-                BucketReader.getContent(record, log), ShardId.of(record).getHashRange()));
-    Maps.filterKeys(states, cell -> cell.type().equals(ScriptCell.TYPE))
-        .forEach((cell, state) -> cells.put(cell.id(), state));
+    return cells;
   }
 
   private static BucketReader createReader(World world) {

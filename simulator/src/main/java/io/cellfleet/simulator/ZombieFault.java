@@ -35,7 +35,9 @@ import java.util.function.Predicate;
  */
 final class ZombieFault {
   private static final long FENCE_TIMEOUT_NANOS = 6 * Nanos.SECOND;
-  private static final long MAX_DURATION_NANOS = 30 * Nanos.SECOND;
+
+  /** Long enough to truncate a log, and too short for a slow clock to let the lease lapse. */
+  private static final long TRUNCATION_NANOS = 15 * Nanos.SECOND;
 
   private final World world;
   private final SeededRandom random;
@@ -73,9 +75,9 @@ final class ZombieFault {
     leaseKey = "leases/" + incarnation;
     durationNanos =
         random.applyFocus(
-            Choice.LONG_FAULTS,
-            MAX_DURATION_NANOS,
-            random.nextLogUniform(6 * Nanos.SECOND, MAX_DURATION_NANOS));
+            Choice.TRUNCATED_LOG,
+            TRUNCATION_NANOS,
+            random.nextLogUniform(6 * Nanos.SECOND, 30 * Nanos.SECOND));
     messages = new MessageFaults(schedule, durationNanos, 1);
   }
 
@@ -272,7 +274,7 @@ final class ZombieFault {
           "reads of seals",
           request -> request instanceof StoreRequest.Get read && read.key().startsWith("logs/"));
     }
-    if (random.nextBoolean()) {
+    if (random.nextBoolean() && !random.isForced(Choice.IDLE_ZOMBIE)) {
       clients.sendWriteBurst(zombie, random.nextLong(durationNanos), Nanos.SECOND);
     }
     clients.sendOperations(zombie, Operation.Kind.QUERY, durationNanos);

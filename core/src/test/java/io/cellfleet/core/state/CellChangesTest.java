@@ -88,7 +88,7 @@ class CellChangesTest {
             CELL, command, new ExecutionResult.Returned(ByteString.EMPTY, Map.of()), 0);
     changes.add(
         change.toBuilder()
-            .setData(ByteString.copyFrom(SortedRun.encode(mutations)))
+            .setData(TableModel.encodeRun(mutations))
             .setWakeupDateSeconds(mutations.size())
             .build());
     state = state.applyChange(changes.getLast());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.testing.TestBytes;
 import java.util.HashMap;
@@ -81,7 +82,15 @@ final class TableModel {
   }
 
   static Table applyMutations(Table table, Map<ByteString, Optional<ByteString>> mutations) {
-    return table.applyRun(ByteString.copyFrom(SortedRun.encode(mutations)));
+    return table.applyRun(encodeRun(mutations));
+  }
+
+  /** Returns a view into a larger array, as a parser that does not copy yields it. */
+  static ByteString encodeRun(Map<ByteString, Optional<ByteString>> mutations) {
+    byte[] run = SortedRun.encode(mutations);
+    byte[] padding = new byte[mutations.size() % 3];
+    return ByteString.copyFrom(Bytes.concat(padding, run, padding))
+        .substring(padding.length, padding.length + run.length);
   }
 
   void assertReadsMatch(UnaryOperator<ByteString> readKey, Scan scan) {
