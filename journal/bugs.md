@@ -44,7 +44,7 @@ they were written after the code.
 | Condition | Effect |
 | --- | --- |
 | A shared log's segment is damaged while the writer and its clients have all crashed | All cells of those clients fail with an error that names the object. No command accepts the loss. |
-| 10 of 100,500 simulated seeds at `6e60f02` | Seven returned service after more than 10 s (`mixed` 2572, 8100, 44038, 57336 and one more; `fencing` and `ownership` 15764). One node did not stop within 40 s (`mixed` 33759). `corruption` 599 counts a deleted record as naming a drained node, probably a fault of the check. `mixed` 12330 applied a command twice, after a racing clock and a wrong store date within one deduplication window; that one is fixed, as expiry now counts only intervals in which both clocks advanced. |
+| 10 of 100,500 simulated seeds at `6e60f02` | Seven returned service after more than 10 s (`mixed` 2572, 8100, 44038, 57336 and one more; `fencing` and `ownership` 15764). One node did not stop within 40 s (`mixed` 33759). `corruption` 599 counted a deleted record as naming a drained node, a fault of the check that is fixed. `mixed` 12330 applied a command twice, after a racing clock and a wrong store date within one deduplication window; that one is fixed, as expiry now counts only intervals in which both clocks advanced. |
 | Deploys follow each other within minutes, and one node is never restarted | Balancing stays paused, and that node collects most shards. |
 | Nodes are out of CPU and memory at once | Requests that wait for loads fill the load shedder's limit, so others are refused, and some answers take just over 10 s. |
 | A lease is damaged | The logs of retired log writers are no longer deleted. |

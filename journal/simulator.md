@@ -79,6 +79,36 @@ One rule is redundant as built. The owner's grant of 1.6 s is implied by the che
 live, because the time to live of 3 s is shorter than a recovery's wait of 3.2 s. The grant adds only
 a margin for clock drift, so `skip-own-grant` removes both checks.
 
+## Mutations that do not depend on a seed
+
+Every change to the core changes every trace, so a mutation that one seed in hundreds detects is slow
+to find and can escape. A definition can now force the draws that its rule depends on. Without a
+focus, six seeds each of four modes kept their trace hashes. Detections while tuning:
+
+| Mutation | First focus | Final focus | What was wrong |
+| --- | --- | --- | --- |
+| `wait-for-grant-without-clock` | 0 of 120 | 3 of 7 | It needs a wrong date, not a racing clock. |
+| `ignore-generation-filter` | 0 of 120 | 3 of 5 | Among five nodes a drained shard rarely returns to its owner. |
+| `run-under-any-generation` | 0 of 120 | 2 of 60 | Two nodes were not enough (0 of 60). Writes must also turn the rejection into a success. |
+| `expire-key-without-date` | 0 of 120 | 2 of 60 | The clock must race for long enough. |
+| `send-before-commit` | 0 of 120, without a focus | 3 of 3 | The sender's commits must stall while the receiver's succeed. |
+| `ignore-raised-floor` | 1 of 120 | 1 of 60 | Still the rarest; an idle zombie and a fixed duration gained little. |
+
+## Alarms, messages and deletion
+
+Of the first 200 `messaging` seeds, none lost, repeated or reordered a message, and 15 failed:
+
+| Failure | Seeds | Cause | Outcome |
+| --- | --- | --- | --- |
+| An alarm is hours late | 3 | After a suspended host or a `Date` that was behind, the cells' clock caught up by only 1 to 2 s per second. | Fixed |
+| An alarm fires early | 6 | A process started while the `Date` was ahead. | A stated limit |
+| Deleted bytes stay in a log | 2 | An idle log keeps its last segment. | Fixed |
+| Deleted bytes return | 3 | A delayed PUT landed after its key's deletion. | Fixed |
+| Deleted bytes stay in a leaked layer | 1 | The sweep took 20 s per shard. | Fixed |
+
+Later seeds showed that a `Date` that is ahead delays erasure by as much, now a stated limit too, and
+that a stopped shared log kept its last segment while its writer lived.
+
 ## What it found in the core
 
 No seed of the unmodified core has lost a write, applied one twice or served a stale read. These
@@ -99,7 +129,10 @@ empty when the drain completes and gives up a later shard within 40 s.
 That was too weak. A drained node was stopped within 10 s, and stopping restarted the timer, so the
 second clause practically could not fail. It also excused any late shard, even one that the node
 claimed itself, and it trusted the node's report. `DrainDeadline` now reads the ownership records,
-excuses only a peer's write after a fault, and gives the drain and the stop 40 s together.
+excuses only a peer's write after a fault, and gives the drain and the stop 40 s together. It
+ignores a record that corruption has destroyed. In `corruption` seed 599 at `6e60f02`, a handoff's
+record was deleted 25 ms after it was written and its source crashed, so the target could neither
+learn of it nor release it.
 
 ## Speed
 
