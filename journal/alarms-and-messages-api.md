@@ -57,3 +57,5 @@ clients for the table. Outcomes were polled every 5 ms.
 A second run made 1,901 checkouts and 1,901 scheduled transfers during an upgrade, a SIGKILL and a rollback, and ended with a
 SIGKILL of all nodes. Every order ended, stock was conserved and the receiver got exactly 1,901 cents. A field and an alarm
 argument that only the new version knew were intact after the next upgrade.
+
+On an idle `dev` fleet, a marker in a deleted cart was in no file of the store 101 s after the deletion.
