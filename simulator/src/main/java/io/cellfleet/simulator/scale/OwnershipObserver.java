@@ -66,6 +66,6 @@ final class OwnershipObserver {
   }
 
   boolean areAllOwnersAmong(List<String> incarnations) {
-    return new HashSet<>(incarnations).containsAll(owners.values());
+    return !owners.isEmpty() && new HashSet<>(incarnations).containsAll(owners.values());
   }
 }

@@ -1,8 +1,10 @@
 package io.cellfleet.simulator.scale;
 
 import io.cellfleet.core.bucket.Frames;
+import io.cellfleet.core.ownership.ShardId;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
+import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.Segment;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
@@ -43,6 +45,12 @@ final class ThrottledStore {
 
   /** Adds the retired leases of {@code incarnationCount} incarnations, and a seal for each. */
   void addRetiredIncarnations(int incarnationCount) {
+    if (incarnationCount > 0) {
+      // Leases without a root record would count as damage.
+      String key = "shards/" + ShardId.ROOT;
+      var root = OwnershipRecord.newBuilder().setShard(ShardId.ROOT.bits()).setGeneration(1);
+      bucket.applyRequest(new StoreRequest.Create(key, Frames.encode(key, root.build())));
+    }
     for (int index = 0; index < incarnationCount; index++) {
       String incarnation = HexFormat.of().toHexDigits(random.nextLong());
       String leaseKey = "leases/" + incarnation;

@@ -6,9 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 class ScaleRunTest {
+  @BeforeAll
+  static void captureCoreLog() {
+    new LogSummary().captureLog();
+  }
+
   @Test
   void keepsRequestsPerNodeFlatWhenTheFleetIsSixTimesLarger() {
     Measurements small = runAfterFormation(20, ScaleRun.Phase.STEADY);
