@@ -20,11 +20,12 @@ deterministic because no message is faster than that. A simulated second of 600 
 | 60 | 80 | 994 (859, 60) | 143 | 165 | 48 / 86 / 104 |
 | 60, after a year of daily deploys | 80 | 1,005 (870, 60) | 143 | 165 | 48 / 87 / 107 |
 | 600 | 80 | 2,645 (1,989, 600) | 1,343 | 178 | 65 / 117 / 135 |
+| 1,000 | 40 | 3,083 (1,990, 999) | 2,264 | 100 | 76 / 138 / 155 |
 | 200 | 10 | 879 (640, 198) | 450 | 26 | 64 / 120 / 135 |
 | 600 | 10 | 2,238 (1,580, 600) | 1,345 | 27 | 67 / 126 / 144 |
 
-The runs of 200 and 600 nodes ended before a checkpoint was due. At 600 nodes, 8,192 shards with two writes every 150 s add
-about 110 writes/s. After formation a node's heap is 0.35 MB at 60 nodes, 1.0 MB at 200 and 1.7 MB at 600. Every node calls
+The runs above 60 nodes ended before a checkpoint was due. At 600 nodes, 8,192 shards with two writes every 150 s add
+about 110 writes/s. After formation a node's heap is 0.35 MB at 60 nodes, 1.7 MB at 600 and 2.9 MB at 1,000. Every node calls
 every peer, so connections per node grow linearly.
 
 ## Changes of the fleet
