@@ -48,6 +48,21 @@ class OperatorCommandsIT {
   }
 
   @Test
+  void rolloutStopsWhenNewVersionRaisesErrorRate() throws IOException {
+    startFleet(3);
+
+    var rollout =
+        CompletableFuture.supplyAsync(
+            () -> runRollout("faulty", nodeId -> fleet.restartNode(nodeId, "faulty")));
+    for (int index = 0; !rollout.isDone(); index++) {
+      fleet.addNote("c" + index, "text");
+    }
+
+    assertThat(rollout.join().stderr()).containsPattern("stopped: n[12] has an error rate of");
+    assertThat(fleet.runCommand("status").stdout()).containsIgnoringWhitespaces("n0 ready v1");
+  }
+
+  @Test
   void inspectFindsEveryAcknowledgedWriteOfRunningAndCrashedFleetAndWritesNothing()
       throws Exception {
     startFleet(2);

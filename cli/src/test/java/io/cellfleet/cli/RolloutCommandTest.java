@@ -119,6 +119,16 @@ class RolloutCommandTest {
     assertThat(result.parseJson().get("remaining")).hasSize(3);
   }
 
+  @Test
+  void waitsForStartingNodeThatReportsNoVersionYet() {
+    List<String> command =
+        server.createRestartCommand(
+            nodeId -> nodes.put(nodeId, createNode(nodeId, "starting", "")));
+
+    assertThat(runRollout(command, "--ready-timeout=4s").stderr())
+        .contains("its state is starting");
+  }
+
   private void startNode(String nodeId, String version) {
     nodes.put(nodeId, createNode(nodeId, "ready", version));
   }

@@ -164,10 +164,10 @@ final class CellScanner {
       OwnershipRecord record, ShardContent content, Range<Long> range) {
     try {
       return connection.callReader(reader -> reader.readCells(content, range));
-    } catch (IllegalStateException versionGap) {
+    } catch (IllegalStateException | IllegalArgumentException failure) {
       throw new CorruptObjectException(
           BucketReader.getRecordKey(ShardId.of(record)),
-          "is inconsistent: " + versionGap.getMessage());
+          "is inconsistent: " + failure.getMessage());
     }
   }
 

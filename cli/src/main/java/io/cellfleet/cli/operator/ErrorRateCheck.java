@@ -36,10 +36,6 @@ final class ErrorRateCheck {
             .orElse(0.0);
   }
 
-  static boolean isSupported(FleetView fleet) {
-    return fleet.nodes().stream().anyMatch(node -> node.counters().containsKey("owner_responses"));
-  }
-
   /** Describes the worst node if its rate between {@code start} and {@code end} is too high. */
   Optional<String> findViolation(FleetView start, FleetView end) {
     return findWorstSample(start, end, node -> node.appVersion().equals(version))

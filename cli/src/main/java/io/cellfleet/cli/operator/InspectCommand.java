@@ -129,7 +129,7 @@ public final class InspectCommand implements Runnable {
         .filter(this::matchesFilters)
         .limit(maxCount - printedCount)
         .forEach(this::printRow);
-    return printedCount < maxCount;
+    return printedCount < maxCount && !output.isClosed();
   }
 
   private boolean matchesFilters(CellSummary cell) {

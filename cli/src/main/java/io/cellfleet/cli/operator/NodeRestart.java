@@ -90,13 +90,14 @@ final class NodeRestart {
         .anyMatch(initial -> initial.incarnation().equals(node.incarnation()))) {
       return checkTimeout("its previous incarnation is still " + node.state());
     }
+    // A node reports no version until its first lease is written.
+    if (!node.isReady()) {
+      return checkTimeout("its state is " + node.state());
+    }
     if (!node.appVersion().equals(settings.version())) {
       return createFailure(
           "%s runs version '%s', expected '%s'"
               .formatted(nodeId, node.appVersion(), settings.version()));
-    }
-    if (!node.isReady()) {
-      return checkTimeout("its state is " + node.state());
     }
     if (readyTime == null) {
       readyTime = stopwatch.elapsed();

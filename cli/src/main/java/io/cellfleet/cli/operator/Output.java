@@ -35,6 +35,11 @@ final class Output {
     (json ? command.commandLine().getErr() : command.commandLine().getOut()).println(text);
   }
 
+  /** Returns whether stdout's reader has exited, as {@code head} does. */
+  boolean isClosed() {
+    return System.out.checkError();
+  }
+
   boolean isJson() {
     return json;
   }

@@ -57,6 +57,7 @@ final class Rollout {
   private final List<String> skipped = new ArrayList<>();
   private final List<String> failed = new ArrayList<>();
   private final List<String> stopReasons = new ArrayList<>();
+  private final FleetView initialFleet;
   private FleetView fleet;
 
   /** Why {@link #fleet} is outdated, or null if it is current. */
@@ -66,15 +67,12 @@ final class Rollout {
     this.settings = settings;
     this.client = client;
     this.progressHandler = progressHandler;
-    this.fleet = client.getFleet();
+    this.initialFleet = client.getFleet();
+    this.fleet = initialFleet;
   }
 
   Result run() {
     planRestarts();
-    if (!ErrorRateCheck.isSupported(fleet)) {
-      printProgress("warning: no node reports owner_responses, so error rates are not checked");
-    }
-    FleetView initialFleet = fleet;
     Uninterruptibles.sleepUninterruptibly(settings.observationPeriod());
     fleet = client.getFleet();
     var errorRates =
@@ -120,9 +118,14 @@ final class Rollout {
         .isPresent();
   }
 
-  /** Restarting a node that is stopped or drained takes nothing from the fleet. */
+  /**
+   * Restarting a node that is stopped or drained takes nothing from the fleet. One that was in
+   * service at the start may only be rejoining.
+   */
   private boolean isInService(String nodeId) {
-    return fleet.findNode(nodeId).filter(node -> !node.state().equals("drained")).isPresent();
+    return Stream.of(initialFleet, fleet)
+        .flatMap(view -> view.findNode(nodeId).stream())
+        .anyMatch(node -> !node.state().equals("drained"));
   }
 
   private boolean hasNextRestart() {
