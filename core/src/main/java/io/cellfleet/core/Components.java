@@ -86,6 +86,7 @@ final class Components {
     void endIncarnation(String reason);
   }
 
+  final Lease initialLease;
   final PeerAddress address;
   final LeaseStore leases;
 
@@ -131,7 +132,7 @@ final class Components {
       StoreClock clock,
       Counters counters,
       Lifecycle lifecycle) {
-    Lease initialLease = buildInitialLease(config, scope, clock);
+    initialLease = buildInitialLease(config, scope, clock);
     String incarnation = initialLease.getIncarnation();
     BooleanSupplier isReady = () -> lifecycle.getState() == NodeState.READY;
     address = Member.toAddress(initialLease);

@@ -80,8 +80,7 @@ final class Reporter {
 
   NodeDescription describeNode() {
     NodeReport report = buildReport();
-    return describeLease(components.lease.getPublishedLease())
-        .setNodeId(report.nodeId())
+    return describeLease(components.initialLease)
         .setState(report.state())
         .setOwnedShardCount(report.ownedShards().size())
         .setResidentCellCount(report.residentCellCount())

@@ -2,6 +2,7 @@ package io.cellfleet.core.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.DeletionQueue;
 import io.cellfleet.core.bucket.Priority;
@@ -33,6 +34,12 @@ import java.util.function.LongSupplier;
 public final class RollUpWriter {
   private static final Duration INTERVAL = Duration.ofSeconds(2);
 
+  /**
+   * When a log's writer fails with its clients, each recovery reads that log back to the last
+   * roll-up.
+   */
+  private static final Duration MAX_INTERVAL = Duration.ofSeconds(4);
+
   private final TaskScope scope;
   private final LayerStore layers;
   private final LeaseKeeper lease;
@@ -57,7 +64,8 @@ public final class RollUpWriter {
     this.lease = lease;
     this.deletions = deletions;
     this.firstUncheckpointedSequence = firstUncheckpointedSequence;
-    scope.repeatSequentially(() -> membership.scaleInterval(INTERVAL), this::writeRollUp);
+    scope.repeatSequentially(
+        () -> Comparators.min(membership.scaleInterval(INTERVAL), MAX_INTERVAL), this::writeRollUp);
   }
 
   /**

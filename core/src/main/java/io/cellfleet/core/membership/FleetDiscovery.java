@@ -6,7 +6,6 @@ import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.proto.LeaseList;
 import io.cellfleet.core.proto.LeaseQuery;
-import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.PeerResponse;
 import java.time.Duration;
@@ -41,10 +40,7 @@ public final class FleetDiscovery {
     return runRound(selectUnknown(shuffled), FIRST_READ_COUNT);
   }
 
-  /**
-   * Answers a joining peer. A fenced or recovered lease is omitted, since its summary would lack
-   * the records.
-   */
+  /** Answers a joining peer. A recovery reads the roll-ups from the lease in the bucket. */
   public LeaseList findLeases(LeaseQuery query) {
     LeaseList.Builder found = LeaseList.newBuilder();
     for (String incarnation : query.getIncarnationsList()) {
@@ -54,7 +50,7 @@ public final class FleetDiscovery {
       }
       membership
           .findEndedLease(incarnation)
-          .filter(lease -> lease.getState() == LeaseState.RETIRED)
+          .map(lease -> lease.toBuilder().clearSecret().clearRollUps().build())
           .ifPresent(found::addLeases);
     }
     return found.build();

@@ -165,11 +165,18 @@ public final class Membership {
    * to the rank, so normally one node does it, and no node's failure prevents it.
    */
   public int computeRank(long key, Predicate<Member> filter) {
+    return computeRank(key, filter, Integer.MAX_VALUE);
+  }
+
+  /** Returns the smaller of the rank and {@code limit}. A low limit makes this much cheaper. */
+  public int computeRank(long key, Predicate<Member> filter, int limit) {
     long ownScore = computeScore(key, ownIncarnation);
     int rank = 0;
     for (Member member : members.values()) {
-      if (filter.test(member) && computeScore(key, member.getIncarnation()) > ownScore) {
-        rank++;
+      if (filter.test(member)
+          && computeScore(key, member.getIncarnation()) > ownScore
+          && ++rank == limit) {
+        break;
       }
     }
     return rank;

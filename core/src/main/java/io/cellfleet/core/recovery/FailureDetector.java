@@ -52,6 +52,9 @@ public final class FailureDetector {
   /** With more suspects than this, later ranks poll proportionally less often. */
   private static final int MAX_FULL_RATE_WATCHES = 4;
 
+  /** The same bound for the second rank, which stands in if the first has failed too. */
+  private static final int MAX_SECOND_RANK_WATCHES = 32;
+
   /** Ranks above this one are unlikely to be needed, and check less often whether they are. */
   private static final int MAX_RANK_FACTOR = 8;
 
@@ -185,7 +188,7 @@ public final class FailureDetector {
     int turn = watch.knownDead ? 1 : getTurn(watch);
     long pollFactor =
         turn <= 2
-            ? 0
+            ? (turn - 1L) * (watches.size() / MAX_SECOND_RANK_WATCHES)
             : Math.min(MAX_POLL_FACTOR, turn)
                 * Math.max(1L, watches.size() / MAX_FULL_RATE_WATCHES);
     CompletableFuture<Void> poll =

@@ -42,6 +42,9 @@ public final class OrphanScanner implements RouteRepair {
   private static final Duration SCAN_INTERVAL = Duration.ofMillis(250);
   private static final Duration CLAIM_TURN = Duration.ofMillis(1_200);
 
+  /** Each turn costs a read per orphan, so turns get longer with more orphans than this. */
+  private static final int ORPHANS_PER_TURN = 256;
+
   /** A shard with a waiting request is resolved after at most this many turns. */
   private static final int MAX_REQUESTED_TURNS = 3;
 
@@ -74,6 +77,7 @@ public final class OrphanScanner implements RouteRepair {
   private final CoalescingTask scanTask;
   private final Map<Route, Orphan> orphans = new LinkedHashMap<>();
   private final Set<ShardId> resolvingShards = new HashSet<>();
+  private long orphanCount;
 
   public OrphanScanner(
       TaskScope scope,
@@ -101,7 +105,7 @@ public final class OrphanScanner implements RouteRepair {
 
   /** Returns the number of shards that have no owner yet, unrecoverable ones aside. */
   public long countOrphans() {
-    return orphans.values().stream().filter(orphan -> orphan.failure == null).count();
+    return orphanCount;
   }
 
   /**
@@ -153,6 +157,7 @@ public final class OrphanScanner implements RouteRepair {
                 .toList();
     orphans.keySet().retainAll(new HashSet<>(orphaned));
     orphaned.forEach(route -> orphans.computeIfAbsent(route, _ -> new Orphan(scope.readNanos())));
+    orphanCount = orphans.values().stream().filter(orphan -> orphan.failure == null).count();
     orphans.entrySet().stream()
         .sorted(Comparator.comparing(entry -> !entry.getValue().requested))
         .toList()
@@ -193,14 +198,7 @@ public final class OrphanScanner implements RouteRepair {
             orphan.attemptNanos, orphan.failure == null ? RETRY_INTERVAL : DAMAGE_RETRY_INTERVAL)) {
       return;
     }
-    int rank =
-        isOwnedButNotServed(route)
-            ? 0
-            : membership.computeRank(shard.bits(), Member::isAcceptingShards);
-    int turns = orphan.requested ? Math.min(rank, MAX_REQUESTED_TURNS) : rank;
-    if (rank > 0
-        && (resolvingShards.size() >= MAX_CONCURRENT_FALLBACKS
-            || !scope.hasElapsed(orphan.sinceNanos, CLAIM_TURN.multipliedBy(turns)))) {
+    if (!isOwnedButNotServed(route) && !hasReachedTurn(shard, orphan)) {
       return;
     }
     resolvingShards.add(shard);
@@ -216,6 +214,16 @@ public final class OrphanScanner implements RouteRepair {
               resolvingShards.remove(shard);
               scanTask.requestRun();
             }));
+  }
+
+  private boolean hasReachedTurn(ShardId shard, Orphan orphan) {
+    long turnNanos = CLAIM_TURN.toNanos() * Math.max(1, orphanCount / ORPHANS_PER_TURN);
+    int turn =
+        resolvingShards.size() >= MAX_CONCURRENT_FALLBACKS
+            ? 0
+            : (int) ((scope.readNanos() - orphan.sinceNanos) / turnNanos);
+    return (orphan.requested && turn >= MAX_REQUESTED_TURNS)
+        || membership.computeRank(shard.bits(), Member::isAcceptingShards, turn + 1) <= turn;
   }
 
   /**

@@ -35,7 +35,7 @@ import java.util.stream.Stream;
  */
 public final class WakeupRunner {
   private static final int MAX_ALARMS = 1_024;
-  private static final int MAX_MESSAGES_PER_RECEIVER = 64;
+  private static final int MAX_MESSAGES_PER_RECEIVER = 1_024;
 
   /** Bounds the commands in flight for all cells. Each counts as its argument plus an overhead. */
   private static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
