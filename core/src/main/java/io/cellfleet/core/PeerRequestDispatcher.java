@@ -3,11 +3,12 @@ package io.cellfleet.core;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.CodedInputStream;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.PeerResponse;
 import io.cellfleet.core.proto.RecordBlock;
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -120,10 +121,13 @@ final class PeerRequestDispatcher {
     };
   }
 
+  /** The result shares {@code bytes}, so the event loop does not copy the state in a handoff. */
   private static PeerRequest parseRequest(ByteString bytes) {
+    CodedInputStream input = bytes.newCodedInput();
+    input.enableAliasing(true);
     try {
-      return PeerRequest.parseFrom(bytes);
-    } catch (InvalidProtocolBufferException _) {
+      return PeerRequest.parseFrom(input);
+    } catch (IOException _) {
       return PeerRequest.getDefaultInstance();
     }
   }
