@@ -50,7 +50,7 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--warm-up",
       paramLabel = "DURATION",
-      defaultValue = "1.5s",
+      defaultValue = "2s",
       description =
           "How long to run sample requests on temporary state before joining. 0 disables the warm-up.")
   Duration warmUpDuration;
