@@ -56,6 +56,11 @@
       <artifactId>netty-pkitesting</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>tools.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-yaml</artifactId>
+      <scope>test</scope>
+    </dependency>
     <!-- Orders the build: the integration tests start nodes that load this jar. -->
     <dependency>
       <groupId>io.cellfleet</groupId>

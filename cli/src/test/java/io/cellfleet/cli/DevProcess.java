@@ -25,11 +25,17 @@ final class DevProcess implements AutoCloseable {
   private final Map<String, ProcessHandle> children = new HashMap<>();
 
   DevProcess(Path workingDirectory, DevPorts ports, String... extraArguments) throws IOException {
+    this(
+        Path.of(System.getProperty("cellfleet.launcher")), workingDirectory, ports, extraArguments);
+  }
+
+  DevProcess(Path launcher, Path workingDirectory, DevPorts ports, String... extraArguments)
+      throws IOException {
     outputFile = Files.createTempFile(workingDirectory, "dev", ".log");
     List<String> command =
         new ArrayList<>(
             List.of(
-                System.getProperty("cellfleet.launcher"),
+                launcher.toString(),
                 "dev",
                 "--port=" + ports.basePort(),
                 "--nodes=" + ports.nodeCount()));
