@@ -26,3 +26,16 @@ Four nodes and the client on eight cores of a shared machine; the table is in `d
 
 Routing gains about 0.1 ms, one loopback hop. Its effect on p99, and on results of 1 MiB, is within the noise. It has not been
 measured across a real network.
+
+On the same cores, `bench --nodes 4 --cells 1000 --size-scale 0.05 --rate 2000 --scenario warmup:8s,steady:8s`, alternately without
+and with `--route-to-owner`. The nodes are less than a minute old. Four earlier runs that included a deploy were ended by a 75 s
+limit on the command, and gave no figures.
+
+| Entry node | Write p50 / p99, ms | Read p50 / p99, ms | Node CPU per request, us |
+| --- | --- | --- | --- |
+| Random | 55.3 / 99.3 | 2.1 / 21.5 | 2022 |
+| Owner | 53.8 / 104.2 | 1.4 / 28.1 | 1780 |
+| Random | 55.4 / 103.2 | 2.3 / 34.1 | 2218 |
+| Owner | 56.4 / 97.9 | 1.5 / 10.4 | 1802 |
+| Random | 55.5 / 126.0 | 2.0 / 51.2 | 2009 |
+| Owner | 55.5 / 104.5 | 1.8 / 34.7 | 2059 |

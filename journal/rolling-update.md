@@ -17,3 +17,4 @@ pod always qualifies. The cost is that an update within a minute of a cold start
 
 The first version of `RollingUpdateIT` started each new process after the previous SIGTERM. A drain of so little state is over
 before a JVM has started, so its assertion did not depend on the gate. The test now has the next node join first.
+With the gate check removed from the probe, it fails: the terminating pod still owns 24 shards.
