@@ -72,10 +72,7 @@ class ZombieScenarios extends FleetScenario {
     runFault(
         role,
         () -> {
-          // A node treats a forward step as a pause, and closes its connections.
-          history.recordEvent(EventType.PAUSED, zombie.getNodeId());
           clock.setWallClockOffset(Duration.ofHours(offsetHours));
-          history.recordEvent(EventType.RESUMED, zombie.getNodeId());
           expectService("the clock step", faultStartUs, fleet.getNodes());
           Thread.sleep(Duration.ofSeconds(10));
           expectFenced(false);

@@ -44,6 +44,7 @@ import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.placement.Balancer;
 import io.cellfleet.core.placement.Drainer;
 import io.cellfleet.core.placement.GateObjections;
+import io.cellfleet.core.placement.HotShardOffloader;
 import io.cellfleet.core.placement.RolloutGate;
 import io.cellfleet.core.placement.ShardMover;
 import io.cellfleet.core.proto.Lease;
@@ -130,6 +131,7 @@ final class Components {
       NodeEnvironment environment,
       TaskScope scope,
       StoreClock clock,
+      CellClock cellClock,
       Counters counters,
       Lifecycle lifecycle) {
     initialLease = buildInitialLease(config, scope, clock);
@@ -236,7 +238,7 @@ final class Components {
             rollUps,
             horizon);
     evictor = new CellEvictor(scope, shards, memory, horizon, runner::isBusy, counters);
-    var cellClock = new CellClock(scope, clock);
+
     router =
         new Router(
             scope,
@@ -282,6 +284,12 @@ final class Components {
                   mover,
                   () -> isReady.getAsBoolean() && orphans.countOrphans() == 0)
               .startBalancing();
+          new HotShardOffloader(
+                  scope,
+                  shards,
+                  mover,
+                  () -> isReady.getAsBoolean() && Member.isCold(initialLease, clock))
+              .startOffloading();
           new LayerSweeper(bucket, shards, deletions).startSweeping(scope, membership);
           new WakeupScheduler(
                   scope,

@@ -19,6 +19,7 @@ import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerAddress;
+import io.cellfleet.core.state.CellClock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,7 @@ public final class FleetNode implements Node {
   private final NodeEnvironment environment;
   private final TaskScope scope;
   private final StoreClock clock = new StoreClock();
+  private final CellClock cellClock;
   private final Counters counters = new Counters();
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -59,6 +61,7 @@ public final class FleetNode implements Node {
     this.config = config;
     this.environment = environment;
     this.scope = new TaskScope(environment, environment.invariantViolationHandler());
+    this.cellClock = new CellClock(scope, clock);
   }
 
   @Override
@@ -174,7 +177,9 @@ public final class FleetNode implements Node {
   }
 
   private void startIncarnation(@Nullable String predecessor) {
-    var next = new Incarnation(config, environment, clock, counters, this::handleIncarnationEnd);
+    var next =
+        new Incarnation(
+            config, environment, clock, cellClock, counters, this::handleIncarnationEnd);
     incarnation = next;
     counters.increment(Counters.Event.INCARNATIONS_STARTED);
     if (drainRequested) {

@@ -10,6 +10,7 @@ import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.NodeStatus;
 import io.cellfleet.core.spi.NodeEnvironment;
+import io.cellfleet.core.state.CellClock;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ final class Incarnation implements Components.Lifecycle {
       NodeConfig config,
       NodeEnvironment environment,
       StoreClock clock,
+      CellClock cellClock,
       Counters counters,
       Runnable endHandler) {
     this.config = config;
@@ -55,7 +57,7 @@ final class Incarnation implements Components.Lifecycle {
               environment.invariantViolationHandler().accept(failure);
               endIncarnation("of an unexpected " + failure);
             });
-    this.components = new Components(config, environment, scope, clock, counters, this);
+    this.components = new Components(config, environment, scope, clock, cellClock, counters, this);
     this.reporter = new Reporter(scope, config, components, counters, this::getState);
     this.dispatcher = new PeerRequestDispatcher(scope, components, reporter);
   }

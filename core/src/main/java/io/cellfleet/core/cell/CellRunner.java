@@ -193,7 +193,9 @@ public final class CellRunner {
             invocation.cellId(), invocation.request(), result, horizon.getStampSeconds());
     CellState newState = state.applyChange(change);
     long cellBytes = newState.data().getEncodedBytes();
-    if (cellBytes > config.tuning().maxCellBytes() && cellBytes > state.data().getEncodedBytes()) {
+    if (cellBytes > config.tuning().maxCellBytes()
+        && cellBytes > state.data().getEncodedBytes()
+        && !SystemCommands.isBookkeeping(invocation.request(), result)) {
       gate.releaseObservation(
           invocation,
           observedSequence,

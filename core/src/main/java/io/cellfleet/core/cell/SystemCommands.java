@@ -74,6 +74,15 @@ public final class SystemCommands {
     return completedFuture(toResult(transaction));
   }
 
+  /**
+   * Returns whether no handler wrote anything. A full cell must still be able to reject a message,
+   * and to empty its outbox.
+   */
+  static boolean isBookkeeping(CellRequest request, ExecutionResult result) {
+    return request.hasAcknowledgement()
+        || (request.hasDelivery() && result.mutations().size() == 1);
+  }
+
   /** The alarm may have been rescheduled or replaced since {@code request} was made from it. */
   private static boolean isTriggeredBy(Alarm alarm, CellRequest request) {
     return alarm.getDateSeconds() <= request.getDateSeconds()

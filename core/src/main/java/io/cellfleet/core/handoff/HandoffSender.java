@@ -157,9 +157,7 @@ public final class HandoffSender {
                     .thenApply(_ -> {
                       shards.removeShard(shard, OwnershipStore.toRoute(result.current().value()));
                       moves.recordHandoff(
-                          shard.getId(),
-                          target.getLease().getNodeId(),
-                          offer.getSourceShare() > 0 ? "balance" : "drain");
+                          shard.getId(), target.getLease().getNodeId(), offer.getReason());
                       return new Outcome.Moved();
                     });
               });

@@ -28,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
  * fails, the record goes to the own log, and if that is sealed, the incarnation ends.
  */
 public final class CommitLog {
-  private static final Duration BATCH_INTERVAL = Duration.ofMillis(1);
+
   private static final Duration WATCHDOG_INTERVAL = Duration.ofMillis(15);
 
   /**
@@ -93,7 +93,7 @@ public final class CommitLog {
     this.client = client;
     this.rollUps = rollUps;
     this.counters = counters;
-    this.sendTask = new CoalescingTask(scope, BATCH_INTERVAL, this::sendNewRecords);
+    this.sendTask = new CoalescingTask(scope, client::getBatchInterval, this::sendNewRecords);
     this.unsentRecords = LogBatch.newBuilder().setIncarnation(lease.getIncarnation());
     scope.repeatSequentially(WATCHDOG_INTERVAL, this::checkOldestBatch);
   }

@@ -37,6 +37,7 @@ final class HostedLog {
   private final Map<String, Queue<RetainedBatch>> retainedBatches = new LinkedHashMap<>();
 
   private long floorSlot;
+  private boolean erased;
   private boolean lastBatchHasRecords;
 
   HostedLog(
@@ -108,6 +109,9 @@ final class HostedLog {
    * stays, so that a listing still bounds the floor if the lease is lost.
    */
   void truncate() {
+    if (erased) {
+      return;
+    }
     if (retainedBatches.isEmpty() && lastBatchHasRecords && !writer.isStopped()) {
       // The slot that stays in an idle log must not hold the bytes of a cell that is later deleted.
       lastBatchHasRecords = false;
@@ -119,15 +123,18 @@ final class HostedLog {
             .min()
             .orElse(Long.MAX_VALUE);
     long oldFloor = floorSlot;
-    long newFloor = writer.raiseFloor(releasedIndex);
-    if (newFloor > oldFloor) {
+    // A stopped log cannot write an empty segment, so it loses every slot once all is released.
+    erased = writer.isStopped() && retainedBatches.isEmpty();
+    long newFloor = erased ? writer.getLatestSlot() : writer.raiseFloor(releasedIndex);
+    long endSlot = erased ? newFloor + 1 : newFloor;
+    if (endSlot > oldFloor) {
       floorSlot = newFloor;
       scope.spawn(
           lease
               .updateLease(
                   draft -> WrittenLogs.getBuilder(draft, descriptor).setFloorSlot(newFloor))
               .thenRun(() ->
-                  LongStream.range(oldFloor, newFloor)
+                  LongStream.range(oldFloor, endSlot)
                       .forEach(slot -> deletions.add(LogKeys.getSlotKey(descriptor, slot)))));
     }
   }

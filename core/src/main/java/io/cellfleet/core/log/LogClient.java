@@ -25,6 +25,8 @@ public final class LogClient {
   /** A throttled writer may take long; {@link CommitLog} notices a failed one much sooner. */
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(8);
 
+  private static final Duration BATCH_INTERVAL = Duration.ofMillis(1);
+
   private final LogHost localHost;
   private final Membership membership;
   private final PeerClient peers;
@@ -66,6 +68,14 @@ public final class LogClient {
             APPEND_TIMEOUT,
             PeerResponse::hasAppend,
             PeerResponse::getAppend);
+  }
+
+  /**
+   * A large fleet's logs start segments less often, so frequent batches would only cost their
+   * writers CPU.
+   */
+  Duration getBatchInterval() {
+    return membership.scaleInterval(BATCH_INTERVAL);
   }
 
   private boolean isLocal(String writer) {

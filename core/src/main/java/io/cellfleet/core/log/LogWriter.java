@@ -112,6 +112,11 @@ final class LogWriter {
     return floorSlot;
   }
 
+  /** Returns the highest slot that this writer has started, or 0. */
+  long getLatestSlot() {
+    return getNextSlot() - 1;
+  }
+
   long getUnconfirmedBytes() {
     return unconfirmedBytes;
   }

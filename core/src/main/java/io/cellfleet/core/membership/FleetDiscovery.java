@@ -63,8 +63,19 @@ public final class FleetDiscovery {
     }
     List<String> remaining = unknown.subList(readCount, unknown.size());
     return Futures.runAll(unknown.subList(0, readCount), membership::discoverIncarnation)
-        .thenCompose(_ -> queryRandomPeer(remaining))
+        .thenCompose(_ -> queryWhileLearning(remaining))
         .thenCompose(_ -> runRound(selectUnknown(remaining), 2 * readCount));
+  }
+
+  /** Nodes that start together each know a few leases, which then spread by gossip. */
+  private CompletableFuture<Void> queryWhileLearning(List<String> incarnations) {
+    return queryRandomPeer(incarnations)
+        .thenCompose(_ -> {
+          List<String> unknown = selectUnknown(incarnations);
+          return unknown.isEmpty() || unknown.size() == incarnations.size()
+              ? completedFuture(null)
+              : queryWhileLearning(unknown);
+        });
   }
 
   private CompletableFuture<Void> queryRandomPeer(List<String> incarnations) {

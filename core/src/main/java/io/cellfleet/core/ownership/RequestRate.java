@@ -19,8 +19,9 @@ public final class RequestRate {
     count = 0;
   }
 
+  /** Includes the current second, so that a burst shows at once. */
   public long getLatestRate() {
-    return samples[latestIndex];
+    return Math.max(count, samples[latestIndex]);
   }
 
   public long getSustainedRate() {

@@ -115,6 +115,7 @@ public final class Balancer {
                 // Other sources see the same routes, so the target checks that it is still
                 // underloaded.
                 HandoffOffer.newBuilder()
+                    .setReason("balance")
                     .setSourceShare(ownShare)
                     .setMaxTargetShare(underloadedShare + shard.get().getId().getShare()),
                 scope.readNanos() + STATE_TRANSFER_TIMEOUT.toNanos()));

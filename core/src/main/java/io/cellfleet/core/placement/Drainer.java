@@ -140,6 +140,7 @@ public final class Drainer {
   private HandoffOffer.Builder buildTerms(Shard shard, Member target) {
     double maxShare = OVERFLOW_RATIO * mover.getMeanShare();
     return HandoffOffer.newBuilder()
+        .setReason("drain")
         .setMaxTargetShare(wouldExceed(shard, target, maxShare) ? 0 : maxShare);
   }
 

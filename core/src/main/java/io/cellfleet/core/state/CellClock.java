@@ -23,9 +23,6 @@ public final class CellClock {
   public CellClock(TaskScope scope, StoreClock storeClock) {
     this.scope = scope;
     this.storeClock = storeClock;
-    this.dateSeconds = storeClock.getDateSeconds();
-    this.sampledDateSeconds = dateSeconds;
-    this.sampleNanos = scope.readNanos();
   }
 
   public long getDateSeconds() {
@@ -39,7 +36,7 @@ public final class CellClock {
       leadingSampleCount = sampledDateSeconds > limitSeconds ? leadingSampleCount + 1 : 0;
       // dateSeconds never decreases, so the end of a date that was behind is no jump.
       dateSeconds =
-          leadingSampleCount > MAX_LEADING_SAMPLES
+          dateSeconds == 0 || leadingSampleCount > MAX_LEADING_SAMPLES
               ? sampledDateSeconds
               : Math.clamp(sampledDateSeconds, dateSeconds, limitSeconds);
     }

@@ -66,8 +66,18 @@ public final class OwnershipCheck {
     }
     long checkNumber = ++startedCount;
     inFlightCount++;
-    scope.spawn(
+    // A slow witness still counts, and usually answers long before the bucket does.
+    CompletableFuture<Boolean> witnessed =
         askWitnesses()
+            .thenApply(confirmed -> {
+              if (confirmed) {
+                confirmedChecks.advanceTo(checkNumber);
+              }
+              return confirmed;
+            });
+    scope.spawn(
+        scope
+            .limitWait(witnessed, WITNESS_TIMEOUT, false)
             .thenCompose(confirmed -> {
               inFlightCount--;
               startCheck();
@@ -88,6 +98,6 @@ public final class OwnershipCheck {
     for (Member witness : witnesses) {
       confirmed = confirmed.thenCombine(selector.askWitness(witness), Boolean::logicalAnd);
     }
-    return scope.limitWait(confirmed, WITNESS_TIMEOUT, false);
+    return confirmed;
   }
 }

@@ -28,14 +28,19 @@ import org.slf4j.LoggerFactory;
 /**
  * A listening socket and its connections.
  *
- * <p>Invariant: once a pause is detected, no connection that was established before is read,
- * whether or not it had been accepted. The socket itself stays open, because peers take a refused
- * connection for a dead process.
+ * <p>Invariant: once a pause is detected, no request runs from a connection that was established
+ * before, whether or not it had been accepted. The socket itself stays open, because peers take a
+ * refused connection for a dead process.
  *
  * <p>Constructed off the event loop, which then owns it.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed close needs no handling.
 public final class Listener {
+  /** A connection's handler that can answer the requests that it must not run. */
+  public interface RequestRefuser {
+    void refuseLaterRequests();
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
 
   /** Enough for the remote address that Netty's native accept call writes. */
@@ -89,7 +94,14 @@ public final class Listener {
     }
     address = (InetSocketAddress) serverChannel.localAddress();
     pauseDetector.addPauseHandler(() -> {
-      List.copyOf(connections).forEach(Channel::close);
+      for (Channel connection : List.copyOf(connections)) {
+        if (pauseDetector.isClockStep()
+            && connection.pipeline().last() instanceof RequestRefuser refuser) {
+          refuser.refuseLaterRequests();
+        } else {
+          connection.close();
+        }
+      }
       discardBacklog();
     });
   }

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A request that waited in a socket during such a pause may be older than its idempotency
  * record, so running it could apply a command twice. The wall clock is consulted too, because the
- * monotonic clock can stop while a machine is suspended. A false positive only closes connections.
+ * monotonic clock can stop while a machine is suspended. A false positive only costs retries.
  *
  * <p>Invariant: a request that arrived before the end of a pause is either never dispatched, or the
  * core dates it before that pause and so finds its deadline expired.
@@ -36,6 +36,7 @@ public final class PauseDetector implements Clock {
   private long heartbeatWallMillis;
   private long checkedNanos;
   private boolean dispatching;
+  private boolean clockStep;
 
   public PauseDetector(
       NodeEventLoop loop, Duration threshold, Clock monotonicClock, InstantSource wallClock) {
@@ -47,7 +48,7 @@ public final class PauseDetector implements Clock {
     loop.scheduleRepeating(HEARTBEAT_INTERVAL, () -> checkForPause(/* isHeartbeat= */ true));
   }
 
-  /** Registers a {@code handler} that closes connections before it returns. */
+  /** Registers a {@code handler} that stops the input of its connections before it returns. */
   public void addPauseHandler(Runnable handler) {
     pauseHandlers.add(handler);
   }
@@ -73,6 +74,14 @@ public final class PauseDetector implements Clock {
     }
   }
 
+  /**
+   * Returns whether only the wall clock shows the latest pause, so that the node may have been
+   * running all along.
+   */
+  boolean isClockStep() {
+    return clockStep;
+  }
+
   @Override
   public long readNanos() {
     return dispatching ? checkedNanos : monotonicClock.readNanos();
@@ -90,9 +99,10 @@ public final class PauseDetector implements Clock {
       heartbeatWallMillis = wallMillis;
     }
     if (paused) {
+      clockStep = monotonicElapsedMillis <= thresholdMillis;
       pauseHandlers.forEach(Runnable::run);
       LOG.warn(
-          "Closed all connections after a pause: monotonicElapsedMillis={} wallElapsedMillis={}",
+          "Gave up all connections after a pause or a clock step: monotonicElapsedMillis={} wallElapsedMillis={}",
           monotonicElapsedMillis,
           wallElapsedMillis);
     }

@@ -1,6 +1,7 @@
 package io.cellfleet.server.http;
 
 import io.cellfleet.server.eventloop.FatalErrors;
+import io.cellfleet.server.eventloop.Listener;
 import io.cellfleet.server.eventloop.TlsChannels;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -38,7 +39,8 @@ import org.slf4j.event.Level;
  * <p>Not thread-safe. The event loop owns each instance.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
-final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
+    implements Listener.RequestRefuser {
   static final int MAX_PIPELINE_DEPTH = 256;
 
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
@@ -54,6 +56,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable Exchange receiving;
 
   private boolean acceptsRequests = true;
+  private boolean predatesClockStep;
   private int unsentResponseCount;
   private long lastProgressNanos = System.nanoTime();
   private Instant lastProgressInstant = Instant.now();
@@ -67,6 +70,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Returns whether further input can be dropped without decoding it. */
   boolean isDiscardingInput() {
     return !acceptsRequests && receiving == null;
+  }
+
+  @Override
+  public void refuseLaterRequests() {
+    predatesClockStep = true;
   }
 
   void closeIfIdle() {
@@ -193,6 +201,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void dispatch(Exchange exchange, Route.Endpoint endpoint) {
+    if (predatesClockStep) {
+      acceptsRequests = false;
+      exchange.refuse(
+          new Problem(
+              HttpResponseStatus.SERVICE_UNAVAILABLE,
+              "clock_step",
+              "The node's clock has jumped, so the age of requests on this connection is unknown"));
+      return;
+    }
     // Positive only if the request arrived before the accept, or before an earlier response was
     // sent.
 

@@ -1,0 +1,72 @@
+package io.cellfleet.core.placement;
+
+import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.memory.MemoryBudget;
+import io.cellfleet.core.ownership.OwnedShards;
+import io.cellfleet.core.ownership.Shard;
+import io.cellfleet.core.proto.HandoffOffer;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Gives a shard that dominates this node's traffic to a warm peer while this node is still
+ * compiling its code, when it serves only a fraction of its later rate.
+ *
+ * <p>Such a move goes only from a cold node to a warm one, so it cannot repeat.
+ */
+public final class HotShardOffloader {
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final long MIN_REQUEST_RATE = 800;
+  private static final Duration STATE_TRANSFER_TIMEOUT = Duration.ofSeconds(5);
+
+  private final TaskScope scope;
+  private final OwnedShards shards;
+  private final ShardMover mover;
+  private final BooleanSupplier isReadyAndCold;
+
+  public HotShardOffloader(
+      TaskScope scope, OwnedShards shards, ShardMover mover, BooleanSupplier isReadyAndCold) {
+    this.scope = scope;
+    this.shards = shards;
+    this.mover = mover;
+    this.isReadyAndCold = isReadyAndCold;
+  }
+
+  public void startOffloading() {
+    scope.repeat(
+        CHECK_INTERVAL,
+        () -> {
+          if (isReadyAndCold.getAsBoolean()) {
+            shards.listShards().stream()
+                .filter(this::isDominant)
+                .findFirst()
+                .ifPresent(this::startMove);
+          }
+        });
+  }
+
+  private boolean isDominant(Shard shard) {
+    long rate = shard.getRequestRate().getLatestRate();
+    return !shard.isBusy()
+        && rate >= MIN_REQUEST_RATE
+        && 2 * rate > shards.sumOverShards(owned -> owned.getRequestRate().getLatestRate());
+  }
+
+  private void startMove(Shard shard) {
+    mover.listTargets().stream()
+        .filter(target ->
+            !mover.wouldOverload(shard, target)
+                && !mover.wouldReturn(shard, target)
+                && !mover.hasJustRefused(target)
+                && shard.getHeapBytes() <= MemoryBudget.computeSpareBytes(target.getStatus()))
+        .min(Comparator.comparingLong(target -> target.getStatus().getLogBytesPerSecond()))
+        .ifPresent(target ->
+            scope.spawn(
+                mover.moveShard(
+                    shard,
+                    target,
+                    HandoffOffer.newBuilder().setReason("hot_shard"),
+                    scope.readNanos() + STATE_TRANSFER_TIMEOUT.toNanos())));
+  }
+}
