@@ -8,7 +8,7 @@ p50 / p99 / p99.9. Every `bench` run kept all five promises unless its section s
 
 ## Requests per core
 
-The target of 10,000 is missed.
+These runs missed the target of 10,000. `first-seconds.md` has later ones.
 
 ### Roofline
 

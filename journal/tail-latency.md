@@ -21,7 +21,7 @@ for the host to supply it. Half of the nodes in one run got a minor collection e
 | Default ZGC | 24 |
 | A minor collection every 2 s | 1 |
 
-The launcher now sets a minor collection every second and a major one every 30 s. In the next run, steady write p99.9 was 119 ms and
+The launcher then set a minor collection every second (4 s since `first-seconds.md`) and a major one every 30 s. In the next run, steady write p99.9 was 119 ms and
 read p99.9 48 ms, against 172 and 97 ms in the mixed run; the two ran on different VMs. It costs 17% of a saturated core's request rate
 (see [single-machine-performance.md](single-machine-performance.md)). Touching 768 MiB in advance removed the stalls during a preload,
 but made nodes join 3-5 s later, which a deploy of 8 minutes cannot afford.
