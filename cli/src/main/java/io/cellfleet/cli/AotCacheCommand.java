@@ -1,5 +1,6 @@
 package io.cellfleet.cli;
 
+import io.cellfleet.cli.node.NodeCommand;
 import io.cellfleet.store.LocalStore;
 import io.cellfleet.store.LocalStoreConfig;
 import java.io.IOException;

@@ -1,5 +1,12 @@
 package io.cellfleet.cli;
 
+import io.cellfleet.cli.bench.BenchCommand;
+import io.cellfleet.cli.bench.CheckCommand;
+import io.cellfleet.cli.bench.ReportCommand;
+import io.cellfleet.cli.converter.DurationConverter;
+import io.cellfleet.cli.converter.SocketAddressConverter;
+import io.cellfleet.cli.dev.DevCommand;
+import io.cellfleet.cli.node.NodeCommand;
 import io.cellfleet.cli.operator.DoctorCommand;
 import io.cellfleet.cli.operator.DrainCommand;
 import io.cellfleet.cli.operator.InspectCommand;

@@ -3,6 +3,9 @@ package io.cellfleet.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import io.cellfleet.cli.converter.AdminUrlConverter;
+import io.cellfleet.cli.converter.ByteSizeConverter;
+import io.cellfleet.cli.converter.DurationConverter;
 import io.cellfleet.store.FaultSettings;
 import io.cellfleet.store.LatencyDistribution;
 import io.cellfleet.store.LocalStore;

@@ -1,5 +1,6 @@
 package io.cellfleet.cli;
 
+import io.cellfleet.cli.logging.Logging;
 import io.cellfleet.server.eventloop.FatalErrors;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,19 +17,19 @@ import picocli.CommandLine.ExitCode;
  * <p>Invariant: once a command has called {@link #interceptSignals}, a signal does not end the
  * process before the command returns, and the exit code is the command's, not 128 + the signal.
  */
-final class Termination {
+public final class Termination {
   /**
    * If this variable is 1, the process halts at the end of stdin. A parent that holds the other end
    * of the pipe then leaves no orphan, however it exits.
    */
-  static final String EXIT_ON_STDIN_EOF = "CELLFLEET_EXIT_ON_STDIN_EOF";
+  public static final String EXIT_ON_STDIN_EOF = "CELLFLEET_EXIT_ON_STDIN_EOF";
 
   private static final CompletableFuture<Integer> EXIT_CODE = new CompletableFuture<>();
 
   private Termination() {}
 
   /** Returns a future that completes on the first signal. The caller bounds its own shutdown. */
-  static CompletableFuture<Void> interceptSignals() {
+  public static CompletableFuture<Void> interceptSignals() {
     CompletableFuture<Void> signal = new CompletableFuture<>();
     Runnable hook =
         () -> {
@@ -42,7 +43,7 @@ final class Termination {
   }
 
   /** Makes a fatal error in any thread end the process as a crash does, without a drain. */
-  static void haltOnFatalError() {
+  public static void haltOnFatalError() {
     Logger log = LoggerFactory.getLogger(Termination.class);
     // With a full heap, the handler could neither encode the message nor load a class.
     byte[] message =

@@ -4,6 +4,7 @@ import static io.cellfleet.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.cellfleet.cli.dev.DevPorts;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.http.HttpClient;

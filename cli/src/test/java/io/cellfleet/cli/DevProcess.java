@@ -3,6 +3,7 @@ package io.cellfleet.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.cellfleet.cli.dev.DevPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

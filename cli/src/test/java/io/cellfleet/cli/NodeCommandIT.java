@@ -3,6 +3,7 @@ package io.cellfleet.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.cellfleet.cli.dev.DevPorts;
 import io.cellfleet.store.LocalStore;
 import io.cellfleet.store.LocalStoreConfig;
 import java.io.IOException;

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
+import io.cellfleet.cli.dev.DevPorts;
 import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.store.LocalStore;

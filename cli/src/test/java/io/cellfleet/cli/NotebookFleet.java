@@ -2,6 +2,7 @@ package io.cellfleet.cli;
 
 import static org.awaitility.Awaitility.await;
 
+import io.cellfleet.cli.dev.DevPorts;
 import io.cellfleet.faults.BucketClient;
 import io.cellfleet.store.LocalStore;
 import io.cellfleet.store.LocalStoreConfig;

@@ -3,6 +3,7 @@ package io.cellfleet.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellfleet.cli.dev.DevPorts;
 import io.cellfleet.client.FleetClient;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
  * @param endNanos the simulated time at which it completed or failed
  * @param counters the number of faults, operator actions, responses and core events, by name
  */
-record SeedResult(
+public record SeedResult(
     long seed,
     Scenario.Mode mode,
     Set<Choice> focus,

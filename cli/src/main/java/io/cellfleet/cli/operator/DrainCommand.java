@@ -1,7 +1,7 @@
 package io.cellfleet.cli.operator;
 
 import com.google.common.base.Stopwatch;
-import io.cellfleet.cli.AdminUrlConverter;
+import io.cellfleet.cli.converter.AdminUrlConverter;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.cellfleet.cli.operator;
 
-import io.cellfleet.cli.AdminUrlConverter;
+import io.cellfleet.cli.converter.AdminUrlConverter;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.cellfleet.cli.operator;
 
 import com.google.common.collect.Range;
-import io.cellfleet.cli.ByteSizeConverter;
 import io.cellfleet.cli.CommandException;
+import io.cellfleet.cli.converter.ByteSizeConverter;
 import io.cellfleet.core.ownership.ShardId;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.OwnershipRecord;

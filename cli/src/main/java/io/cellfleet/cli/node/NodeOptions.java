@@ -1,5 +1,6 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.node;
 
+import io.cellfleet.cli.converter.ByteSizeConverter;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.config.Tuning;
 import io.cellfleet.executor.Application;

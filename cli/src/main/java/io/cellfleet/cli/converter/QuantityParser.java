@@ -1,4 +1,4 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.converter;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;

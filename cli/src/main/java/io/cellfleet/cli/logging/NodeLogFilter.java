@@ -1,4 +1,4 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.logging;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;

@@ -1,4 +1,4 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.logging;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

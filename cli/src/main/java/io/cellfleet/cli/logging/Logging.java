@@ -1,4 +1,4 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.logging;
 
 import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * they are dropped while its queue is full, so a stalled log collector cannot expire a lease.
  */
 public final class Logging extends ContextAwareBase implements Configurator {
-  enum Format {
+  public enum Format {
     TEXT,
     JSON
   }
@@ -69,7 +69,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
   }
 
   /** Applies to the events that are logged after this call. */
-  static void setFormat(Format format) {
+  public static void setFormat(Format format) {
     var rootLogger = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
     var queue = (AsyncAppender) rootLogger.getAppender(APPENDER_NAME);
     ((ConsoleAppender<ILoggingEvent>) queue.getAppender(APPENDER_NAME))
@@ -92,7 +92,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
   }
 
   /** Writes the queued events, waiting at most one second, and discards later ones. */
-  static void stopLogging() {
+  public static void stopLogging() {
     LoggerContext loggerContext = configuredContext;
     if (loggerContext != null) {
       loggerContext.stop();

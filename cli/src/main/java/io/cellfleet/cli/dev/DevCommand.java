@@ -1,9 +1,11 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.dev;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.base.Strings;
+import io.cellfleet.cli.CommandException;
+import io.cellfleet.cli.Termination;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -23,7 +25,7 @@ import picocli.CommandLine.Option;
       "Runs a local store and a fleet of nodes on this machine.",
       "State survives a restart. Ctrl-C drains the nodes and then stops the store."
     })
-final class DevCommand implements Callable<Integer> {
+public final class DevCommand implements Callable<Integer> {
   @Option(names = "--nodes", paramLabel = "COUNT", description = "The number of node processes.")
   private int nodeCount = 3;
 

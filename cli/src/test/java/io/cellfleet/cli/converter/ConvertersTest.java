@@ -1,4 +1,4 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.converter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,4 +1,4 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.node;
 
 import io.cellfleet.server.ServerConfig;
 import io.cellfleet.server.eventloop.PauseDetector;

@@ -1,4 +1,4 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.node;
 
 import com.google.errorprone.annotations.FormatMethod;
 import picocli.CommandLine.Model.CommandSpec;

@@ -1,5 +1,7 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.node;
 
+import io.cellfleet.cli.Termination;
+import io.cellfleet.cli.logging.Logging;
 import io.cellfleet.executor.Application;
 import io.cellfleet.server.FleetNodeFactory;
 import io.cellfleet.server.NodeServer;
@@ -28,7 +30,8 @@ import picocli.CommandLine.Option;
       "A listener off loopback requires a bearer token: CELLFLEET_API_TOKEN for --listen,"
           + " CELLFLEET_ADMIN_TOKEN for --admin-listen."
     })
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+@SuppressWarnings("NullAway.Init")
+public // picocli sets the fields.
 final class NodeCommand implements Callable<Integer> {
   /** Joining mostly waits for the store, so the warm-up continues meanwhile, up to this long. */
   private static final Duration MAX_WARM_UP_WHILE_JOINING = Duration.ofSeconds(2);
@@ -64,7 +67,7 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   /** Runs the node until {@code signal}, and calls {@code joinHandler} when joining has ended. */
-  void runNode(CompletableFuture<Void> signal, Runnable joinHandler) throws IOException {
+  public void runNode(CompletableFuture<Void> signal, Runnable joinHandler) throws IOException {
     Logger log = LoggerFactory.getLogger(NodeCommand.class);
     FleetNodeFactory factory = node.createNodeFactory(listeners);
     CompletableFuture<Void> joinTimer =

@@ -1,11 +1,11 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.converter;
 
 import java.time.Duration;
 import java.util.Map;
 import picocli.CommandLine.ITypeConverter;
 
 /** Parses a duration such as {@code 150ms} or {@code 1.5s}. Applies to every Duration option. */
-final class DurationConverter implements ITypeConverter<Duration> {
+public final class DurationConverter implements ITypeConverter<Duration> {
   private static final QuantityParser NANOSECONDS =
       new QuantityParser(
           "a duration with a unit (us, ms, s, m or h), such as 150ms or 2s",

@@ -1,4 +1,4 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.converter;
 
 import java.net.URI;
 import java.net.URISyntaxException;

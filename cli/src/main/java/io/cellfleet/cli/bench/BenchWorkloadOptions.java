@@ -1,4 +1,4 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;

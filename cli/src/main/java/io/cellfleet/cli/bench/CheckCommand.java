@@ -1,8 +1,9 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.bench;
 
 import io.cellfleet.bench.check.CheckResult;
 import io.cellfleet.bench.check.HistoryChecker;
 import io.cellfleet.bench.history.Json;
+import io.cellfleet.cli.CommandException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +16,7 @@ import picocli.CommandLine.Spec;
 
 /** Verifies a recorded history. */
 @Command(name = "check", description = "Verifies a recorded history against the five promises.")
-final class CheckCommand implements Callable<Integer> {
+public final class CheckCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
   @Parameters(

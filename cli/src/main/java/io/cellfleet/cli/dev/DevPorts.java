@@ -1,32 +1,33 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.dev;
 
-import static io.cellfleet.cli.SocketAddressConverter.LOOPBACK_HOST;
+import static io.cellfleet.cli.converter.SocketAddressConverter.LOOPBACK_HOST;
 
+import io.cellfleet.cli.CommandException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 
 /** The loopback addresses of a development fleet: one block of 100 ports per kind of listener. */
-record DevPorts(int basePort, int nodeCount) {
+public record DevPorts(int basePort, int nodeCount) {
   private static final int BLOCK_SIZE = 100;
   private static final int STORE_OFFSET = 3 * BLOCK_SIZE;
   private static final int MAX_BASE_PORT = 65_535 - STORE_OFFSET;
 
-  DevPorts {
+  public DevPorts {
     checkRange("--nodes", nodeCount, BLOCK_SIZE);
     checkRange("--port", basePort, MAX_BASE_PORT);
   }
 
-  URI getCellUrl(int nodeIndex) {
+  public URI getCellUrl(int nodeIndex) {
     return createUrl(nodeIndex);
   }
 
-  URI getPeerUrl(int nodeIndex) {
+  public URI getPeerUrl(int nodeIndex) {
     return createUrl(BLOCK_SIZE + nodeIndex);
   }
 
-  URI getAdminUrl(int nodeIndex) {
+  public URI getAdminUrl(int nodeIndex) {
     return createUrl(2 * BLOCK_SIZE + nodeIndex);
   }
 
@@ -35,7 +36,7 @@ record DevPorts(int basePort, int nodeCount) {
   }
 
   /** Throws if a port is in use, so that no readiness probe can reach another program. */
-  void checkAvailability() {
+  public void checkAvailability() {
     for (int nodeIndex = 0; nodeIndex < nodeCount; nodeIndex++) {
       checkBindable(getCellUrl(nodeIndex), "the cell API of node-" + nodeIndex);
       checkBindable(getPeerUrl(nodeIndex), "the peer listener of node-" + nodeIndex);

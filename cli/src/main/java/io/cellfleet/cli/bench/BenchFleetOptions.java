@@ -1,4 +1,4 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNullElse;
 import io.cellfleet.bench.fleet.FleetOptions;
 import io.cellfleet.bench.fleet.Target;
 import io.cellfleet.bench.load.Workload;
+import io.cellfleet.cli.converter.AdminUrlConverter;
+import io.cellfleet.cli.converter.ByteSizeConverter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;

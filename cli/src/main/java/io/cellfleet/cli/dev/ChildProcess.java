@@ -1,7 +1,9 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.dev;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cellfleet.cli.CommandException;
+import io.cellfleet.cli.Termination;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,4 +1,4 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.bench;
 
 import io.cellfleet.bench.report.Report;
 import io.cellfleet.bench.report.RunSummary;
@@ -14,7 +14,7 @@ import picocli.CommandLine.Spec;
 
 /** Merges the summaries of a partitioned benchmark. */
 @Command(name = "report", description = "Merges the partitions of a bench run into one report.")
-final class ReportCommand implements Callable<Integer> {
+public final class ReportCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
   @Parameters(

@@ -1,6 +1,8 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.dev;
 
 import com.google.common.base.Stopwatch;
+import io.cellfleet.cli.CommandException;
+import io.cellfleet.cli.TextTable;
 import io.cellfleet.cli.operator.AdminClient;
 import java.io.IOException;
 import java.net.InetAddress;

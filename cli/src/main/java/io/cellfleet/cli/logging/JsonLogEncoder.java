@@ -1,4 +1,4 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.logging;
 
 import ch.qos.logback.classic.encoder.JsonEncoder;
 import ch.qos.logback.classic.spi.ILoggingEvent;

@@ -1,4 +1,4 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
@@ -10,6 +10,9 @@ import io.cellfleet.bench.load.Partition;
 import io.cellfleet.bench.load.Workload;
 import io.cellfleet.bench.report.Report;
 import io.cellfleet.bench.scenario.ScenarioParser;
+import io.cellfleet.cli.CommandException;
+import io.cellfleet.cli.Termination;
+import io.cellfleet.cli.converter.DurationConverter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -29,7 +32,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "bench",
     description = "Loads a fleet, deploys it, injects faults and checks every response.")
-final class BenchCommand implements Callable<Integer> {
+public final class BenchCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin BenchWorkloadOptions workloadOptions = new BenchWorkloadOptions();
   @Mixin BenchFleetOptions fleetOptions = new BenchFleetOptions();

@@ -1,4 +1,4 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.converter;
 
 import com.google.common.net.HostAndPort;
 import java.net.InetSocketAddress;
@@ -9,8 +9,8 @@ import picocli.CommandLine.TypeConversionException;
  * Parses and resolves {@code HOST:PORT}; {@code PORT} and {@code :PORT} mean loopback. Applies to
  * every InetSocketAddress option.
  */
-final class SocketAddressConverter implements ITypeConverter<InetSocketAddress> {
-  static final String LOOPBACK_HOST = "127.0.0.1";
+public final class SocketAddressConverter implements ITypeConverter<InetSocketAddress> {
+  public static final String LOOPBACK_HOST = "127.0.0.1";
 
   @Override
   public InetSocketAddress convert(String text) {
