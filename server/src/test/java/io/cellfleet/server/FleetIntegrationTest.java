@@ -4,7 +4,6 @@ import static io.cellfleet.server.testing.RawHttpClient.fetchResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.config.Tuning;
 import io.cellfleet.examples.Inventory;
 import io.cellfleet.executor.Application;
@@ -133,19 +132,7 @@ final class FleetIntegrationTest {
             loop ->
                 new S3ObjectStore(
                     loop, BucketLocation.parse("s3://cellfleet/test"), store.getEndpoint()),
-            ports ->
-                new NodeConfig(
-                    nodeId,
-                    "127.0.0.1",
-                    ports.peerPort(),
-                    ports.formatCellUrl("127.0.0.1"),
-                    "",
-                    appVersion,
-                    "a",
-                    64 << 20,
-                    Duration.ofMillis(4),
-                    true,
-                    Tuning.DEFAULT));
+            ports -> TestConfigs.createNodeConfig(nodeId, appVersion, ports, Tuning.DEFAULT));
     ServerConfig config =
         TestConfigs.createServerConfig(
             BearerToken.NONE, Duration.ofMillis(200), PauseDetector.DEFAULT_THRESHOLD);

@@ -2,6 +2,9 @@ package io.cellfleet.server.testing;
 
 import static io.cellfleet.server.testing.RawHttpClient.ANY_PORT;
 
+import io.cellfleet.core.config.NodeConfig;
+import io.cellfleet.core.config.Tuning;
+import io.cellfleet.server.BoundPorts;
 import io.cellfleet.server.ServerConfig;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
@@ -17,6 +20,22 @@ public final class TestConfigs {
       BearerToken adminToken, Duration shutdownDelay, Duration pauseThreshold) {
     return new ServerConfig(
         ANY_PORT, ANY_PORT, ANY_PORT, BearerToken.NONE, adminToken, shutdownDelay, pauseThreshold);
+  }
+
+  public static NodeConfig createNodeConfig(
+      String nodeId, String appVersion, BoundPorts ports, Tuning tuning) {
+    return new NodeConfig(
+        nodeId,
+        "127.0.0.1",
+        ports.peerPort(),
+        ports.formatCellUrl("127.0.0.1"),
+        /* machineId= */ "",
+        appVersion,
+        /* zone= */ "a",
+        /* memoryLimitBytes= */ 64 << 20,
+        /* commitInterval= */ Duration.ofMillis(4),
+        /* witnessReads= */ true,
+        tuning);
   }
 
   public static PauseDetector createPauseDetector(NodeEventLoop loop) {

@@ -1,0 +1,64 @@
+package io.cellfleet.server.format;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Parser;
+import io.cellfleet.core.bucket.Frames;
+import io.cellfleet.core.ownership.OwnershipStore;
+import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LeaseState;
+import io.cellfleet.core.proto.OwnershipRecord;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
+
+/** The objects of a bucket, by relative key. Its archive is a ZIP file with one entry per key. */
+record BucketSnapshot(SortedMap<String, ByteString> objects) {
+  static final String OWN_LOG_KEYS = "logs/\\w+-0/.*";
+  static final String SHARED_LOG_KEYS = "logs/\\w+-[1-9]\\d*/.*";
+
+  static BucketSnapshot readArchive(InputStream input) throws IOException {
+    SortedMap<String, ByteString> objects = new TreeMap<>();
+    try (var zip = new ZipInputStream(input)) {
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        objects.put(entry.getName(), ByteString.readFrom(zip));
+      }
+    }
+    return new BucketSnapshot(objects);
+  }
+
+  void writeArchive(OutputStream output) throws IOException {
+    try (var zip = new ZipOutputStream(output)) {
+      for (Map.Entry<String, ByteString> object : objects.entrySet()) {
+        zip.putNextEntry(new ZipEntry(object.getKey()));
+        object.getValue().writeTo(zip);
+      }
+    }
+  }
+
+  /** Decodes the objects whose keys match {@code keyRegex}. Each must be a single frame. */
+  <T> List<T> decodeObjects(String keyRegex, Parser<T> parser) {
+    return objects.entrySet().stream()
+        .filter(object -> object.getKey().matches(keyRegex))
+        .map(object -> Frames.decode(object.getKey(), object.getValue(), parser))
+        .toList();
+  }
+
+  List<Lease> listLeases(LeaseState state) {
+    return decodeObjects("leases/.*", Lease.parser()).stream()
+        .filter(lease -> lease.getState() == state)
+        .toList();
+  }
+
+  List<OwnershipRecord> listLeafRecords() {
+    return decodeObjects("shards/.*", OwnershipRecord.parser()).stream()
+        .filter(record -> !OwnershipStore.isSplit(record))
+        .toList();
+  }
+}

@@ -1,0 +1,161 @@
+package io.cellfleet.server.format;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.ownership.ShardId;
+import io.cellfleet.core.proto.Layer;
+import io.cellfleet.core.state.CellId;
+import io.cellfleet.server.testing.RawHttpClient.Response;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+
+/**
+ * Writes the archive that {@link StorageFormatTest} opens. {@code docs/storage-format.md} gives the
+ * command. It never overwrites an archive, because each stands for buckets that exist.
+ */
+@EnabledIfSystemProperty(named = "fixture.output", matches = ".+")
+final class FixtureGenerator {
+  static final Instant START_DATE = Instant.parse("2027-01-01T00:00:00Z");
+  static final int SMALL_CELL_COUNT = 16;
+
+  /** Gives three nodes 8 shards, each checkpointed only when it has 32 KiB of changes. */
+  private static final Tuning TUNING =
+      new Tuning(
+          /* shardsPerNode= */ 2,
+          Tuning.DEFAULT.maxShardCells(),
+          Tuning.DEFAULT.maxShardBytes(),
+          Tuning.DEFAULT.maxCellBytes(),
+          /* blockBytes= */ 4 << 10,
+          /* largeRecordBytes= */ 2 << 10,
+          /* checkpointBytes= */ 32 << 10,
+          /* checkpointInterval= */ Duration.ofHours(1),
+          Tuning.DEFAULT.sharedLogBytesPerSecond());
+
+  /** Long enough for balancing, a roll-up and the truncation of the logs. */
+  private static final Duration BACKGROUND_WORK_DELAY = Duration.ofSeconds(8);
+
+  private static final String ROW_JSON =
+      """
+      {"id":%d,"count":-7,"ratio":0.25,"active":true,"text":"é\\"\\n😀","price":9.950,
+       "uuid":"00000000-0000-0001-0000-000000000002","time":"2026-12-31T23:59:59.5Z",
+       "date":"2026-02-28","duration":"PT1H30M","day":"FRIDAY","present":"yes",
+       "list":[{"key":"k","value":"v"}],"map":{"max":9223372036854775807}}
+      """;
+
+  @AutoClose private FixtureFleet fleet;
+  private int commandCount;
+
+  @Test
+  void writeArchive() throws IOException, InterruptedException {
+    fleet = new FixtureFleet(START_DATE, TUNING);
+    fleet.startNodes("n1", "n2", "n3");
+    waitUntil(bucket -> bucket.listLeafRecords().size() == 8);
+    Thread.sleep(BACKGROUND_WORK_DELAY);
+
+    appendToSmallCells("first");
+    writeLayers();
+
+    appendToSmallCells("inline");
+    fleet.stopGracefully(fleet.dumpState("small-0").headers().get("Cell-Owner"));
+
+    appendToSmallCells("roll-up");
+    appendValue("large", "value", "L".repeat(3_000));
+    writeUndeliveredMessages();
+    runCommand("deleted", "deleteCell", "");
+    Thread.sleep(BACKGROUND_WORK_DELAY);
+
+    fleet.stallCreates("records/.*");
+    appendToSmallCells("shared-log");
+    fleet.stallCreates(BucketSnapshot.SHARED_LOG_KEYS);
+    appendToSmallCells("own-log");
+
+    fleet.crashNodes();
+    Path outputFile = Path.of(System.getProperty("fixture.output"));
+    fleet.downloadBucket().writeArchive(Files.newOutputStream(outputFile, CREATE_NEW));
+  }
+
+  /** A layer of 200 KB is too large to be merged with a later one of 40 KB. */
+  private void writeLayers() {
+    runCommand("typed", "putRow", ROW_JSON.formatted(1));
+    runCommand("typed", "putRow", ROW_JSON.formatted(-1));
+    runCommand(
+        "alarm",
+        "setAlarm",
+        "{\"time\":\"2027-01-02T00:00:00Z\",\"entry\":%s}".formatted(formatEntry("fired", "once")));
+    appendAndCheckpoint("alarm", "padding", "A".repeat(40_000));
+    appendAndCheckpoint("deleted", "old", "D".repeat(40_000));
+
+    appendValue("layered", "removed", "value");
+    appendAndCheckpoint("layered", "old", "O".repeat(200_000));
+    appendAndCheckpoint("recreated", "old", "D".repeat(200_000));
+    runCommand("layered", "removeEntry", "{\"key\":\"removed\"}");
+    appendAndCheckpoint("layered", "new", "N".repeat(40_000));
+    runCommand("recreated", "deleteCell", "");
+    appendAndCheckpoint("recreated", "new", "R".repeat(40_000));
+  }
+
+  private void writeUndeliveredMessages() {
+    runCommand("receiver", "blockMessages", "");
+    for (String value : List.of("1;", "2;")) {
+      runCommand("sender", "sendMessage", formatMessage(value));
+    }
+  }
+
+  /** The idempotency key of each command is {@code phase}. */
+  private void appendToSmallCells(String phase) {
+    for (int index = 0; index < SMALL_CELL_COUNT; index++) {
+      assertSuccess(
+          fleet.sendCommand(
+              "small-" + index, "appendValue", formatEntry("phases", phase + ";"), phase));
+    }
+  }
+
+  private void appendAndCheckpoint(String cellId, String key, String value) {
+    List<Layer> previousLayers = listLayers(fleet.downloadBucket(), cellId);
+    appendValue(cellId, key, value);
+    waitUntil(bucket -> !listLayers(bucket, cellId).equals(previousLayers));
+  }
+
+  private void appendValue(String cellId, String key, String value) {
+    runCommand(cellId, "appendValue", formatEntry(key, value));
+  }
+
+  private void runCommand(String cellId, String method, String body) {
+    assertSuccess(fleet.sendCommand(cellId, method, body, "command-" + ++commandCount));
+  }
+
+  private void waitUntil(Predicate<BucketSnapshot> condition) {
+    await().atMost(FixtureFleet.TIMEOUT).until(() -> condition.test(fleet.downloadBucket()));
+  }
+
+  private static List<Layer> listLayers(BucketSnapshot bucket, String cellId) {
+    long hash = CellId.computeHash("fixture", cellId);
+    return bucket.listLeafRecords().stream()
+        .filter(record -> ShardId.of(record).containsHash(hash))
+        .flatMap(record -> record.getLayersList().stream())
+        .toList();
+  }
+
+  static void assertSuccess(Response response) {
+    assertThat(response.status()).as(response.body()).isBetween(200, 204);
+  }
+
+  static String formatEntry(String key, String value) {
+    return "{\"key\":\"%s\",\"value\":\"%s\"}".formatted(key, value);
+  }
+
+  static String formatMessage(String value) {
+    return "{\"receiverId\":\"receiver\",\"entry\":%s}".formatted(formatEntry("received", value));
+  }
+}

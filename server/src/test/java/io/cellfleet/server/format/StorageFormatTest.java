@@ -1,0 +1,186 @@
+package io.cellfleet.server.format;
+
+import static io.cellfleet.server.format.FixtureGenerator.SMALL_CELL_COUNT;
+import static io.cellfleet.server.format.FixtureGenerator.assertSuccess;
+import static io.cellfleet.server.format.FixtureGenerator.formatEntry;
+import static io.cellfleet.server.format.FixtureGenerator.formatMessage;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.cellfleet.core.bucket.Frames;
+import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.proto.Layer;
+import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LeaseState;
+import io.cellfleet.core.proto.LogBatch;
+import io.cellfleet.core.proto.LogRecord;
+import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.proto.RecordBlock;
+import io.cellfleet.core.proto.Segment;
+import io.cellfleet.server.testing.RawHttpClient.Response;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Opens the bucket that a crashed fleet left in format version 1. A failure means that an upgrade
+ * would misread existing buckets: change the code, and never the archive or the expected state.
+ */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class StorageFormatTest {
+  private static final List<String> PHASES =
+      List.of("first", "inline", "roll-up", "shared-log", "own-log");
+
+  private static final String EXPECTED_ROW =
+      """
+      %1$d=Row[id=%1$d, count=-7, ratio=0.25, active=true, text=é"
+      😀, price=9.950, uuid=00000000-0000-0001-0000-000000000002, time=2026-12-31T23:59:59.500Z, \
+      date=2026-02-28, duration=PT1H30M, day=FRIDAY, present=Optional[yes], absent=Optional.empty, \
+      list=[Entry[key=k, value=v]], map={max=9223372036854775807}]\
+      """;
+
+  private FixtureFleet fleet;
+
+  @AfterEach
+  void stopFleet() throws IOException {
+    if (fleet != null) {
+      fleet.close();
+    }
+  }
+
+  @Test
+  void restoresEveryCellAndReplaysRepliesAfterOneMinute() throws IOException {
+    openArchiveAfter(Duration.ofMinutes(1));
+
+    assertCell("alarm", 2, "padding=" + "A".repeat(40_000), "alarm at 2027-01-02T00:00:00Z");
+    assertCellsWithoutAlarm();
+    for (int index = 0; index < SMALL_CELL_COUNT; index++) {
+      assertStoredReplies("small-" + index);
+    }
+    assertCellsWithoutAlarm();
+  }
+
+  @Test
+  void firesAlarmAndDeliversMessagesOnceAfterTwoDays() throws IOException {
+    openArchiveAfter(Duration.ofDays(2));
+
+    await()
+        .atMost(FixtureFleet.TIMEOUT)
+        .untilAsserted(() -> assertCell("alarm", 3, "fired=once", "padding=" + "A".repeat(40_000)));
+    assertCellsWithoutAlarm();
+
+    assertSuccess(fleet.sendCommand("receiver", "unblockMessages", "", "unblock"));
+    assertSuccess(fleet.sendCommand("sender", "sendMessage", formatMessage("3;"), "send"));
+    await()
+        .atMost(FixtureFleet.TIMEOUT)
+        .untilAsserted(() ->
+            assertThat(parseLines(fleet.dumpState("receiver"))).containsExactly("received=1;2;3;"));
+  }
+
+  @Test
+  void archiveHasSplitsLayersAndInlineChanges() throws IOException {
+    assertThat(readArchive().listLeafRecords())
+        .hasSize(8)
+        .anyMatch(record -> record.getLayersCount() > 1)
+        .anyMatch(record -> record.getInlineChangesCount() > 0)
+        .anyMatch(record -> record.getPurgeDatesSecondsCount() > 0)
+        .flatExtracting(OwnershipRecord::getLayersList)
+        .anyMatch(layer -> layer.getBlocksCount() > 1)
+        .flatExtracting(Layer::getBlocksList)
+        .anyMatch(block -> block.getWakeupDateSeconds() > 0);
+  }
+
+  @Test
+  void archiveHasRetiredLeaseAndUnrecoveredRecordsOfEveryKind() throws IOException {
+    BucketSnapshot bucket = readArchive();
+
+    assertThat(bucket.listLeases(LeaseState.RETIRED)).hasSize(1);
+    assertThat(bucket.listLeases(LeaseState.LIVE))
+        .hasSize(2)
+        .anyMatch(lease -> hasUncheckpointedLargeRecord(bucket, lease))
+        .anySatisfy(lease -> {
+          assertThat(lease.getRollUpsList()).isNotEmpty();
+          List<Long> shared =
+              listSequencesAfterRollUps(bucket, lease, BucketSnapshot.SHARED_LOG_KEYS);
+          List<Long> own = listSequencesAfterRollUps(bucket, lease, BucketSnapshot.OWN_LOG_KEYS);
+          assertThat(shared).anyMatch(sequence -> !own.contains(sequence));
+          assertThat(own).anyMatch(sequence -> !shared.contains(sequence));
+        });
+  }
+
+  private void openArchiveAfter(Duration age) throws IOException {
+    fleet = new FixtureFleet(FixtureGenerator.START_DATE.plus(age), Tuning.DEFAULT);
+    fleet.uploadBucket(readArchive());
+    fleet.startNodes("n4", "n5");
+  }
+
+  private void assertCellsWithoutAlarm() {
+    for (int index = 0; index < SMALL_CELL_COUNT; index++) {
+      assertCell("small-" + index, 5, "phases=first;inline;roll-up;shared-log;own-log;");
+    }
+    assertCell("typed", 2, EXPECTED_ROW.formatted(-1), EXPECTED_ROW.formatted(1));
+    assertCell("large", 1, "value=" + "L".repeat(3_000));
+    assertCell("layered", 4, "new=" + "N".repeat(40_000), "old=" + "O".repeat(200_000));
+    assertCell("deleted", 2);
+    assertCell("recreated", 3, "new=" + "R".repeat(40_000));
+    assertCell("sender", 2);
+    assertCell("receiver", 1, "blocked");
+    assertCell("never-written", 0);
+  }
+
+  private void assertStoredReplies(String cellId) {
+    int expectedLength = 0;
+    for (String phase : PHASES) {
+      expectedLength += phase.length() + 1;
+      Response reply =
+          fleet.sendCommand(cellId, "appendValue", formatEntry("phases", phase + ";"), phase);
+      assertThat(reply.body()).isEqualTo("{\"length\":" + expectedLength + "}");
+      assertThat(reply.headers())
+          .containsEntry("Cell-Version", Integer.toString(PHASES.indexOf(phase) + 1));
+    }
+    assertThat(fleet.sendCommand(cellId, "deleteCell", "", "first").status()).isEqualTo(422);
+  }
+
+  private void assertCell(String cellId, int expectedVersion, String... expectedLines) {
+    Response response = fleet.dumpState(cellId);
+    assertThat(parseLines(response)).as(cellId).containsExactly(expectedLines);
+    assertThat(response.headers())
+        .as(cellId)
+        .containsEntry("Cell-Version", Integer.toString(expectedVersion));
+  }
+
+  private static List<String> parseLines(Response dump) {
+    assertSuccess(dump);
+    return dump.parseJson().get("lines").valueStream().map(JsonNode::asString).toList();
+  }
+
+  private static boolean hasUncheckpointedLargeRecord(BucketSnapshot bucket, Lease lease) {
+    return lease.getRollUpsList().stream()
+        .flatMap(rollUp ->
+            bucket.decodeObjects(rollUp.getLayer().getKey(), RecordBlock.parser()).stream())
+        .flatMap(block -> block.getRecordsList().stream())
+        .anyMatch(
+            record -> record.hasReference() && record.getSequence() > lease.getBaseSequence());
+  }
+
+  private static List<Long> listSequencesAfterRollUps(
+      BucketSnapshot bucket, Lease lease, String keyRegex) {
+    return bucket.decodeObjects(keyRegex, Segment.parser()).stream()
+        .flatMap(segment -> segment.getBatchesList().stream())
+        .map(batch -> Frames.parsePayload(keyRegex, batch, LogBatch.parser()))
+        .filter(batch -> batch.getIncarnation().equals(lease.getIncarnation()))
+        .flatMap(batch -> batch.getRecordsList().stream())
+        .map(LogRecord::getSequence)
+        .filter(sequence -> sequence > lease.getRollUpsList().getLast().getLastSequence())
+        .toList();
+  }
+
+  private static BucketSnapshot readArchive() throws IOException {
+    return BucketSnapshot.readArchive(
+        StorageFormatTest.class.getResourceAsStream("/buckets/format-1.zip"));
+  }
+}
