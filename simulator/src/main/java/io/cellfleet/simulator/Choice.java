@@ -4,7 +4,7 @@ package io.cellfleet.simulator;
  * The outcomes of random draws that a run's focus can force, so that a rare combination of faults
  * occurs in every seed.
  */
-enum Choice {
+public enum Choice {
   // Scenario
   ONE_NODE,
   TWO_NODES,

@@ -2,12 +2,19 @@ package io.cellfleet.simulator;
 
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.spi.Scheduler;
-import io.cellfleet.simulator.FaultKind.Category;
+import io.cellfleet.simulator.environment.EventLoop;
+import io.cellfleet.simulator.environment.FaultKind.Category;
+import io.cellfleet.simulator.environment.Messages;
+import io.cellfleet.simulator.environment.Nanos;
+import io.cellfleet.simulator.environment.NodeProcess;
+import io.cellfleet.simulator.environment.SeededRandom;
+import io.cellfleet.simulator.environment.World;
 import io.cellfleet.simulator.history.Attempt;
 import io.cellfleet.simulator.history.CellName;
 import io.cellfleet.simulator.history.HistoryChecker;
 import io.cellfleet.simulator.history.Operation;
 import io.cellfleet.simulator.history.TestCell;
+import io.cellfleet.simulator.invariant.FleetInvariant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +28,7 @@ import java.util.function.Supplier;
  * <p>Client connections have no latency: an attempt starts when a node receives it and ends when
  * the node answers. That is the strictest interval for real-time order.
  */
-final class Clients {
+public final class Clients {
   /** The deduplication window of 2 minutes, less the 10 s for which an attempt may run. */
   private static final long MAX_OPERATION_AGE_NANOS = 110 * Nanos.SECOND;
 
@@ -62,7 +69,7 @@ final class Clients {
     attemptListener = listener;
   }
 
-  void startTraffic() {
+  public void startTraffic() {
     stopTraffic();
     nextBurst =
         world
@@ -81,26 +88,26 @@ final class Clients {
                 });
   }
 
-  void stopTraffic() {
+  public void stopTraffic() {
     nextBurst.cancel();
   }
 
   /** Keeps the log of {@code process} busy for {@code durationNanos}, after {@code delayNanos}. */
-  void sendWriteBurst(NodeProcess process, long delayNanos, long durationNanos) {
+  public void sendWriteBurst(NodeProcess process, long delayNanos, long durationNanos) {
     for (int index = 0; index < WRITE_BURST_SIZE; index++) {
       scheduleOperation(
           process, Operation.Kind.WRITE, delayNanos + random.nextLong(durationNanos), _ -> {});
     }
   }
 
-  void sendOperations(NodeProcess process, Operation.Kind kind, long durationNanos) {
+  public void sendOperations(NodeProcess process, Operation.Kind kind, long durationNanos) {
     for (int index = 0; index < SMALL_BURST_SIZE; index++) {
       scheduleOperation(process, kind, random.nextLong(durationNanos), _ -> {});
     }
   }
 
   /** Writes through the other nodes, and queries {@code reader} as soon as each write completes. */
-  void sendQueriesAfterWrites(NodeProcess reader, long durationNanos) {
+  public void sendQueriesAfterWrites(NodeProcess reader, long durationNanos) {
     Consumer<CellName> sendQuery =
         cell -> sendAttempt(reader, generator.createOperation(cell, Operation.Kind.QUERY), _ -> {});
     for (int index = 0; index < SMALL_BURST_SIZE; index++) {
@@ -116,7 +123,7 @@ final class Clients {
    * Sends an operation of {@code kind} to every cell and retries it until its response is final.
    * Returns a live view of the cells that have no final response yet.
    */
-  Set<CellName> probeCells(Operation.Kind kind, Supplier<List<NodeProcess>> entryNodes) {
+  public Set<CellName> probeCells(Operation.Kind kind, Supplier<List<NodeProcess>> entryNodes) {
     var pendingCells = new LinkedHashSet<>(generator.getCells());
     generator
         .getCells()

@@ -4,6 +4,19 @@ import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.simulator.environment.CellCode;
+import io.cellfleet.simulator.environment.EventLoop;
+import io.cellfleet.simulator.environment.Host;
+import io.cellfleet.simulator.environment.Nanos;
+import io.cellfleet.simulator.environment.NodeProcess;
+import io.cellfleet.simulator.environment.SeededRandom;
+import io.cellfleet.simulator.environment.SimulatedExecutor;
+import io.cellfleet.simulator.environment.SimulatedNetwork;
+import io.cellfleet.simulator.environment.SimulatedStore;
+import io.cellfleet.simulator.environment.StepFaults;
+import io.cellfleet.simulator.environment.World;
+import io.cellfleet.simulator.invariant.FleetInvariant;
+import io.cellfleet.simulator.invariant.NoUnexpectedException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +25,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Starts and ends processes, and connects each to the simulated store, network and clock. */
-final class Fleet {
+public final class Fleet {
   private static final int FIRST_PEER_PORT = 7000;
   private static final long MONITOR_INTERVAL_NANOS = 100 * Nanos.MILLISECOND;
 
@@ -45,7 +58,7 @@ final class Fleet {
   }
 
   /** Starts a node with a new id and address. */
-  NodeProcess addNode() {
+  public NodeProcess addNode() {
     int index = addressCount++;
     Host host =
         hostsByName.computeIfAbsent("host" + index % scenario.maxHostCount(), world::createHost);
@@ -53,12 +66,12 @@ final class Fleet {
   }
 
   /** Starts the current release with the id and address of a process that has exited. */
-  void restartNode(NodeProcess exited) {
+  public void restartNode(NodeProcess exited) {
     startProcess(exited.getConfig().nodeId(), exited.getHost(), exited.getConfig().peerPort());
   }
 
   /** Ends a live process. If {@code silent}, its port drops packets instead of refusing them. */
-  void endProcess(NodeProcess process, boolean silent) {
+  public void endProcess(NodeProcess process, boolean silent) {
     world.trace().printLine(process.toString(), () -> "process exited silent=" + silent);
     liveProcesses.remove(process);
     process.getLoop().exit();
@@ -77,22 +90,22 @@ final class Fleet {
   }
 
   /** Returns the processes that have not exited, including paused ones. */
-  List<NodeProcess> getProcesses() {
+  public List<NodeProcess> getProcesses() {
     return List.copyOf(liveProcesses);
   }
 
-  List<NodeProcess> findProcesses(Predicate<NodeProcess> condition) {
+  public List<NodeProcess> findProcesses(Predicate<NodeProcess> condition) {
     var matches = new ArrayList<>(liveProcesses);
     matches.removeIf(condition.negate());
     return matches;
   }
 
   /** Returns the processes that have not been asked to drain. */
-  List<NodeProcess> getServingProcesses() {
+  public List<NodeProcess> getServingProcesses() {
     return findProcesses(process -> process.getPhase() == NodeProcess.Phase.SERVING);
   }
 
-  Optional<NodeProcess> pickProcess(Predicate<NodeProcess> condition) {
+  public Optional<NodeProcess> pickProcess(Predicate<NodeProcess> condition) {
     List<NodeProcess> matches = findProcesses(condition);
     return matches.isEmpty() ? Optional.empty() : Optional.of(world.random().pickElement(matches));
   }
@@ -106,11 +119,11 @@ final class Fleet {
     return "v" + releaseNumber;
   }
 
-  StepFaults getStepFaults() {
+  public StepFaults getStepFaults() {
     return stepFaults;
   }
 
-  SimulatedNetwork getNetwork() {
+  public SimulatedNetwork getNetwork() {
     return network;
   }
 

@@ -6,7 +6,7 @@ import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.spi.NodeEnvironment;
 
 /** Creates the node under test. Tests pass faulty nodes to show that each invariant can fail. */
-interface NodeFactory {
+public interface NodeFactory {
   NodeFactory PRODUCTION = FleetNode::new;
 
   Node createNode(NodeConfig config, NodeEnvironment environment);

@@ -1,6 +1,8 @@
 package io.cellfleet.simulator;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.simulator.environment.SeededRandom;
+import io.cellfleet.simulator.environment.World;
 import io.cellfleet.simulator.history.CellName;
 import io.cellfleet.simulator.history.Operation;
 import java.util.LinkedHashMap;

@@ -2,13 +2,19 @@ package io.cellfleet.simulator;
 
 import io.cellfleet.core.Node;
 import io.cellfleet.core.spi.Scheduler;
+import io.cellfleet.simulator.environment.EventLoop;
+import io.cellfleet.simulator.environment.EventQueue;
+import io.cellfleet.simulator.environment.Nanos;
+import io.cellfleet.simulator.environment.NodeProcess;
+import io.cellfleet.simulator.environment.World;
+import io.cellfleet.simulator.invariant.FleetInvariant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Joins, drains, stops and redeploys nodes, as an orchestrator does. */
-final class Operator {
+public final class Operator {
   /** The time for which a terminating node keeps serving, so that load balancers can react. */
   private static final long SHUTDOWN_DELAY_NANOS = 2 * Nanos.SECOND;
 
@@ -30,7 +36,7 @@ final class Operator {
   }
 
   /** Starts a random action. Without faults, one runs at a time and leaves a ready node. */
-  void startRandomAction() {
+  public void startRandomAction() {
     if (faultFree && !isIdle()) {
       return;
     }
@@ -57,17 +63,17 @@ final class Operator {
   }
 
   /** Returns whether no deploy, drain or stop is in progress. */
-  boolean isIdle() {
+  public boolean isIdle() {
     return !deploying && !isAnyNodeTerminating();
   }
 
   /** Stops replacing nodes. The fleet may be left with mixed versions. */
-  void cancelDeploy() {
+  public void cancelDeploy() {
     deploying = false;
     nextGatePoll.cancel();
   }
 
-  List<String> getLastGateReasons() {
+  public List<String> getLastGateReasons() {
     return lastGateReasons;
   }
 
@@ -99,7 +105,7 @@ final class Operator {
   }
 
   /** Drains a running process, and stops it once it is drained and the delay has elapsed. */
-  void terminateNode(NodeProcess process, long shutdownDelayNanos, boolean restart) {
+  public void terminateNode(NodeProcess process, long shutdownDelayNanos, boolean restart) {
     EventQueue queue = world.queue();
     long stopNanos = queue.getNowNanos() + shutdownDelayNanos;
     recordAction("drain", process.toString());

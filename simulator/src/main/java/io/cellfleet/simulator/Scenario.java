@@ -2,6 +2,11 @@ package io.cellfleet.simulator;
 
 import com.google.common.collect.ImmutableMap;
 import io.cellfleet.core.config.Tuning;
+import io.cellfleet.simulator.environment.FaultKind;
+import io.cellfleet.simulator.environment.Nanos;
+import io.cellfleet.simulator.environment.SeededRandom;
+import io.cellfleet.simulator.fault.OwnershipRaces;
+import io.cellfleet.simulator.fault.ZombieFault;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
@@ -17,7 +22,7 @@ import java.util.Set;
  * @param actionCount the number of faults and operator actions
  * @param soak whether the simulation also checks that the bucket's size levels off
  */
-record Scenario(
+public record Scenario(
     int nodeCount,
     int maxHostCount,
     Tuning tuning,
@@ -31,7 +36,7 @@ record Scenario(
     int actionCount,
     long maxActionIntervalNanos,
     boolean soak) {
-  static final int MAX_NODE_COUNT = 7;
+  public static final int MAX_NODE_COUNT = 7;
 
   private static final ImmutableMap<Choice, FaultKind> SINGLE_FAULTS =
       ImmutableMap.of(
@@ -42,7 +47,7 @@ record Scenario(
           Choice.ONLY_ZOMBIE, FaultKind.ZOMBIE);
 
   /** The family of scenarios that seeds are drawn from. */
-  enum Mode {
+  public enum Mode {
     /** Any subset of the faults except corruption. One seed in eight has none. */
     MIXED,
     /** Short runs of three to five nodes, in which every fault is a {@link ZombieFault}. */

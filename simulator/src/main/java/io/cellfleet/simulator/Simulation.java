@@ -1,8 +1,32 @@
 package io.cellfleet.simulator;
 
+import io.cellfleet.simulator.environment.CellCode;
+import io.cellfleet.simulator.environment.EventQueue;
+import io.cellfleet.simulator.environment.FaultKind;
+import io.cellfleet.simulator.environment.Nanos;
+import io.cellfleet.simulator.environment.NodeProcess;
+import io.cellfleet.simulator.environment.SeededRandom;
+import io.cellfleet.simulator.environment.Trace;
+import io.cellfleet.simulator.environment.TraceAppender;
+import io.cellfleet.simulator.environment.World;
+import io.cellfleet.simulator.fault.DeliveryFaults;
+import io.cellfleet.simulator.fault.FaultInjector;
+import io.cellfleet.simulator.fault.ObjectCorruption;
 import io.cellfleet.simulator.history.InvariantViolation;
 import io.cellfleet.simulator.history.Operation;
 import io.cellfleet.simulator.history.TestCell;
+import io.cellfleet.simulator.invariant.AccurateCorruptionErrors;
+import io.cellfleet.simulator.invariant.BoundedBucketGrowth;
+import io.cellfleet.simulator.invariant.Convergence;
+import io.cellfleet.simulator.invariant.DrainDeadline;
+import io.cellfleet.simulator.invariant.FailoverDeadline;
+import io.cellfleet.simulator.invariant.HealthyNodeNeverFenced;
+import io.cellfleet.simulator.invariant.InitialDates;
+import io.cellfleet.simulator.invariant.MutableKeysNeverDeleted;
+import io.cellfleet.simulator.invariant.NoFailureWithoutFault;
+import io.cellfleet.simulator.invariant.NoUnexpectedException;
+import io.cellfleet.simulator.invariant.ReadyOnlyWithLiveLease;
+import io.cellfleet.simulator.invariant.ResponseDeadline;
 import io.cellfleet.simulator.messaging.ScriptCell;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: the seed, the mode and the focus determine every event.
  */
-final class Simulation {
+public final class Simulation {
   private final World world;
   private final Scenario scenario;
   private final Fleet fleet;
@@ -73,7 +97,7 @@ final class Simulation {
     return runSeed(seed, mode, Set.of(), nodeFactory, traceOutput);
   }
 
-  static SeedResult runSeed(
+  public static SeedResult runSeed(
       long seed,
       Scenario.Mode mode,
       Set<Choice> focus,

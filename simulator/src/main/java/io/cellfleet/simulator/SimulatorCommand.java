@@ -1,5 +1,6 @@
 package io.cellfleet.simulator;
 
+import io.cellfleet.simulator.environment.Nanos;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.Set;

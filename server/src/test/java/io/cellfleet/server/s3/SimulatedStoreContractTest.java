@@ -3,8 +3,8 @@ package io.cellfleet.server.s3;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
-import io.cellfleet.simulator.EventQueue;
-import io.cellfleet.simulator.SimulatedStore;
+import io.cellfleet.simulator.environment.EventQueue;
+import io.cellfleet.simulator.environment.SimulatedStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -2,7 +2,7 @@ package io.cellfleet.simulator.scale;
 
 import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.spi.Scheduler;
-import io.cellfleet.simulator.TimerHeap;
+import io.cellfleet.simulator.environment.TimerHeap;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,6 +1,6 @@
 package io.cellfleet.simulator.scale;
 
-import io.cellfleet.simulator.Nanos;
+import io.cellfleet.simulator.environment.Nanos;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

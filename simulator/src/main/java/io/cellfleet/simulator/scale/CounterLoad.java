@@ -7,7 +7,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
-import io.cellfleet.simulator.Nanos;
+import io.cellfleet.simulator.environment.Nanos;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,7 @@ package io.cellfleet.simulator.scale;
 
 import io.cellfleet.core.Node;
 import io.cellfleet.core.config.NodeConfig;
-import io.cellfleet.simulator.Nanos;
+import io.cellfleet.simulator.environment.Nanos;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

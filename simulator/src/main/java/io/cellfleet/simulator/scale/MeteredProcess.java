@@ -13,7 +13,7 @@ import io.cellfleet.core.spi.Scheduler;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.spi.StoreResult;
-import io.cellfleet.simulator.Nanos;
+import io.cellfleet.simulator.environment.Nanos;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.LinkedHashSet;

@@ -1,7 +1,7 @@
 package io.cellfleet.simulator.scale;
 
 import com.google.common.primitives.Ints;
-import io.cellfleet.simulator.Nanos;
+import io.cellfleet.simulator.environment.Nanos;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,0 +1,104 @@
+package io.cellfleet.simulator.environment;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.spi.StoreResult;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The objects of one bucket, with S3's semantics. As in S3, equal bodies have equal ETags. */
+public final class Bucket {
+  private final NavigableMap<String, StoreResult.Found> objects = new TreeMap<>();
+  private final int pageSize;
+  private long dateOffsetSeconds;
+  private long maxDateOffsetSeconds;
+
+  public Bucket(int pageSize) {
+    this.pageSize = pageSize;
+  }
+
+  /** Returns the error of the {@code Date} header. */
+  public long getDateOffsetSeconds() {
+    return dateOffsetSeconds;
+  }
+
+  public void setDateOffsetSeconds(long offsetSeconds) {
+    dateOffsetSeconds = offsetSeconds;
+    maxDateOffsetSeconds = Math.max(maxDateOffsetSeconds, offsetSeconds);
+  }
+
+  /** Returns how far the {@code Date} header has ever been ahead. */
+  public long getMaxDateOffsetSeconds() {
+    return maxDateOffsetSeconds;
+  }
+
+  /** Applies {@code request} atomically. */
+  public StoreResult applyRequest(StoreRequest request) {
+    return switch (request) {
+      case StoreRequest.Get(String key) -> readRange(key, 0, Integer.MAX_VALUE);
+      case StoreRequest.GetRange(String key, long offset, int length) ->
+          readRange(key, offset, length);
+      case StoreRequest.Create(String key, ByteString body) ->
+          objects.containsKey(key) ? new StoreResult.PreconditionFailed() : putObject(key, body);
+      case StoreRequest.Replace replace -> replaceObject(replace);
+      case StoreRequest.ListKeys list -> listPage(list);
+      case StoreRequest.Delete(List<String> keys) -> {
+        if (keys.isEmpty() || keys.size() > 1000) {
+          yield new StoreResult.Refused("DELETE has " + keys.size() + " keys, expected 1 to 1000");
+        }
+        keys.forEach(objects::remove);
+        yield new StoreResult.Deleted();
+      }
+    };
+  }
+
+  /** Returns a mutable view of the objects whose keys start with {@code prefix}. */
+  public NavigableMap<String, StoreResult.Found> getObjects(String prefix) {
+    return objects.subMap(prefix, true, prefix + Character.MAX_VALUE, false);
+  }
+
+  public StoreResult putObject(String key, ByteString body) {
+    String etag = "\"" + Hashing.farmHashFingerprint64().hashBytes(body.toByteArray()) + "\"";
+    objects.put(key, new StoreResult.Found(body, etag));
+    return new StoreResult.Stored(etag);
+  }
+
+  private StoreResult readRange(String key, long offset, int length) {
+    StoreResult.Found object = objects.get(key);
+    if (object == null) {
+      return new StoreResult.NotFound();
+    }
+    int size = object.body().size();
+    ByteString range =
+        object
+            .body()
+            .substring((int) Math.min(offset, size), (int) Math.min(offset + length, size));
+    return new StoreResult.Found(range, object.etag());
+  }
+
+  private StoreResult replaceObject(StoreRequest.Replace request) {
+    StoreResult.Found object = objects.get(request.key());
+    if (object == null) {
+      return new StoreResult.NotFound();
+    }
+    return object.etag().equals(request.expectedEtag())
+        ? putObject(request.key(), request.body())
+        : new StoreResult.PreconditionFailed();
+  }
+
+  private StoreResult listPage(StoreRequest.ListKeys request) {
+    boolean fromPrefix = request.startAfter().compareTo(request.prefix()) < 0;
+    List<String> keys =
+        objects
+            .tailMap(fromPrefix ? request.prefix() : request.startAfter(), fromPrefix)
+            .keySet()
+            .stream()
+            .takeWhile(key -> key.startsWith(request.prefix()))
+            .limit(pageSize + 1L)
+            .toList();
+    boolean truncated = keys.size() > pageSize;
+    return new StoreResult.Listed(truncated ? keys.subList(0, pageSize) : keys, truncated);
+  }
+}

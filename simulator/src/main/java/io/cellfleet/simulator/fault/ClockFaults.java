@@ -1,0 +1,85 @@
+package io.cellfleet.simulator.fault;
+
+import io.cellfleet.simulator.environment.FaultKind;
+import io.cellfleet.simulator.environment.Host;
+import io.cellfleet.simulator.environment.Nanos;
+import io.cellfleet.simulator.environment.World;
+
+/**
+ * Makes a host's clock or the store's {@code Date} wrong.
+ *
+ * <p>Invariant: one clock is wrong at a time, which is what read safety assumes.
+ */
+final class ClockFaults {
+  /** The time between two clock faults, so that no lease period sees two wrong clocks. */
+  private static final long GAP_NANOS = 10 * Nanos.SECOND;
+
+  /** A node keeps a date that is up to 30 s ahead until the store's date has reached it. */
+  private static final long DATE_RECOVERY_NANOS = 30 * Nanos.SECOND;
+
+  private final World world;
+  private final FaultSchedule schedule;
+  private long nextFaultNanos;
+  private long datesCorrectNanos;
+
+  ClockFaults(World world, FaultSchedule schedule) {
+    this.world = world;
+    this.schedule = schedule;
+  }
+
+  /** Returns false, and does nothing, if a clock is wrong now or was wrong recently. */
+  boolean startClockFault(
+      FaultKind kind, Host host, long jumpNanos, double rate, long durationNanos) {
+    if (!reserveInterval(durationNanos)) {
+      return false;
+    }
+    Runnable endFault = host.faults().startFault(kind, 1);
+    host.clock().adjustClock(jumpNanos, rate);
+    schedule.addFault(
+        kind,
+        host.name() + " jump=" + Nanos.formatSeconds(jumpNanos) + " rate=" + rate,
+        durationNanos,
+        () -> {
+          host.clock().adjustClock(0, 1);
+          endFault.run();
+        });
+    return true;
+  }
+
+  /** Shifts the {@code Date} of every response, unless another clock is wrong. */
+  void startDateFault(long offsetSeconds, long durationNanos) {
+    if (!reserveInterval(durationNanos + DATE_RECOVERY_NANOS)) {
+      return;
+    }
+    datesCorrectNanos = nextFaultNanos - GAP_NANOS;
+    world.bucket().setDateOffsetSeconds(offsetSeconds);
+    schedule.addFault(
+        FaultKind.STORE_DATE,
+        "offsetSeconds=" + offsetSeconds,
+        durationNanos,
+        () -> world.bucket().setDateOffsetSeconds(0));
+  }
+
+  void waitUntilFaultIsAllowed() {
+    runUntilTime(nextFaultNanos);
+  }
+
+  /**
+   * No lease expires while a node's date is ahead, so a wrong date counts as a fault until then.
+   */
+  void waitUntilDatesAreCorrect() {
+    runUntilTime(datesCorrectNanos);
+  }
+
+  private void runUntilTime(long timeNanos) {
+    world.queue().runFor(Math.max(0, timeNanos - world.queue().getNowNanos()));
+  }
+
+  private boolean reserveInterval(long durationNanos) {
+    if (world.queue().getNowNanos() < nextFaultNanos) {
+      return false;
+    }
+    nextFaultNanos = world.queue().getNowNanos() + durationNanos + GAP_NANOS;
+    return true;
+  }
+}

@@ -1,0 +1,78 @@
+package io.cellfleet.simulator.fault;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.simulator.environment.FaultKind;
+import io.cellfleet.simulator.environment.SeededRandom;
+import io.cellfleet.simulator.environment.World;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Deletes, truncates or flips a bit of one object per simulation. */
+public final class ObjectCorruption {
+  private static final List<String> PREFIXES =
+      List.of("leases/", "members/", "shards/", "logs/", "layers/", "records/");
+
+  private enum Damage {
+    DELETE,
+    TRUNCATE,
+    FLIP_BIT
+  }
+
+  private final World world;
+  private Optional<String> damagedKey = Optional.empty();
+
+  public ObjectCorruption(World world) {
+    this.world = world;
+  }
+
+  public Optional<String> getDamagedKey() {
+    return damagedKey;
+  }
+
+  /** Damages an object under a random prefix. No recovery may be in progress. */
+  public void damageObject() {
+    SeededRandom random = world.random();
+    Damage damage = random.pickElement(List.of(Damage.values()));
+    List<String> prefixes =
+        PREFIXES.stream().filter(prefix -> !findCandidates(prefix, damage).isEmpty()).toList();
+    if (prefixes.isEmpty()) {
+      return;
+    }
+    String prefix = random.pickElement(prefixes);
+    String key = random.pickElement(findCandidates(prefix, damage));
+    ByteString body = Objects.requireNonNull(world.bucket().getObjects(prefix).remove(key)).body();
+    switch (damage) {
+      case DELETE -> {}
+      case TRUNCATE ->
+          world.bucket().putObject(key, body.substring(0, random.nextInt(body.size())));
+      case FLIP_BIT -> {
+        byte[] bytes = body.toByteArray();
+        bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+        world.bucket().putObject(key, ByteString.copyFrom(bytes));
+      }
+    }
+    damagedKey = Optional.of(key);
+    // The damage is permanent, so this fault never ends.
+    world.faults().startFault(FaultKind.OBJECT_CORRUPTION, 1);
+    world.trace().printLine("fault", () -> "corruption " + damage + " " + key);
+    world.trace().addToCounter("corruption " + damage + " " + prefix, 1);
+  }
+
+  private List<String> findCandidates(String prefix, Damage damage) {
+    return world.bucket().getObjects(prefix).entrySet().stream()
+        .filter(object ->
+            damage == Damage.DELETE
+                ? !isNewestSegment(object.getKey())
+                : !object.getValue().body().isEmpty())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** No object references the newest segment of a log, so its loss cannot be detected. */
+  private boolean isNewestSegment(String key) {
+    String directory = key.substring(0, key.lastIndexOf('/') + 1);
+    return key.startsWith("logs/") && world.bucket().getObjects(directory).lastKey().equals(key);
+  }
+}

@@ -1,0 +1,181 @@
+package io.cellfleet.simulator.fault;
+
+import static io.cellfleet.simulator.Choice.DELAYED_FORWARDS;
+import static io.cellfleet.simulator.Choice.ISOLATION_WITH_WRONG_CLOCK;
+import static io.cellfleet.simulator.Choice.RETURNED_SHARD;
+import static io.cellfleet.simulator.Choice.STALLED_RECOVERY;
+import static io.cellfleet.simulator.Choice.SUCCESSIVE_DRAINS;
+
+import io.cellfleet.core.bucket.Frames;
+import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.proto.PeerRequest;
+import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.simulator.Choice;
+import io.cellfleet.simulator.Clients;
+import io.cellfleet.simulator.Fleet;
+import io.cellfleet.simulator.Operator;
+import io.cellfleet.simulator.Scenario;
+import io.cellfleet.simulator.environment.FaultKind;
+import io.cellfleet.simulator.environment.Nanos;
+import io.cellfleet.simulator.environment.NodeProcess;
+import io.cellfleet.simulator.environment.World;
+import io.cellfleet.simulator.history.Operation;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Draws sequences of ordinary faults in which a message or a recovery outlasts a change of
+ * ownership. Like those of {@link ZombieFault}, they are too rare among independent faults.
+ */
+public record OwnershipRaces(
+    World world,
+    Fleet fleet,
+    Operator operator,
+    Clients clients,
+    FaultSchedule schedule,
+    FaultInjector injector) {
+  /** Advances simulated time until the sequence is over. */
+  void runRace(NodeProcess target) {
+    switch (world
+        .random()
+        .pickChoice(
+            STALLED_RECOVERY,
+            STALLED_RECOVERY,
+            RETURNED_SHARD,
+            RETURNED_SHARD,
+            RETURNED_SHARD,
+            DELAYED_FORWARDS,
+            ISOLATION_WITH_WRONG_CLOCK,
+            SUCCESSIVE_DRAINS,
+            SUCCESSIVE_DRAINS,
+            SUCCESSIVE_DRAINS,
+            SUCCESSIVE_DRAINS,
+            SUCCESSIVE_DRAINS)) {
+      case STALLED_RECOVERY -> stallRecovery(target);
+      case RETURNED_SHARD -> returnShard();
+      case DELAYED_FORWARDS -> delayForwards(target);
+      case ISOLATION_WITH_WRONG_CLOCK -> {
+        injector.injectFault(FaultKind.CLOCK_RATE, target, 5 * Nanos.SECOND);
+        injector.injectFault(FaultKind.ISOLATION, target, 5 * Nanos.SECOND);
+      }
+      default -> drainSuccessively();
+    }
+  }
+
+  /** Garbage collection runs while a crashed node is still unfenced, or its shards unclaimed. */
+  private void stallRecovery(NodeProcess target) {
+    String keyPrefix =
+        world.random().nextBoolean() ? "shards/" : "leases/" + target.getIncarnation().orElse("-");
+    long stallNanos = 30 * Nanos.SECOND;
+    clients.sendWriteBurst(target, 0, Nanos.SECOND);
+    world.queue().runFor(Nanos.SECOND / 2);
+    crashProcess(target, stallNanos);
+    fleet.pickProcess(_ -> true).ifPresent(process -> crashProcess(process, stallNanos));
+    for (NodeProcess process : fleet.getProcesses()) {
+      new MessageFaults(schedule, stallNanos, 1)
+          .failStoreRequests(
+              process,
+              FaultKind.STORE_REQUEST_LOSS,
+              "writes of " + keyPrefix,
+              request ->
+                  request instanceof StoreRequest.Replace write
+                      && write.key().startsWith(keyPrefix));
+    }
+    world.queue().runFor(stallNanos - Nanos.SECOND);
+    fleet.getProcesses().forEach(process -> crashProcess(process, Nanos.SECOND));
+    world.queue().runFor(10 * Nanos.SECOND);
+  }
+
+  /** A shard returns to a node while its log and its sockets still hold the old generation. */
+  private void returnShard() {
+    if (fleet.getProcesses().size() >= Scenario.MAX_NODE_COUNT) {
+      return;
+    }
+    List<NodeProcess> owners = fleet.getProcesses();
+    NodeProcess joiner = fleet.addNode();
+    for (NodeProcess owner : owners) {
+      new MessageFaults(schedule, 40 * Nanos.SECOND, 1)
+          .failStoreRequests(
+              owner,
+              FaultKind.STORE_REQUEST_LOSS,
+              "roll-ups",
+              request ->
+                  request instanceof StoreRequest.Create write
+                      && write.key().startsWith("records/"));
+    }
+    fleet
+        .getStepFaults()
+        .waitForStoreRequest((_, request) -> assignsShard(request, joiner), 30 * Nanos.SECOND);
+    injector.injectFault(FaultKind.PAUSE, joiner, Nanos.SECOND / 2);
+    for (NodeProcess owner : owners) {
+      new MessageFaults(schedule, Nanos.SECOND / 2, 1)
+          .failPeerCalls(owner, FaultKind.PEER_DELAY, "forwards", PeerRequest::hasForward);
+      clients.sendOperations(owner, Operation.Kind.CONDITIONAL_WRITE, Nanos.SECOND);
+    }
+    world.queue().runFor(Nanos.SECOND);
+    if (joiner.isReady()) {
+      operator.terminateNode(joiner, 0, /* restart= */ false);
+    }
+    if (world.random().isForced(Choice.WRITES_AFTER_RETURN)) {
+      // A command that was rejected can now succeed, when its delayed forward arrives.
+      clients.sendWriteBurst(owners.getFirst(), 0, 2 * Nanos.SECOND);
+      world.queue().runFor(15 * Nanos.SECOND);
+    }
+    world.queue().runFor(world.random().nextLogUniform(Nanos.SECOND / 2, 10 * Nanos.SECOND));
+    owners.forEach(owner -> crashProcess(owner, Nanos.SECOND));
+    world.queue().runFor(10 * Nanos.SECOND);
+  }
+
+  private static boolean assignsShard(StoreRequest request, NodeProcess owner) {
+    return request instanceof StoreRequest.Replace write
+        && write.key().startsWith("shards/")
+        && owner
+            .getIncarnation()
+            .equals(
+                Optional.of(
+                    Frames.decode(write.key(), write.body(), OwnershipRecord.parser()).getOwner()));
+  }
+
+  /** Forwarded commands arrive after the idempotency records of their retries have expired. */
+  private void delayForwards(NodeProcess target) {
+    new MessageFaults(schedule, Nanos.MINUTE, 0.5)
+        .failPeerCalls(target, FaultKind.PEER_DELAY, "forwards", PeerRequest::hasForward);
+    world.queue().runFor(World.MAX_DELAY_NANOS);
+  }
+
+  /** The target of a handoff drains before it has received the notice of completion. */
+  private void drainSuccessively() {
+    if (world.random().nextBoolean()) {
+      for (NodeProcess process : fleet.getProcesses()) {
+        new MessageFaults(schedule, 2 * Nanos.SECOND, 1)
+            .failPeerCalls(
+                process,
+                FaultKind.PEER_DELAY,
+                "handoff completions",
+                PeerRequest::hasHandoffCompletion);
+      }
+    }
+    fleet.pickProcess(NodeProcess::isReady).ifPresent(this::replaceProcess);
+    world
+        .queue()
+        .runFor(
+            world
+                .random()
+                .nextLong(
+                    world.random().nextBoolean()
+                        ? world.maxStoreLatencyNanos()
+                        : 3 * Nanos.SECOND));
+    fleet.pickProcess(NodeProcess::isReady).ifPresent(this::replaceProcess);
+    world.queue().runFor(10 * Nanos.SECOND);
+  }
+
+  private void replaceProcess(NodeProcess process) {
+    operator.terminateNode(process, 20 * Nanos.SECOND, /* restart= */ true);
+  }
+
+  private void crashProcess(NodeProcess process, long restartDelayNanos) {
+    if (!process.getLoop().hasExited()) {
+      injector.injectFault(FaultKind.CRASH, process, restartDelayNanos);
+    }
+  }
+}
