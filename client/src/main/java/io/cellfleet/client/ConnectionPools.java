@@ -159,6 +159,17 @@ final class ConnectionPools {
         FixedChannelPool.AcquireTimeoutAction.FAIL,
         ACQUIRE_TIMEOUT_MS,
         Math.ceilDiv(options.maxConnectionsPerEndpoint(), options.threadCount()),
-        MAX_PENDING_ACQUIRES);
+        MAX_PENDING_ACQUIRES) {
+      // Skips closed connections in a loop. The superclass recurses for each, so thousands of them
+      // overflow the stack, and the acquisition then never notifies its listener.
+      @Override
+      protected @Nullable Channel pollChannel() {
+        Channel channel;
+        do {
+          channel = super.pollChannel();
+        } while (channel != null && !channel.isOpen());
+        return channel;
+      }
+    };
   }
 }

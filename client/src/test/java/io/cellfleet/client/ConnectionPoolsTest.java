@@ -1,0 +1,83 @@
+package io.cellfleet.client;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ConnectionPoolsTest {
+  private static final int CONNECTION_COUNT = 1_500;
+
+  /** With a small stack, fewer connections expose a recursion over them. */
+  private static final int STACK_BYTES = 160 << 10;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final byte[] RESPONSE =
+      "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}".getBytes(US_ASCII);
+
+  private final EventLoopGroup eventLoops =
+      new MultiThreadIoEventLoopGroup(
+          1, Thread.ofPlatform().stackSize(STACK_BYTES).factory(), NioIoHandler.newFactory());
+  private final ConnectionPools pools =
+      new ConnectionPools(
+          eventLoops.next(), new ClientOptions("", 1, CONNECTION_COUNT, TIMEOUT, TIMEOUT));
+  private final List<Socket> sockets = new ArrayList<>();
+
+  @AfterEach
+  void closeConnections() throws IOException {
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  @Test
+  void reconnectsAfterServerClosedAllIdleConnections() throws IOException {
+    try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      server.setSoTimeout((int) TIMEOUT.toMillis());
+      completeConcurrentAttempts(server, CONNECTION_COUNT);
+      for (Socket socket : sockets) {
+        socket.shutdownOutput();
+        // Returns once the client has closed its side.
+        socket.getInputStream().readAllBytes();
+      }
+      completeConcurrentAttempts(server, 1);
+    }
+  }
+
+  private void completeConcurrentAttempts(ServerSocket server, int count) throws IOException {
+    var endpoint = (InetSocketAddress) server.getLocalSocketAddress();
+    var query = CellRequest.createQuery("cart", "c1", "listItems", Map.of());
+    var attempts = new ArrayList<CompletableFuture<Attempt>>();
+    for (int index = 0; index < count; index++) {
+      var attempt = new CompletableFuture<Attempt>();
+      attempts.add(attempt);
+      pools.eventLoop.execute(() -> pools.sendAttempt(endpoint, query, attempt::complete));
+      sockets.add(server.accept());
+    }
+    for (Socket socket : sockets.subList(sockets.size() - count, sockets.size())) {
+      socket.getOutputStream().write(RESPONSE);
+    }
+    for (CompletableFuture<Attempt> attempt : attempts) {
+      assertThat(attempt)
+          .succeedsWithin(TIMEOUT)
+          .extracting(Attempt::outcome)
+          .isInstanceOf(Outcome.Response.class);
+    }
+  }
+}
