@@ -1,5 +1,6 @@
 package io.cellfleet.faults;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,6 +41,19 @@ public record BucketClient(HttpClient http, int port) {
     }
   }
 
+  /** Returns the keys of the objects that contain the ASCII {@code text}. */
+  List<String> findKeysContaining(String text) throws IOException, InterruptedException {
+    var keys = new ArrayList<String>();
+    for (String key : listKeys()) {
+      HttpResponse<byte[]> response = fetchResponse("GET", "cellfleet/" + key, new byte[0]);
+      assertThat(response.statusCode()).as("status of key=%s", key).isIn(200, 404);
+      if (new String(response.body(), ISO_8859_1).contains(text)) {
+        keys.add(key);
+      }
+    }
+    return keys;
+  }
+
   Lease readLease(String incarnation) throws IOException, InterruptedException {
     return readMessage("leases/" + incarnation, Lease.parser());
   }
@@ -62,6 +76,13 @@ public record BucketClient(HttpClient http, int port) {
 
   private byte[] sendRequest(String verb, String path, byte[] body)
       throws IOException, InterruptedException {
+    HttpResponse<byte[]> response = fetchResponse(verb, path, body);
+    assertThat(response.statusCode()).as("status of %s", response.request()).isBetween(200, 299);
+    return response.body();
+  }
+
+  private HttpResponse<byte[]> fetchResponse(String verb, String path, byte[] body)
+      throws IOException, InterruptedException {
     var request =
         HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/" + path))
             .header(
@@ -69,8 +90,6 @@ public record BucketClient(HttpClient http, int port) {
                 "AWS4-HMAC-SHA256 Credential=bench/19700101/us-east-1/s3/aws4_request")
             .method(verb, BodyPublishers.ofByteArray(body))
             .build();
-    HttpResponse<byte[]> response = http.send(request, BodyHandlers.ofByteArray());
-    assertThat(response.statusCode()).as("status of %s", request).isBetween(200, 299);
-    return response.body();
+    return http.send(request, BodyHandlers.ofByteArray());
   }
 }

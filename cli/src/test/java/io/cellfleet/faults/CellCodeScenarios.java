@@ -3,20 +3,15 @@ package io.cellfleet.faults;
 import static io.cellfleet.faults.ProbeClient.runConcurrently;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.io.Resources;
 import io.cellfleet.bench.report.Report;
 import io.cellfleet.bench.report.StepReport;
 import io.cellfleet.faults.ProbeClient.Response;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -38,11 +33,7 @@ class CellCodeScenarios extends FleetScenario {
   @Test
   @Tag("ci")
   void quarantinesDefectiveCellsThroughDeploy() throws Exception {
-    settings.nodeArguments.add(
-        "--app="
-            + Host.CHECKOUT.resolve("examples/target/cellfleet-examples.jar")
-            + ","
-            + createJar());
+    addCellType(DefectiveCell.class);
     startFleet();
     var deploy =
         new FutureTask<>(() -> {
@@ -89,17 +80,5 @@ class CellCodeScenarios extends FleetScenario {
         deploy.requests().refusals().isEmpty());
     results.recordValue("slowest write of another cell, ms", deploy.requests().writes().maxMs());
     results.recordValue("slowest drain, ms", deploy.nodes().drains().maxMs());
-  }
-
-  private Path createJar() throws IOException {
-    Path jar = directory.resolve("defective.jar");
-    try (var output = new JarOutputStream(Files.newOutputStream(jar))) {
-      for (Class<?> member : DefectiveCell.class.getNestMembers()) {
-        String name = member.getName().replace('.', '/') + ".class";
-        output.putNextEntry(new JarEntry(name));
-        Resources.copy(Resources.getResource(name), output);
-      }
-    }
-    return jar;
   }
 }

@@ -1,5 +1,6 @@
 package io.cellfleet.faults;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.cellfleet.faults.ProbeClient.retryRequest;
 
 import com.google.common.io.Closer;
@@ -52,6 +53,7 @@ import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The fixture of every scenario: a store and node processes under recorded load.
@@ -63,6 +65,10 @@ import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
 @Timeout(value = 15, unit = TimeUnit.MINUTES)
 abstract class FleetScenario {
   static final long SERVICE_DEADLINE_MS = 10_000;
+
+  interface Fault {
+    void injectFault() throws Exception;
+  }
 
   final FleetSettings settings = new FleetSettings();
   final Closer resources = Closer.create();
@@ -101,6 +107,15 @@ abstract class FleetScenario {
         Host.createOutputDirectory(
             String.join("-", (method.getName() + arguments).split("\\W+", 0)));
     results = new Results(directory);
+  }
+
+  /** Has the nodes load {@code type} in addition to the examples. */
+  void addCellType(Class<?> type) throws IOException {
+    settings.nodeArguments.add(
+        "--app=%s,%s"
+            .formatted(
+                Host.CHECKOUT.resolve("examples/target/cellfleet-examples.jar"),
+                Host.createJar(directory, type)));
   }
 
   /** Starts the fleet that {@link #settings} describes, and the load. */
@@ -181,6 +196,13 @@ abstract class FleetScenario {
 
   Response sendRequest(String path, String body) throws InterruptedException {
     return sendRequest(path, body, UUID.randomUUID().toString());
+  }
+
+  /** Returns the result of a request that must succeed. */
+  JsonNode callMethod(String path, String body) throws InterruptedException {
+    Response response = sendRequest(path, body);
+    checkState(response.status() == 200, "Request to path=%s got %s, expected 200", path, response);
+    return response.body();
   }
 
   long getElapsedMs(long startUs) {

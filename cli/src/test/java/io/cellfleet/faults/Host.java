@@ -13,6 +13,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
 import java.util.stream.IntStream;
 
 /** The ports, files and commands that scenarios use on this machine. Thread-safe. */
@@ -62,6 +64,19 @@ final class Host {
     Files.createSymbolicLink(directory.resolve("cellfleet"), LAUNCHER);
     return Files.setPosixFilePermissions(
         directory.resolve("launcher.sh"), PosixFilePermissions.fromString("rwx------"));
+  }
+
+  /** Writes a JAR with {@code type} and its nested classes. */
+  static Path createJar(Path directory, Class<?> type) throws IOException {
+    Path jar = directory.resolve(type.getSimpleName() + ".jar");
+    try (var output = new JarOutputStream(Files.newOutputStream(jar))) {
+      for (Class<?> member : type.getNestMembers()) {
+        String name = member.getName().replace('.', '/') + ".class";
+        output.putNextEntry(new JarEntry(name));
+        Resources.copy(Resources.getResource(name), output);
+      }
+    }
+    return jar;
   }
 
   /** Returns the output of a command, which must succeed. */

@@ -39,10 +39,6 @@ class ZombieScenarios extends FleetScenario {
     WITNESS
   }
 
-  private interface Fault {
-    void injectFault() throws Exception;
-  }
-
   private NodeMonitor zombie;
   private String incarnation;
   private NodeClock clock;

@@ -1,0 +1,97 @@
+package io.cellfleet.faults;
+
+import static io.cellfleet.faults.CheckedClients.CLIENT_COUNT;
+import static io.cellfleet.faults.ProbeClient.runConcurrently;
+
+import io.cellfleet.bench.fleet.NodeMonitor;
+import io.cellfleet.faults.PeerNetwork.Cut;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+
+/** Nodes fail while clients set alarms, send messages and check out carts. */
+class MessagingScenarios extends FleetScenario {
+  private static final Duration ITERATION_INTERVAL = Duration.ofMillis(200);
+
+  private volatile boolean stopped;
+
+  @Test
+  void deliversOnceThroughDeploy() throws Exception {
+    runFault(() -> runSteps("deploy"));
+  }
+
+  @Test
+  void deliversOnceThroughLossOfOneAndThenAllNodes() throws Exception {
+    runFault(() -> {
+      crashLargestOwner(fleet.getNodes());
+      runSteps("steady:5s");
+      fleet.getProcesses().killNodes(fleet.getNodes());
+      restartFleet();
+    });
+  }
+
+  @Test
+  void deliversOnceThroughPause() throws Exception {
+    runFault(() -> {
+      NodeMonitor writer = inspector.findLogWriter(fleet.getNodes());
+      permitFencing(List.of(writer));
+      fleet.getProcesses().pauseNode(writer.getNodeId(), Duration.ofSeconds(12), () -> {});
+    });
+  }
+
+  @Test
+  void deliversOnceThroughPartition() throws Exception {
+    settings.proxiesPeers = true;
+    runFault(() -> {
+      List<NodeMonitor> isolatedNodes = List.of(inspector.findLogWriter(fleet.getNodes()));
+      permitFencing(isolatedNodes);
+      network.cutNodes(isolatedNodes, Cut.ALL_TRAFFIC);
+      Thread.sleep(Duration.ofSeconds(25));
+      network.endCut();
+    });
+  }
+
+  @Test
+  void deliversOnceWithLostStoreResponses() throws Exception {
+    runFault(() -> {
+      fleet.getStore().setFaults(Map.of("lostResponseRate", 0.2));
+      runSteps("deploy");
+      crashLargestOwner(fleet.getNodes());
+      fleet.getStore().resetFaults();
+    });
+  }
+
+  private void runFault(Fault fault) throws Exception {
+    addCellType(RecordingCell.class);
+    startFleet();
+    // The alarm check comes first: its interval without requests is also the messages' deadline.
+    List<CheckedClients> groups =
+        List.of(new AlarmClients(this), new MessageClients(this), new CheckoutClients(this));
+    var clients =
+        new FutureTask<>(() ->
+            runConcurrently(
+                groups.size() * CLIENT_COUNT,
+                index -> {
+                  for (int iteration = 0; !stopped; iteration++) {
+                    groups.get(index / CLIENT_COUNT).sendCommands(index % CLIENT_COUNT, iteration);
+                    Thread.sleep(ITERATION_INTERVAL);
+                  }
+                  return null;
+                }));
+    Thread.startVirtualThread(clients);
+    try {
+      runSteps("steady:5s");
+      fault.injectFault();
+      fleet.waitUntilReady(fleet.getNodes());
+      runSteps("steady:5s");
+    } finally {
+      stopped = true;
+    }
+    clients.get();
+    for (CheckedClients group : groups) {
+      group.checkFinalState();
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.cellfleet.faults;
+
+import io.cellfleet.api.Cell;
+import io.cellfleet.api.CellContext;
+import io.cellfleet.api.Command;
+import io.cellfleet.api.Handler;
+import io.cellfleet.api.Query;
+import io.cellfleet.api.StoredMap;
+import java.time.Instant;
+import java.util.List;
+
+/** Appends an event for each alarm and message that takes effect, so that a repeat is visible. */
+@Cell("recording")
+public final class RecordingCell {
+  public record Name(String name) {}
+
+  public record Batch(String receiverId, List<String> names) {}
+
+  public record Schedule(String name, long epochMs) {}
+
+  public record Cancellation(boolean cancelled) {}
+
+  public record Text(String text) {}
+
+  public record Event(String name, long epochMs) {}
+
+  public record Events(List<Event> events) {}
+
+  private final CellContext context;
+  private final StoredMap<Long, Event> events;
+
+  public RecordingCell(CellContext context) {
+    this.context = context;
+    events = context.openMap("events", Long.class, Event.class);
+  }
+
+  @Command
+  public void sendMessages(Batch batch) {
+    for (String name : batch.names()) {
+      context.sendMessage(batch.receiverId(), RecordingCell::recordEvent, new Name(name));
+    }
+  }
+
+  @Command
+  public void setAlarm(Schedule schedule) {
+    context.setAlarm(
+        schedule.name(),
+        Instant.ofEpochMilli(schedule.epochMs()),
+        RecordingCell::recordEvent,
+        new Name(schedule.name()));
+  }
+
+  @Command
+  public Cancellation cancelAlarm(Name alarm) {
+    return new Cancellation(context.cancelAlarm(alarm.name()));
+  }
+
+  @Command
+  public void storeText(Text request) {
+    context.openValue("text", String.class, "").set(request.text());
+  }
+
+  @Command
+  public void deleteCell() {
+    context.deleteCell();
+  }
+
+  /** Reads the machine's clock, because the runtime's clock is under test. */
+  @Handler
+  public void recordEvent(Name event) {
+    events.put((long) events.size(), new Event(event.name(), System.currentTimeMillis()));
+  }
+
+  @Query
+  public Events listEvents() {
+    return new Events(
+        events.scanFirst(events.size()).stream().map(StoredMap.Entry::value).toList());
+  }
+}
