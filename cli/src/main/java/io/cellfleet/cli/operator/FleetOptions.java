@@ -29,7 +29,7 @@ final class FleetOptions {
 
   @Mixin private OperatorOptions options;
 
-  FleetClient createClient() {
-    return new FleetClient(options.createClients(adminUrls, timeout));
+  FleetReader createClient() {
+    return new FleetReader(options.createClients(adminUrls, timeout));
   }
 }

@@ -47,7 +47,7 @@ final class Rollout {
       @Nullable String stopReason) {}
 
   private final Settings settings;
-  private final FleetClient client;
+  private final FleetReader client;
   private final Consumer<String> progressHandler;
   private final Stopwatch stopwatch = Stopwatch.createStarted();
   private final Stopwatch gateStopwatch = Stopwatch.createUnstarted();
@@ -63,7 +63,7 @@ final class Rollout {
   /** Why {@link #fleet} is outdated, or null if it is current. */
   private @Nullable String fleetError;
 
-  Rollout(Settings settings, FleetClient client, Consumer<String> progressHandler) {
+  Rollout(Settings settings, FleetReader client, Consumer<String> progressHandler) {
     this.settings = settings;
     this.client = client;
     this.progressHandler = progressHandler;

@@ -25,7 +25,7 @@ public final class StatusCommand implements Runnable {
 
   @Override
   public void run() {
-    FleetClient client = options.createClient();
+    FleetReader client = options.createClient();
     List<FleetView.Node> nodes = client.getFleet().nodes();
     RolloutGate gate = client.getRolloutGate(1);
     output.printResult(

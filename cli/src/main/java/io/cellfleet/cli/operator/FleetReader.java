@@ -8,11 +8,11 @@ import java.util.Collections;
 import java.util.List;
 
 /** Reads the fleet through one of several nodes, and prefers one that is ready. Not thread-safe. */
-final class FleetClient {
+final class FleetReader {
   /** The first client is the one that gave the latest view. */
   private final List<AdminClient> clients;
 
-  FleetClient(List<AdminClient> clients) {
+  FleetReader(List<AdminClient> clients) {
     this.clients = new ArrayList<>(clients);
   }
 
