@@ -57,8 +57,8 @@ public record Benchmark(
     boolean routeToOwner,
     Path outputDirectory,
     Consumer<String> progress) {
-  private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(60);
-  private static final Duration SETTLE_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration CONVERGENCE_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration CONVERGENCE_CHECK_INTERVAL = Duration.ofSeconds(5);
 
   /** Runs the benchmark and writes its history, logs and report to the output directory. */
   public Report runBenchmark() throws IOException, InterruptedException {
@@ -239,7 +239,9 @@ public record Benchmark(
       return true;
     }
     List<List<String>> previous = List.of();
-    for (long round = 0; round < SETTLE_TIMEOUT.dividedBy(SETTLE_INTERVAL); round++) {
+    for (long round = 0;
+        round < CONVERGENCE_TIMEOUT.dividedBy(CONVERGENCE_CHECK_INTERVAL);
+        round++) {
       List<List<String>> current =
           fleet.getNodes().stream()
               .filter(NodeMonitor::isReady)
@@ -249,7 +251,7 @@ public record Benchmark(
         return true;
       }
       previous = current;
-      Thread.sleep(SETTLE_INTERVAL);
+      Thread.sleep(CONVERGENCE_CHECK_INTERVAL);
     }
     return false;
   }

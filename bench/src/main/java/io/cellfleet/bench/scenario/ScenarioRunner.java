@@ -161,17 +161,17 @@ public final class ScenarioRunner {
         load.setRateMultiplier(1);
       }
       case Step.Deploy(int nodeCount, int batchSize) -> deployNodes(nodeCount, batchSize);
-      case Step.AddNodes(int nodeCount, Duration settleTime) -> {
+      case Step.AddNodes(int nodeCount, Duration observationPeriod) -> {
         for (int index = 0; index < nodeCount; index++) {
           fleet.addNode("v" + appVersionNumber);
         }
         fleet.waitUntilReady(fleet.getNodes());
-        Thread.sleep(settleTime);
+        Thread.sleep(observationPeriod);
       }
-      case Step.RemoveNodes(int nodeCount, Duration settleTime) -> {
+      case Step.RemoveNodes(int nodeCount, Duration observationPeriod) -> {
         fleet.waitForRolloutGate(nodeCount);
         fleet.removeNodes(nodeCount);
-        Thread.sleep(settleTime);
+        Thread.sleep(observationPeriod);
       }
       case Step.Kill(Step.NodeSelection selection, int nodeCount, Duration downtime) -> {
         List<NodeMonitor> nodes = selectNodes(selection, nodeCount);

@@ -41,9 +41,9 @@ public record Step(String text, Action action) {
 
   record Deploy(int nodeCount, int batchSize) implements ProcessAction {}
 
-  record AddNodes(int nodeCount, Duration settleTime) implements ProcessAction {}
+  record AddNodes(int nodeCount, Duration observationPeriod) implements ProcessAction {}
 
-  record RemoveNodes(int nodeCount, Duration settleTime) implements ProcessAction {}
+  record RemoveNodes(int nodeCount, Duration observationPeriod) implements ProcessAction {}
 
   record Kill(NodeSelection selection, int nodeCount, Duration downtime) implements ProcessAction {}
 
