@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -36,7 +35,7 @@ class DevCommandIT {
 
   @Test
   void everyNodeServesOneCellAndStateSurvivesDrainAndRestart() throws Exception {
-    DevPorts ports = findFreePorts(3);
+    DevPorts ports = TestProcesses.findFreePorts(3);
     try (DevProcess dev = new DevProcess(directory, ports)) {
       dev.waitUntilReady();
       for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
@@ -74,7 +73,7 @@ class DevCommandIT {
 
   @Test
   void sigkillLeavesNoOrphanAndLosesNoAcknowledgedWrite() throws Exception {
-    DevPorts ports = findFreePorts(1);
+    DevPorts ports = TestProcesses.findFreePorts(1);
     for (int expectedQuantity = 1; expectedQuantity <= 2; expectedQuantity++) {
       try (DevProcess dev = new DevProcess(directory, ports)) {
         dev.waitUntilReady();
@@ -89,7 +88,7 @@ class DevCommandIT {
   /** A terminal signals the whole process group, but the nodes need the store to drain. */
   @Test
   void childrenIgnoreTerminalSignals() throws Exception {
-    DevPorts ports = findFreePorts(1);
+    DevPorts ports = TestProcesses.findFreePorts(1);
     try (DevProcess dev = new DevProcess(directory, ports)) {
       dev.waitUntilReady();
       String pids = dev.getChild("store").pid() + " " + dev.getChild("node-0").pid();
@@ -103,9 +102,9 @@ class DevCommandIT {
 
   @Test
   void refusesDataDirectoryInUseAndStopsDuringStartUp() throws Exception {
-    try (DevProcess first = new DevProcess(directory, findFreePorts(1))) {
+    try (DevProcess first = new DevProcess(directory, TestProcesses.findFreePorts(1))) {
       first.waitForOutput("Starting the fleet");
-      try (DevProcess second = new DevProcess(directory, findFreePorts(1))) {
+      try (DevProcess second = new DevProcess(directory, TestProcesses.findFreePorts(1))) {
         second.waitForExit(1);
         assertThat(second.readOutput()).contains("--data-dir .cellfleet/dev is in use");
       }
@@ -117,7 +116,7 @@ class DevCommandIT {
 
   @Test
   void namesPortThatIsInUse() throws Exception {
-    DevPorts ports = findFreePorts(3);
+    DevPorts ports = TestProcesses.findFreePorts(3);
     int port = ports.getAdminUrl(2).getPort();
     try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
         DevProcess dev = new DevProcess(directory, ports)) {
@@ -129,7 +128,8 @@ class DevCommandIT {
   @Test
   void showsErrorOfNodeThatFailsToStart() throws Exception {
     Files.writeString(directory.resolve("invalid.jar"), "not a jar");
-    try (DevProcess dev = new DevProcess(directory, findFreePorts(1), "--app=invalid.jar")) {
+    try (DevProcess dev =
+        new DevProcess(directory, TestProcesses.findFreePorts(1), "--app=invalid.jar")) {
       dev.waitForExit(1);
       assertThat(dev.readOutput())
           .containsPattern("cellfleet node: .*invalid.jar")
@@ -166,20 +166,5 @@ class DevCommandIT {
                 attempt -> !RETRYABLE_STATUSES.contains(attempt.statusCode()));
     assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
     return JsonMapper.shared().readTree(response.body()).required("quantity").asInt();
-  }
-
-  /** Searches below the ephemeral range, where outgoing connections cannot occupy a port later. */
-  static DevPorts findFreePorts(int nodeCount) {
-    for (int attempt = 1; ; attempt++) {
-      DevPorts ports = new DevPorts(ThreadLocalRandom.current().nextInt(20_000, 32_000), nodeCount);
-      try {
-        ports.checkAvailability();
-        return ports;
-      } catch (CommandException failure) {
-        if (attempt == 100) {
-          throw failure;
-        }
-      }
-    }
   }
 }

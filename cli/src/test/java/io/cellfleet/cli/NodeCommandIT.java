@@ -7,7 +7,6 @@ import io.cellfleet.cli.dev.DevPorts;
 import io.cellfleet.store.LocalStore;
 import io.cellfleet.store.LocalStoreConfig;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -19,8 +18,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -110,37 +107,23 @@ class NodeCommandIT {
   }
 
   private void startAllocatingNode() throws IOException {
-    startNode("--warm-up=0", "--app=" + writeApplicationJar(directory, AllocatingCell.class));
+    startNode(
+        "--warm-up=0",
+        "--app=" + TestProcesses.writeApplicationJar(directory, AllocatingCell.class));
     waitUntil(() -> queryCell("allocating/other/allocateNothing").statusCode() == 200);
-  }
-
-  static Path writeApplicationJar(Path directory, Class<?> cellClass) throws IOException {
-    Path jar = directory.resolve("application.jar");
-    try (var output = new JarOutputStream(Files.newOutputStream(jar))) {
-      for (Class<?> type : cellClass.getNestMembers()) {
-        String name = type.getName().replace('.', '/') + ".class";
-        output.putNextEntry(new JarEntry(name));
-        try (InputStream input = type.getResourceAsStream("/" + name)) {
-          input.transferTo(output);
-        }
-      }
-    }
-    return jar;
   }
 
   private void startNode(String... extraArguments) throws IOException {
     store = LocalStore.start(LocalStoreConfig.createDefault());
-    ports = DevCommandIT.findFreePorts(1);
+    ports = TestProcesses.findFreePorts(1);
     var builder =
-        new ProcessBuilder(
-            System.getProperty("cellfleet.launcher"),
-            "node",
+        TestProcesses.buildNodeCommand(
+            "n1",
+            ports,
+            0,
             "--bucket=s3://cellfleet",
             "--endpoint=" + store.getEndpoint(),
-            "--node-id=n1",
             "--listen=" + ports.getCellUrl(0).getPort(),
-            "--peer-listen=0",
-            "--admin-listen=" + ports.getAdminUrl(0).getPort(),
             "--shutdown-delay=0");
     builder.command().addAll(List.of(extraArguments));
     builder.environment().put("JAVA_OPTS", "-Xmx128m");

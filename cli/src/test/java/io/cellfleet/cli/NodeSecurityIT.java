@@ -88,7 +88,7 @@ class NodeSecurityIT {
     client =
         HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(context).build();
     store = LocalStore.start(LocalStoreConfig.createDefault());
-    ports = DevCommandIT.findFreePorts(2);
+    ports = TestProcesses.findFreePorts(2);
     startNode(0);
     startNode(1);
     waitUntil(() ->
@@ -173,15 +173,13 @@ class NodeSecurityIT {
 
   private void startNode(int index) throws IOException {
     var builder =
-        new ProcessBuilder(
-            System.getProperty("cellfleet.launcher"),
-            "node",
+        TestProcesses.buildNodeCommand(
+            "n" + index,
+            ports,
+            index,
             "--bucket=s3://cellfleet",
             "--endpoint=" + store.getEndpoint(),
-            "--node-id=n" + index,
             "--listen=127.0.0.1:0",
-            "--peer-listen=0",
-            "--admin-listen=" + ports.getAdminUrl(index).getPort(),
             "--tls-certificate=" + directory.resolve("tls.pem"),
             "--tls-key=" + directory.resolve("tls.pem"),
             "--log-format=json",

@@ -35,8 +35,8 @@ final class NotebookFleet implements AutoCloseable {
 
   NotebookFleet(Path directory, int nodeCount) throws IOException {
     this.directory = directory;
-    applicationJar = NodeCommandIT.writeApplicationJar(directory, NotebookCell.class);
-    ports = DevCommandIT.findFreePorts(nodeCount);
+    applicationJar = TestProcesses.writeApplicationJar(directory, NotebookCell.class);
+    ports = TestProcesses.findFreePorts(nodeCount);
   }
 
   void startNodes() {
@@ -56,14 +56,12 @@ final class NotebookFleet implements AutoCloseable {
     stopNode(nodeId, Process::destroy);
     int index = Integer.parseInt(nodeId.substring(1));
     var builder =
-        new ProcessBuilder(
-            System.getProperty("cellfleet.launcher"),
-            "node",
-            "--node-id=" + nodeId,
+        TestProcesses.buildNodeCommand(
+            nodeId,
+            ports,
+            index,
             "--app=" + applicationJar,
             "--listen=" + ports.getCellUrl(index).getPort(),
-            "--peer-listen=0",
-            "--admin-listen=" + ports.getAdminUrl(index).getPort(),
             "--warm-up=0",
             "--shutdown-delay=0");
     builder.environment().putAll(getEnvironment());

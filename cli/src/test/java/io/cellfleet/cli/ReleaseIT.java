@@ -39,7 +39,7 @@ class ReleaseIT {
         "-Dmaven.repo.local=" + directory.resolve("repository"),
         "-Dmaven.repo.local.tail=" + Path.of(System.getProperty("user.home"), ".m2", "repository"));
 
-    DevPorts ports = DevCommandIT.findFreePorts(1);
+    DevPorts ports = TestProcesses.findFreePorts(1);
     try (var dev =
             new DevProcess(
                 launcher,

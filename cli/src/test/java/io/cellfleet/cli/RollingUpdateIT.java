@@ -40,7 +40,7 @@ class RollingUpdateIT {
   @TempDir private Path directory;
   @AutoClose private LocalStore store;
   @AutoClose private FleetClient client;
-  private final DevPorts ports = DevCommandIT.findFreePorts(2 * REPLICA_COUNT);
+  private final DevPorts ports = TestProcesses.findFreePorts(2 * REPLICA_COUNT);
   private final List<LocalPod> pods = new ArrayList<>();
   private volatile boolean loadStopped;
 
