@@ -169,7 +169,7 @@ final class Components {
     var rollUps =
         new RollUpWriter(
             scope, layers, lease, deletions, membership, shards::getFirstUncheckpointedSequence);
-    var election = new WriterElection(config, clock, membership);
+    var election = new WriterElection(config, clock, membership, statuses);
     logHost =
         new LogHost(
             scope,

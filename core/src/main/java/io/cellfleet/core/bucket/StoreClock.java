@@ -12,6 +12,7 @@ public final class StoreClock {
   private static final int MAX_LAGGING_DATES = 8;
 
   private long dateSeconds;
+  private long firstDateSeconds;
   private long laggingDateSeconds;
   private int laggingDateCount;
 
@@ -19,10 +20,25 @@ public final class StoreClock {
     return dateSeconds;
   }
 
+  /** Returns the first date that this process saw, or 0. */
+  public long getFirstDateSeconds() {
+    return firstDateSeconds;
+  }
+
   void observeHeader(long headerDateSeconds) {
+    if (headerDateSeconds == 0) {
+      return;
+    }
+    if (firstDateSeconds == 0) {
+      firstDateSeconds = headerDateSeconds;
+    }
     if (headerDateSeconds >= dateSeconds - MAX_LAG_SECONDS) {
       laggingDateCount = 0;
       advanceTo(headerDateSeconds);
+    } else if (headerDateSeconds < laggingDateSeconds - MAX_LAG_SECONDS) {
+      // The dates counted so far may themselves have been ahead.
+      laggingDateSeconds = headerDateSeconds;
+      laggingDateCount = 1;
     } else if (headerDateSeconds > laggingDateSeconds) {
       laggingDateSeconds = headerDateSeconds;
       if (++laggingDateCount >= MAX_LAGGING_DATES) {

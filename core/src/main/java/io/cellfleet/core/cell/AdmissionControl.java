@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 public final class AdmissionControl {
   private static final int MAX_INVOCATIONS = 20_000;
 
-  private static final int MAX_QUEUED_COMMANDS_PER_CELL = 4_096;
   private static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
   private static final Duration BACKLOG_SAMPLE_INTERVAL = Duration.ofMillis(20);
 
@@ -51,8 +50,8 @@ public final class AdmissionControl {
   }
 
   /** Counts {@code invocation} until it is answered, or refuses it and returns false. */
-  boolean admitInvocation(Invocation invocation, int queuedCommandCount) {
-    String exhausted = findExhaustedResource(invocation.request(), queuedCommandCount);
+  boolean admitInvocation(Invocation invocation, boolean queueFull) {
+    String exhausted = findExhaustedResource(invocation.request(), queueFull);
     if (exhausted != null) {
       CellResponse refusal = CellErrors.buildOverloadResponse(exhausted);
       activity.countResponse(refusal);
@@ -79,7 +78,7 @@ public final class AdmissionControl {
     return true;
   }
 
-  private @Nullable String findExhaustedResource(CellRequest request, int queuedCommandCount) {
+  private @Nullable String findExhaustedResource(CellRequest request, boolean queueFull) {
 
     if (invocationCount >= MAX_INVOCATIONS || shedder.isOverLimit()) {
       return "requests in progress";
@@ -87,7 +86,7 @@ public final class AdmissionControl {
       return null;
     } else if (argumentBytes + request.getArgument().size() > maxUncheckpointedBytes / 2) {
       return "request bytes in progress";
-    } else if (queuedCommandCount >= MAX_QUEUED_COMMANDS_PER_CELL) {
+    } else if (queueFull) {
       return "queued commands for this cell";
     } else if (commitLog.getPendingBytes() >= MAX_UNCOMMITTED_BYTES) {
       return "uncommitted bytes";

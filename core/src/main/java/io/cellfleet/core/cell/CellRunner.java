@@ -81,7 +81,7 @@ public final class CellRunner {
     var cellId = new CellId(attempt.getCellHash(), request.getType(), request.getId());
     var invocation = new Invocation(cellId, attempt, scope.readNanos(), new CompletableFuture<>());
     CommandQueue queue = commandQueues.get(cellId);
-    if (!admission.admitInvocation(invocation, queue == null ? 0 : queue.getSize())) {
+    if (!admission.admitInvocation(invocation, queue != null && queue.isFull())) {
       return invocation.response();
     }
     if (!request.getCommand()) {

@@ -7,6 +7,7 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.state.CellState;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
  */
 final class CommandQueue {
   private static final int MAX_BATCH_COMMANDS = 128;
+  private static final int MAX_COMMANDS = 4_096;
+  private static final Duration MAX_WAIT = Duration.ofSeconds(3);
 
   private record SpeculativeResult(long version, ExecutionResult result) {}
 
@@ -31,8 +34,19 @@ final class CommandQueue {
   /** The results of a prefix of {@code invocations}. */
   private final Queue<SpeculativeResult> speculativeResults = new ArrayDeque<>(0);
 
+  /** How long the latest command to start had waited. */
+  private long latestWaitNanos;
+
   int getSize() {
     return invocations.size();
+  }
+
+  /**
+   * Returns whether a further command would probably expire in the queue, with an unknown outcome
+   * for its client.
+   */
+  boolean isFull() {
+    return invocations.size() >= MAX_COMMANDS || latestWaitNanos > MAX_WAIT.toNanos();
   }
 
   void addCommand(Invocation invocation) {
@@ -51,6 +65,7 @@ final class CommandQueue {
   /** Returns the result of the first command on {@code state}. */
   CompletableFuture<ExecutionResult> executeFirst(
       CellState state, TaskScope scope, CellExecutor executor) {
+    latestWaitNanos = scope.readNanos() - getFirst().arrivalNanos();
     SpeculativeResult speculative = speculativeResults.peek();
     if (speculative != null && speculative.version() == state.version()) {
       return completedFuture(speculative.result());

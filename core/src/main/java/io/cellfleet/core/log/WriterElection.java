@@ -5,6 +5,7 @@ import io.cellfleet.core.bucket.StoreClock;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
+import io.cellfleet.core.membership.StatusExchange;
 import io.cellfleet.core.proto.Lease;
 import java.time.Duration;
 import java.util.Comparator;
@@ -44,11 +45,14 @@ public final class WriterElection {
   private final long bytesPerSecondPerLog;
   private final StoreClock clock;
   private final Membership membership;
+  private final StatusExchange statuses;
   private double requiredLogs;
   private int logCount = 1;
   private long logCountDateSeconds;
 
-  public WriterElection(NodeConfig config, StoreClock clock, Membership membership) {
+  public WriterElection(
+      NodeConfig config, StoreClock clock, Membership membership, StatusExchange statuses) {
+    this.statuses = statuses;
     this.commitInterval = config.commitInterval();
     this.bytesPerSecondPerLog = config.tuning().sharedLogBytesPerSecond();
     this.clock = clock;
@@ -88,11 +92,19 @@ public final class WriterElection {
     return candidates.stream()
         .collect(
             Comparators.least(
-                logCount, Member.preferWarm(clock).thenComparing(Lease::getIncarnation)))
+                logCount,
+                Member.preferWarm(clock)
+                    .thenComparing(this::isSlow)
+                    .thenComparing(Lease::getIncarnation)))
         .stream()
         .map(Lease::getIncarnation)
         .max(
             Comparator.comparingLong(writer ->
                 Membership.computeScore(membership.getOwnIncarnation().hashCode(), writer)));
+  }
+
+  private boolean isSlow(Lease candidate) {
+    Member member = membership.findMember(candidate.getIncarnation());
+    return member == null ? statuses.isSlow() : member.getStatus().getSlow();
   }
 }

@@ -8,7 +8,7 @@ import java.util.Comparator;
 
 /** A peer whose lease was live when this node last read it. */
 public final class Member {
-  private static final long WARM_AGE_SECONDS = 20;
+  static final long WARM_AGE_SECONDS = 20;
 
   private final PeerAddress address;
   Lease lease;

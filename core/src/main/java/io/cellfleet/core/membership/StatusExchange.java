@@ -46,6 +46,7 @@ public final class StatusExchange {
   private final List<Member> heartbeatTargets = new ArrayList<>();
   private final ConcurrencyLimiter broadcastCalls = new ConcurrencyLimiter(MAX_BROADCAST_CALLS);
   private final LeaseKeeper lease;
+  private final SlownessDetector slowness;
   private long sequence;
 
   public StatusExchange(
@@ -59,11 +60,16 @@ public final class StatusExchange {
     this.membership = membership;
     this.peers = peers;
     this.lease = lease;
+    this.slowness = new SlownessDetector(scope, this::announceChange);
     this.ownStatus = ownStatus;
     this.routeListener = routeListener;
     this.broadcastTask =
         new CoalescingTask(scope, this::getBroadcastInterval, () -> scope.spawn(exchangeWithAll()));
     scope.repeat(HEARTBEAT_INTERVAL, this::sendHeartbeat);
+  }
+
+  public boolean isSlow() {
+    return slowness.isSlow();
   }
 
   public void announceChange() {
@@ -93,7 +99,12 @@ public final class StatusExchange {
   }
 
   public NodeStatus buildOwnStatus() {
-    return ownStatus.get().setSequence(++sequence).build();
+    return ownStatus
+        .get()
+        .setSequence(++sequence)
+        .setRoundTripNanos(slowness.getRoundTripNanos())
+        .setSlow(slowness.isSlow())
+        .build();
   }
 
   public CompletableFuture<Void> exchangeWith(Member member) {
@@ -129,7 +140,16 @@ public final class StatusExchange {
       Collections.shuffle(heartbeatTargets, scope.getRandom());
     }
     if (!heartbeatTargets.isEmpty()) {
-      scope.spawn(exchangeWith(heartbeatTargets.removeLast()));
+      Member target = heartbeatTargets.removeLast();
+      long startNanos = scope.readNanos();
+      scope.spawn(
+          exchangeWith(target)
+              .thenRun(() -> {
+                if (target.isReachable()) {
+                  slowness.recordHeartbeat(
+                      scope.readNanos() - startNanos, target.getStatus().getRoundTripNanos());
+                }
+              }));
     }
   }
 }

@@ -57,6 +57,7 @@ public final class HotShardOffloader {
     mover.listTargets().stream()
         .filter(target ->
             !mover.wouldOverload(shard, target)
+                && !target.getStatus().getSlow()
                 && !mover.wouldReturn(shard, target)
                 && !mover.hasJustRefused(target)
                 && shard.getHeapBytes() <= MemoryBudget.computeSpareBytes(target.getStatus()))

@@ -235,17 +235,22 @@ public final class FailureDetector {
           confirmFailure(watch)
               .thenCompose(reason ->
                   reason.isPresent()
-                      ? recovery.fenceAndRecover(lease, reason.get())
+                      ? recovery.fenceAndRecover(
+                          lease, membership.getOwnIncarnation(), reason.get())
                       : completedFuture(null));
       case FENCED ->
           scope.hasElapsed(
                   watch.sinceChange.getStartNanos(),
                   (bucket.isReadThrottled() ? THROTTLED_RECOVERY_TURN : RECOVERY_TURN)
-                      .multipliedBy(getTurn(watch)))
+                      .multipliedBy(getTurn(watch) - (hasFencerEnded(lease.value()) ? 1L : 0L)))
               ? recovery.recoverIncarnation(lease)
               : completedFuture(null);
       case RECOVERED, RETIRED, UNRECOGNIZED -> completedFuture(null);
     };
+  }
+
+  private boolean hasFencerEnded(Lease fenced) {
+    return membership.findEndedLease(fenced.getFencedBy()).isPresent();
   }
 
   /** Returns the reason to fence the suspect now, if there is one. */

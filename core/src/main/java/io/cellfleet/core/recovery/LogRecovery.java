@@ -90,10 +90,13 @@ public final class LogRecovery {
   }
 
   /** Fences {@code lease} and recovers its incarnation, unless the lease has changed. */
-  CompletableFuture<Void> fenceAndRecover(Versioned<Lease> lease, String reason) {
+  CompletableFuture<Void> fenceAndRecover(
+      Versioned<Lease> lease, String ownIncarnation, String reason) {
     return leases
         .writeLease(
-            lease.value().toBuilder().setState(LeaseState.FENCED), lease.etag(), Priority.OWNERSHIP)
+            lease.value().toBuilder().setState(LeaseState.FENCED).setFencedBy(ownIncarnation),
+            lease.etag(),
+            Priority.OWNERSHIP)
         .thenCompose(result -> {
           if (result instanceof CasResult.Conflict<Lease>) {
             return completedFuture(null);

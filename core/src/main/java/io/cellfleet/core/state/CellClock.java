@@ -23,10 +23,12 @@ public final class CellClock {
   public CellClock(TaskScope scope, StoreClock storeClock) {
     this.scope = scope;
     this.storeClock = storeClock;
+    this.sampleNanos = scope.readNanos();
   }
 
   public long getDateSeconds() {
     if (storeClock.getDateSeconds() != sampledDateSeconds) {
+      dateSeconds = Math.max(dateSeconds, storeClock.getFirstDateSeconds());
       long nowNanos = scope.readNanos();
       // The date has a resolution of one second, and is seen with a varying delay.
       long maxStepSeconds = Duration.ofNanos(nowNanos - sampleNanos).toSeconds() + 2;
@@ -36,7 +38,7 @@ public final class CellClock {
       leadingSampleCount = sampledDateSeconds > limitSeconds ? leadingSampleCount + 1 : 0;
       // dateSeconds never decreases, so the end of a date that was behind is no jump.
       dateSeconds =
-          dateSeconds == 0 || leadingSampleCount > MAX_LEADING_SAMPLES
+          leadingSampleCount > MAX_LEADING_SAMPLES
               ? sampledDateSeconds
               : Math.clamp(sampledDateSeconds, dateSeconds, limitSeconds);
     }

@@ -65,17 +65,20 @@ public final class WitnessSelector {
   }
 
   private CompletableFuture<Void> updateSelection() {
-    if (requiredWitnesses.stream().anyMatch(this::isEligible)) {
+    boolean hasWitness = requiredWitnesses.stream().anyMatch(this::isEligible);
+    if (hasWitness && !isSlow(requiredWitnesses.getFirst())) {
       return completedFuture(null);
     }
     Comparator<Member> preference =
         Comparator.comparing(Member::getLease, Member.preferWarm(clock))
+            .thenComparing(WitnessSelector::isSlow)
             .thenComparingLong(member ->
                 Membership.computeScore(
                     lease.getIncarnation().hashCode(), member.getIncarnation()));
     return membership.getMembers().stream()
         .filter(this::isEligible)
         .min(preference)
+        .filter(best -> !hasWitness || !isSlow(best))
         .map(this::changeWitness)
         .orElseGet(() -> completedFuture(null));
   }
@@ -94,6 +97,10 @@ public final class WitnessSelector {
               draft -> draft.clearWitnesses().addWitnesses(witness.getIncarnation()));
         })
         .thenRun(() -> requiredWitnesses = List.of(witness));
+  }
+
+  private static boolean isSlow(Member member) {
+    return member.getStatus().getSlow();
   }
 
   /**

@@ -1,0 +1,73 @@
+package io.cellfleet.core.membership;
+
+import com.google.common.collect.EvictingQueue;
+import com.google.common.math.Quantiles;
+import io.cellfleet.core.async.TaskScope;
+import java.time.Duration;
+import java.util.Queue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Detects that this node's round trips are much longer than those of its peers, because its machine
+ * is slow or busy. As a log writer or witness it would add that delay to other nodes' requests.
+ *
+ * <p>Giving up those roles may be what makes it fast again, so the verdict lasts for minutes.
+ */
+final class SlownessDetector {
+  private static final Logger logger = LoggerFactory.getLogger(SlownessDetector.class);
+  private static final int SAMPLE_COUNT = 20;
+  private static final double MAX_RATIO = 1.7;
+  private static final Duration MIN_DIFFERENCE = Duration.ofMillis(2);
+  private static final Duration VERDICT_LIFETIME = Duration.ofMinutes(3);
+
+  /** Every node is slow while it compiles its code, and peers avoid it for that time anyway. */
+  private static final Duration MIN_AGE = Duration.ofSeconds(Member.WARM_AGE_SECONDS);
+
+  private final TaskScope scope;
+  private final Runnable changeListener;
+  private final long startNanos;
+  private final Queue<Long> ownSamples = EvictingQueue.create(SAMPLE_COUNT);
+  private final Queue<Long> peerMedians = EvictingQueue.create(SAMPLE_COUNT);
+  private long roundTripNanos;
+  private boolean slow;
+
+  SlownessDetector(TaskScope scope, Runnable changeListener) {
+    this.scope = scope;
+    this.changeListener = changeListener;
+    this.startNanos = scope.readNanos();
+  }
+
+  boolean isSlow() {
+    return slow;
+  }
+
+  long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  /** Records a heartbeat's round trip, and the median that its target reported for its own. */
+  void recordHeartbeat(long elapsedNanos, long peerMedianNanos) {
+    ownSamples.add(Math.max(0, elapsedNanos));
+    peerMedians.add(peerMedianNanos);
+    roundTripNanos = (long) Quantiles.median().compute(ownSamples);
+    long typicalNanos = (long) Quantiles.median().compute(peerMedians);
+    if (!slow
+        && scope.hasElapsed(startNanos, MIN_AGE)
+        && typicalNanos > 0
+        && roundTripNanos > MAX_RATIO * typicalNanos
+        && roundTripNanos - typicalNanos > MIN_DIFFERENCE.toNanos()) {
+      logger.info(
+          "Declining to be a log writer or witness: round trips take {} us, and those of peers {} us",
+          roundTripNanos / 1_000,
+          typicalNanos / 1_000);
+      setSlow(true);
+      scope.schedule(scope.addJitter(VERDICT_LIFETIME), () -> setSlow(false));
+    }
+  }
+
+  private void setSlow(boolean value) {
+    slow = value;
+    changeListener.run();
+  }
+}
