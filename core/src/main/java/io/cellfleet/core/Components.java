@@ -50,6 +50,7 @@ import io.cellfleet.core.placement.ShardMover;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.NodeStatus;
+import io.cellfleet.core.proto.Route;
 import io.cellfleet.core.proto.WrittenLog;
 import io.cellfleet.core.recovery.FailureDetector;
 import io.cellfleet.core.recovery.IncarnationSweeper;
@@ -72,7 +73,6 @@ import io.cellfleet.core.witness.OwnershipCheck;
 import io.cellfleet.core.witness.ReadRevocation;
 import io.cellfleet.core.witness.WitnessSelector;
 import io.cellfleet.core.witness.WitnessService;
-import java.util.function.BooleanSupplier;
 
 /** Constructs and connects the components of one incarnation, from the bucket upwards. */
 final class Components {
@@ -90,7 +90,6 @@ final class Components {
   final Lease initialLease;
   final PeerAddress address;
   final LeaseStore leases;
-
   final DeletionQueue deletions;
   final LeaseKeeper lease;
   final Membership membership;
@@ -123,8 +122,20 @@ final class Components {
   final GateObjections objections;
   final RolloutGate gate;
 
-  /** Starts the work that needs a live lease and a first view of the fleet. */
-  final Runnable startBackgroundWork;
+  private final NodeConfig config;
+  private final TaskScope scope;
+  private final StoreClock clock;
+  private final CellClock cellClock;
+  private final Counters counters;
+  private final Lifecycle lifecycle;
+  private final Bucket bucket;
+  private final LayerStore layers;
+  private final OwnershipStore ownership;
+  private final ExpiryHorizon horizon;
+  private final Checkpointer checkpointer;
+  private final OrphanScanner orphans;
+  private final CellAccess access;
+  private final ShardMover mover;
 
   Components(
       NodeConfig config,
@@ -134,18 +145,24 @@ final class Components {
       CellClock cellClock,
       Counters counters,
       Lifecycle lifecycle) {
+    this.config = config;
+    this.scope = scope;
+    this.clock = clock;
+    this.cellClock = cellClock;
+    this.counters = counters;
+    this.lifecycle = lifecycle;
     initialLease = buildInitialLease(config, scope, clock);
     String incarnation = initialLease.getIncarnation();
-    BooleanSupplier isReady = () -> lifecycle.getState() == NodeState.READY;
     address = Member.toAddress(initialLease);
 
-    var bucket = new Bucket(scope, environment.store(), clock, counters);
-    var layers = new LayerStore(scope, bucket, config.tuning().blockBytes());
+    // The bucket and the lease.
+    bucket = new Bucket(scope, environment.store(), clock, counters);
+    layers = new LayerStore(scope, bucket, config.tuning().blockBytes());
     leases = new LeaseStore(scope, bucket);
-    var ownership = new OwnershipStore(scope, bucket);
-
+    ownership = new OwnershipStore(scope, bucket);
     lease = new LeaseKeeper(scope, leases, initialLease, lifecycle::endIncarnation);
 
+    // The view of the fleet.
     membership = new Membership(scope, leases, incarnation);
     deletions = new DeletionQueue(scope, bucket, membership::scaleInterval);
     peers = new PeerClient(scope, environment.transport(), membership);
@@ -156,16 +173,14 @@ final class Components {
             scope, membership, peers, lease, lifecycle::buildStatus, routes::updateRoute);
     isolation = new IsolationDetector(scope, clock, membership, lease);
 
+    // Owned shards.
     shards = new OwnedShards(incarnation, ownership, lifecycle::endIncarnation);
     shards.addListener(routes::updateRoute);
-    // The source announces a handoff, because its target has often just started.
-    shards.addListener(route -> {
-      if (!route.getOwner().equals(incarnation)) {
-        statuses.announceChange();
-      }
-    });
+    shards.addListener(this::announceIfMovedAway);
     moves = new MoveHistory(config.nodeId(), clock, counters);
     activity = new ActivityMonitor(scope, counters);
+
+    // The commit path.
     var rollUps =
         new RollUpWriter(
             scope, layers, lease, deletions, membership, shards::getFirstUncheckpointedSequence);
@@ -182,16 +197,17 @@ final class Components {
             election::getSegmentInterval,
             lifecycle::endIncarnation);
     var logClient = new LogClient(logHost, membership, peers);
-    logSelector = new LogSelector(scope, lease, membership, election, logClient, isReady);
+    logSelector = new LogSelector(scope, lease, membership, election, logClient, this::isReady);
     commitLog = new CommitLog(scope, bucket, lease, logSelector, logClient, rollUps, counters);
 
-    var horizon = new ExpiryHorizon(scope, clock);
+    // Loading and checkpointing cells.
+    horizon = new ExpiryHorizon(scope, clock);
     memory = new MemoryBudget(config.memoryLimitBytes(), shards);
-
     loader = new CellLoader(scope, layers, shards, horizon, memory, counters);
-    var checkpointer =
+    checkpointer =
         new Checkpointer(scope, layers, shards, commitLog, deletions, horizon, memory, counters);
 
+    // Failover.
     recovery =
         new LogRecovery(
             scope,
@@ -209,20 +225,17 @@ final class Components {
             scope, clock, bucket, lease, membership, prober, recovery, recoveryFailures);
     claimer =
         new ShardClaimer(
-            scope, ownership, layers, shards, routes, membership, isReady, statuses, moves);
-    var orphans = new OrphanScanner(scope, routes, membership, shards, claimer, detector, prober);
+            scope, ownership, layers, shards, routes, membership, this::isReady, statuses, moves);
+    orphans = new OrphanScanner(scope, routes, membership, shards, claimer, detector, prober);
 
+    // The request path, from the response back to the router.
     witnessService = new WitnessService(scope, membership);
     witnessSelector = new WitnessSelector(scope, clock, lease, membership, peers);
-    var barrier = new BucketBarrier(scope, leases, lease, counters);
-    var responseGate =
-        new ResponseGate(
-            scope, commitLog, new OwnershipCheck(scope, lease, witnessSelector, barrier, counters));
-    var access =
+    ResponseGate responseGate = createResponseGate();
+    access =
         new CellAccess(scope, horizon, lease, shards, loader, responseGate, orphans::findRedirect);
     var eventLoop = new EventLoopMonitor(scope);
-    // A refusal by the owner has already cost a forward, so it allows twice what an entry node
-    // does.
+    // A refusal by the owner has already cost a forward, so its limit is twice the router's.
     admission =
         new AdmissionControl(
             scope, config, shards, commitLog, new LoadShedder(scope, eventLoop, 2), activity);
@@ -238,7 +251,6 @@ final class Components {
             rollUps,
             horizon);
     evictor = new CellEvictor(scope, shards, memory, horizon, runner::isBusy, counters);
-
     router =
         new Router(
             scope,
@@ -251,59 +263,70 @@ final class Components {
             cellClock,
             new LoadShedder(scope, eventLoop, 1));
 
-    receiver = new HandoffReceiver(scope, clock, shards, memory, isReady, claimer::resolveShard);
+    // Handoffs, drains and the rollout gate.
+    receiver =
+        new HandoffReceiver(scope, clock, shards, memory, this::isReady, claimer::resolveShard);
     var sender =
         new HandoffSender(
             scope, config.tuning(), clock, shards, checkpointer, memory, peers, moves);
-    var mover = new ShardMover(scope, clock, membership, routes, sender);
-    drainer =
-        new Drainer(
+    mover = new ShardMover(scope, clock, membership, routes, sender);
+    drainer = new Drainer(scope, bucket, lease, membership, shards, mover, this::isReleasingShards);
+    objections = new GateObjections(scope, config, shards, detector, orphans, loader, commitLog);
+    gate = new RolloutGate(config.nodeId(), membership, statuses, objections);
+  }
+
+  /** Starts the work that needs a live lease and a first view of the fleet. */
+  void startBackgroundWork() {
+    orphans.startScanning();
+    new CheckpointScheduler(
+            scope, config, shards, commitLog, checkpointer, membership, this::isReady)
+        .startScheduling();
+    new Balancer(
             scope,
-            bucket,
-            lease,
+            config.appVersion(),
             membership,
             shards,
             mover,
-            () ->
-                lifecycle.getState() == NodeState.DRAINING
-                    || lifecycle.getState() == NodeState.ISOLATED);
-    objections = new GateObjections(scope, config, shards, detector, orphans, loader, commitLog);
-    gate = new RolloutGate(config.nodeId(), membership, statuses, objections);
+            () -> isReady() && orphans.countOrphans() == 0)
+        .startBalancing();
+    new HotShardOffloader(
+            scope, shards, mover, () -> isReady() && Member.isCold(initialLease, clock))
+        .startOffloading();
+    new LayerSweeper(bucket, shards, deletions).startSweeping(scope, membership);
+    new WakeupScheduler(
+            scope,
+            cellClock,
+            shards,
+            new WakeupRunner(cellClock, access, router, counters),
+            this::isReady,
+            counters)
+        .startScheduling();
+    new WakeupScanner(scope, cellClock, shards, layers, horizon, memory).startScanning();
+    new LateObjectSweeper(bucket, leases, membership).startSweeping(scope);
+    new IncarnationSweeper(bucket, leases, layers, ownership, membership, routes)
+        .startSweeping(scope);
+  }
 
-    startBackgroundWork =
-        () -> {
-          orphans.startScanning();
-          new CheckpointScheduler(
-                  scope, config, shards, commitLog, checkpointer, membership, isReady)
-              .startScheduling();
-          new Balancer(
-                  scope,
-                  config.appVersion(),
-                  membership,
-                  shards,
-                  mover,
-                  () -> isReady.getAsBoolean() && orphans.countOrphans() == 0)
-              .startBalancing();
-          new HotShardOffloader(
-                  scope,
-                  shards,
-                  mover,
-                  () -> isReady.getAsBoolean() && Member.isCold(initialLease, clock))
-              .startOffloading();
-          new LayerSweeper(bucket, shards, deletions).startSweeping(scope, membership);
-          new WakeupScheduler(
-                  scope,
-                  cellClock,
-                  shards,
-                  new WakeupRunner(cellClock, access, router, counters),
-                  isReady,
-                  counters)
-              .startScheduling();
-          new WakeupScanner(scope, cellClock, shards, layers, horizon, memory).startScanning();
-          new LateObjectSweeper(bucket, leases, membership).startSweeping(scope);
-          new IncarnationSweeper(bucket, leases, layers, ownership, membership, routes)
-              .startSweeping(scope);
-        };
+  private ResponseGate createResponseGate() {
+    var barrier = new BucketBarrier(scope, leases, lease, counters);
+    var check = new OwnershipCheck(scope, lease, witnessSelector, barrier, counters);
+    return new ResponseGate(scope, commitLog, check);
+  }
+
+  /** The source announces a handoff, because its target has often just started. */
+  private void announceIfMovedAway(Route route) {
+    if (!route.getOwner().equals(address.incarnation())) {
+      statuses.announceChange();
+    }
+  }
+
+  private boolean isReady() {
+    return lifecycle.getState() == NodeState.READY;
+  }
+
+  private boolean isReleasingShards() {
+    NodeState state = lifecycle.getState();
+    return state == NodeState.DRAINING || state == NodeState.ISOLATED;
   }
 
   private static Lease buildInitialLease(NodeConfig config, TaskScope scope, StoreClock clock) {

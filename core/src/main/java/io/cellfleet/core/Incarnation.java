@@ -102,7 +102,7 @@ final class Incarnation implements Components.Lifecycle {
               components.address.incarnation(),
               components.membership.getMembers().size());
           joined = true;
-          components.startBackgroundWork.run();
+          components.startBackgroundWork();
           components.statuses.announceChange();
         });
   }
