@@ -41,6 +41,14 @@ import java.util.concurrent.Future;
  * which is all that a rollback or a handoff needs.
  */
 public final class CellRunner {
+  /** The result of a command that is not yet in the log. */
+  private record PendingWrite(
+      Invocation invocation,
+      ExecutionResult.Returned result,
+      long previousVersion,
+      CellChange change,
+      CellState newState) {}
+
   private final TaskScope scope;
   private final NodeConfig config;
   private final CellExecutor executor;
@@ -49,7 +57,6 @@ public final class CellRunner {
   private final ResponseGate gate;
   private final CommitLog commitLog;
   private final RollUpWriter rollUps;
-
   private final ExpiryHorizon horizon;
 
   private final Map<CellId, CommandQueue> commandQueues = new HashMap<>();
@@ -72,7 +79,6 @@ public final class CellRunner {
     this.gate = gate;
     this.commitLog = commitLog;
     this.rollUps = rollUps;
-
     this.horizon = horizon;
   }
 
@@ -95,15 +101,13 @@ public final class CellRunner {
       commandQueues.put(cellId, newQueue);
       runQueuedCommands(cellId, newQueue);
     }
-    // An attempt that is redirected only after it has waited has waited for a handoff.
-    return invocation.response().isDone()
-        ? invocation.response()
-        : invocation
-            .response()
-            .thenApply(response ->
-                response.hasRedirect()
-                    ? response.toBuilder().setMetHandoff(true).build()
-                    : response);
+    CompletableFuture<ForwardResponse> response = invocation.response();
+    return response.isDone() ? response : response.thenApply(CellRunner::markDelayedRedirect);
+  }
+
+  /** An attempt that is redirected only after it has waited has waited for a handoff. */
+  private static ForwardResponse markDelayedRedirect(ForwardResponse response) {
+    return response.hasRedirect() ? response.toBuilder().setMetHandoff(true).build() : response;
   }
 
   /** Returns whether the cell has a command running or waiting. */
@@ -123,12 +127,11 @@ public final class CellRunner {
 
   private void runQueuedCommands(CellId cellId, CommandQueue queue) {
     while (queue.getSize() > 0) {
-
-      CompletableFuture<Void> turn =
+      CompletableFuture<Void> execution =
           access.accessCell(queue.getFirst(), (shard, cell) -> runCommand(queue, shard, cell));
-      if (turn.state() != Future.State.SUCCESS) {
+      if (execution.state() != Future.State.SUCCESS) {
         scope.spawn(
-            turn.thenRun(() -> {
+            execution.thenRun(() -> {
               queue.removeFirst();
               runQueuedCommands(cellId, queue);
             }));
@@ -167,20 +170,14 @@ public final class CellRunner {
   }
 
   private void answerRepeat(Invocation invocation, long observedSequence, StoredReply reply) {
-    if (reply.getFingerprint() == IdempotencyRecords.computeFingerprint(invocation.request())) {
-      gate.releaseRepeat(
-          invocation,
-          observedSequence,
-          buildReply(invocation, false, reply.getBody(), reply.getVersion()));
-    } else {
-      gate.releaseRepeat(
-          invocation,
-          observedSequence,
-          CellErrors.buildResponse(
-              ErrorKind.KEY_REUSED,
-              "idempotency_key_reused",
-              "The Idempotency-Key was already used on this cell with another method or body"));
-    }
+    CellResponse response =
+        reply.getFingerprint() == IdempotencyRecords.computeFingerprint(invocation.request())
+            ? buildReply(invocation, false, reply.getBody(), reply.getVersion())
+            : CellErrors.buildResponse(
+                ErrorKind.KEY_REUSED,
+                "idempotency_key_reused",
+                "The Idempotency-Key was already used on this cell with another method or body");
+    gate.releaseRepeat(invocation, observedSequence, response);
   }
 
   private CompletableFuture<Void> applyWrite(
@@ -206,34 +203,35 @@ public final class CellRunner {
                   .formatted(cellBytes, config.tuning().maxCellBytes())));
       return completedFuture(null);
     }
-    // The shard may have been frozen while the cell code ran, so access is checked again. Under the
-    // same generation the state is unchanged, because this command is still first in its queue.
-    return prepareRecord(change)
-        .thenCompose(record ->
-            access
-                .accessCell(
-                    invocation,
-                    (shard, cell) -> {
-                      checkState(
-                          cell.getAppliedState().version() == state.version(),
-                          "Cell %s changed while a command ran on version=%s",
-                          cell.getId(),
-                          state.version());
-                      long sequence =
-                          commitLog.appendRecord(record.setGeneration(shard.getGeneration()));
-                      shard.applyChange(cell, newState, change, sequence);
-                      gate.releaseWrite(
-                          invocation,
-                          sequence,
-                          cell,
-                          buildResponse(invocation, result, newState.version()));
-                      return completedFuture(null);
-                    })
-                .thenRun(() -> {
-                  if (record.hasReference() && record.getSequence() == 0) {
-                    rollUps.discardLargeChange(record.getReference());
-                  }
-                }));
+    var write = new PendingWrite(invocation, result, state.version(), change, newState);
+    return prepareRecord(change).thenCompose(record -> appendIfOwned(write, record));
+  }
+
+  /** The shard may have been frozen while the cell code ran, so access is checked again. */
+  private CompletableFuture<Void> appendIfOwned(PendingWrite write, LogRecord.Builder record) {
+    return access
+        .accessCell(write.invocation(), (shard, cell) -> appendWrite(write, record, shard, cell))
+        .thenRun(() -> {
+          if (record.hasReference() && record.getSequence() == 0) {
+            rollUps.discardLargeChange(record.getReference());
+          }
+        });
+  }
+
+  private CompletableFuture<Void> appendWrite(
+      PendingWrite write, LogRecord.Builder record, Shard shard, ResidentCell cell) {
+    // Under the same generation the state is unchanged: this command is still first in its queue.
+    checkState(
+        cell.getAppliedState().version() == write.previousVersion(),
+        "Cell %s changed while a command ran on version=%s",
+        cell.getId(),
+        write.previousVersion());
+    long sequence = commitLog.appendRecord(record.setGeneration(shard.getGeneration()));
+    shard.applyChange(cell, write.newState(), write.change(), sequence);
+    CellResponse response =
+        buildResponse(write.invocation(), write.result(), write.newState().version());
+    gate.releaseWrite(write.invocation(), sequence, cell, response);
+    return completedFuture(null);
   }
 
   /**

@@ -25,7 +25,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -55,6 +54,11 @@ public final class WakeupRunner {
   /** Whether any command of a wakeup succeeded, and the first error. */
   record Outcome(boolean progressed, Optional<CellError> failure) {}
 
+  /** Routes a command under one wakeup's deadline and concurrency limit. */
+  private interface CommandSender {
+    CompletableFuture<CellResponse> sendCommand(CellRequest.Builder command);
+  }
+
   private final CellClock clock;
   private final CellAccess access;
   private final Router router;
@@ -72,33 +76,34 @@ public final class WakeupRunner {
     // The deadline precedes the read; Inbox says why.
     long deadline = router.computeDeadline();
     var cellLimiter = new ConcurrencyLimiter(MAX_COMMANDS_PER_CELL);
-    Function<CellRequest.Builder, CompletableFuture<CellResponse>> send =
-        command ->
-            cellLimiter.submit(
-                1,
-                () ->
-                    limiter.submit(
-                        COMMAND_OVERHEAD_BYTES + command.getArgument().size(),
-                        () -> router.routeRequest(command.build(), deadline)));
+    CommandSender sender = command -> cellLimiter.submit(1, () -> routeCommand(command, deadline));
     return access
         .readConfirmedState(cell, generation, deadline)
         .thenCompose(state ->
             state.isEmpty()
                 ? completedFuture(new Outcome(false, Optional.of(UNREADABLE)))
-                : fireAlarms(cell, state.get(), send)
-                    .thenCombine(
-                        advanceOutbox(cell, state.get(), send), WakeupRunner::summarizeResponses));
+                : sendDueCommands(cell, state.get(), sender));
+  }
+
+  private CompletableFuture<CellResponse> routeCommand(CellRequest.Builder command, long deadline) {
+    return limiter.submit(
+        COMMAND_OVERHEAD_BYTES + command.getArgument().size(),
+        () -> router.routeRequest(command.build(), deadline));
+  }
+
+  private CompletableFuture<Outcome> sendDueCommands(
+      CellId cell, CellState state, CommandSender sender) {
+    return fireAlarms(cell, state, sender)
+        .thenCombine(advanceOutbox(cell, state, sender), WakeupRunner::summarizeResponses);
   }
 
   private CompletableFuture<List<CellResponse>> fireAlarms(
-      CellId cell,
-      CellState state,
-      Function<CellRequest.Builder, CompletableFuture<CellResponse>> send) {
+      CellId cell, CellState state, CommandSender sender) {
     return Futures.mapAll(
         Alarms.listDueAlarms(state.data(), clock.getDateSeconds(), MAX_ALARMS),
         alarm ->
             runOnSuccess(
-                send.apply(
+                sender.sendCommand(
                     buildCommand(cell.type(), cell.id())
                         .setAlarmName(alarm.getName())
                         .setMethod(alarm.getMethod())
@@ -111,38 +116,12 @@ public final class WakeupRunner {
    * succeeded.
    */
   private CompletableFuture<List<CellResponse>> advanceOutbox(
-      CellId cell,
-      CellState state,
-      Function<CellRequest.Builder, CompletableFuture<CellResponse>> send) {
+      CellId cell, CellState state, CommandSender sender) {
     Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder();
     List<CompletableFuture<CellResponse>> steps = new ArrayList<>();
     List<OutboxEntry> queue = Outbox.readNextQueue(state.data(), 0, MAX_MESSAGES_PER_RECEIVER);
     while (!queue.isEmpty()) {
-      String previousKey = "";
-      for (OutboxEntry entry : queue) {
-        CellRequest.Builder command =
-            buildCommand(entry.getType(), entry.getId())
-                .setIdempotencyKey(Inbox.getMessageKey(cell, entry));
-        if (entry.getDelivered()) {
-          steps.add(
-              runOnSuccess(
-                  send.apply(command.setReleaseReceipt(true)),
-                  () -> acknowledgement.addReleasedKeys(Outbox.getKey(entry))));
-        } else {
-          command
-              .setMethod(entry.getMethod())
-              .setArgument(entry.getArgument())
-              .setDelivery(Delivery.newBuilder().setPreviousKey(previousKey));
-          steps.add(
-              runOnSuccess(
-                  send.apply(command),
-                  () -> {
-                    acknowledgement.addDeliveredKeys(Outbox.getKey(entry));
-                    counters.increment(Counters.Event.MESSAGES_DELIVERED);
-                  }));
-          previousKey = command.getIdempotencyKey();
-        }
-      }
+      steps.addAll(advanceQueue(cell, queue, sender, acknowledgement));
       queue =
           Outbox.readNextQueue(
               state.data(),
@@ -153,12 +132,50 @@ public final class WakeupRunner {
         .thenCompose(responses ->
             responses.stream().noneMatch(CellResponse::hasReply)
                 ? completedFuture(responses)
-                : router
-                    .routeRequest(
-                        buildCommand(cell.type(), cell.id())
-                            .setAcknowledgement(acknowledgement)
-                            .build())
-                    .thenApply(List::of));
+                : commitAcknowledgement(cell, acknowledgement).thenApply(List::of));
+  }
+
+  /**
+   * Sends a command per entry of one receiver, and adds each success to {@code acknowledgement}.
+   */
+  private List<CompletableFuture<CellResponse>> advanceQueue(
+      CellId cell,
+      List<OutboxEntry> queue,
+      CommandSender sender,
+      Acknowledgement.Builder acknowledgement) {
+    List<CompletableFuture<CellResponse>> steps = new ArrayList<>();
+    String previousKey = "";
+    for (OutboxEntry entry : queue) {
+      CellRequest.Builder command =
+          buildCommand(entry.getType(), entry.getId())
+              .setIdempotencyKey(Inbox.getMessageKey(cell, entry));
+      if (entry.getDelivered()) {
+        steps.add(
+            runOnSuccess(
+                sender.sendCommand(command.setReleaseReceipt(true)),
+                () -> acknowledgement.addReleasedKeys(Outbox.getKey(entry))));
+      } else {
+        command
+            .setMethod(entry.getMethod())
+            .setArgument(entry.getArgument())
+            .setDelivery(Delivery.newBuilder().setPreviousKey(previousKey));
+        steps.add(
+            runOnSuccess(
+                sender.sendCommand(command),
+                () -> {
+                  acknowledgement.addDeliveredKeys(Outbox.getKey(entry));
+                  counters.increment(Counters.Event.MESSAGES_DELIVERED);
+                }));
+        previousKey = command.getIdempotencyKey();
+      }
+    }
+    return steps;
+  }
+
+  private CompletableFuture<CellResponse> commitAcknowledgement(
+      CellId cell, Acknowledgement.Builder acknowledgement) {
+    return router.routeRequest(
+        buildCommand(cell.type(), cell.id()).setAcknowledgement(acknowledgement).build());
   }
 
   private static CellRequest.Builder buildCommand(String type, String id) {
