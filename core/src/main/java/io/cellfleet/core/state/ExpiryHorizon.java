@@ -9,6 +9,12 @@ import java.util.Deque;
 /**
  * Decides which idempotency records have expired: those that are old both by this node's monotonic
  * clock and by the store's date, so that neither clock can expire one early by itself.
+ *
+ * <p>It samples both clocks every {@code SAMPLE_INTERVAL}, and keeps the samples for {@code
+ * RETENTION}. The horizon is the lowest date in that window, and at most the current date minus
+ * {@code RETENTION}. A new record is stamped with at least the highest date in the window.
+ *
+ * <p>Not thread-safe. The node's event loop owns each instance.
  */
 public final class ExpiryHorizon {
   /** The promised two minutes, plus the time that a repeat may spend in sockets and queues. */
@@ -19,6 +25,7 @@ public final class ExpiryHorizon {
   /** A deadline further ahead than this was computed from a wrong date. */
   private static final long MAX_DEADLINE_LEAD_SECONDS = 30;
 
+  /** The least difference between the store dates of consecutive samples. */
   private static final long MIN_SAMPLE_SECONDS = 4;
 
   private record Sample(long nanos, long dateSeconds) {}
@@ -26,8 +33,14 @@ public final class ExpiryHorizon {
   private final TaskScope scope;
   private final StoreClock clock;
   private final Deque<Sample> samples = new ArrayDeque<>();
+
+  /** Decreases if the store's date moves back. */
   private long horizonDateSeconds;
+
+  /** The maximum of {@code horizonDateSeconds} and the dates of {@code samples}. */
   private long minStampSeconds;
+
+  /** The maximum of {@code horizonDateSeconds} so far. Older records may already be deleted. */
   private long highestHorizonSeconds;
 
   public ExpiryHorizon(TaskScope scope, StoreClock clock) {
@@ -60,27 +73,28 @@ public final class ExpiryHorizon {
   }
 
   private void advanceHorizon() {
-    // A sample counts only if the date has moved too, so a racing clock saves up nothing for a
-    // later wrong date.
+    // Without this check, a fast monotonic clock could fill the window in a moment, and one wrong
+    // store date would then expire recent records.
     if (!samples.isEmpty()
         && Math.abs(clock.getDateSeconds() - samples.getLast().dateSeconds())
             < MIN_SAMPLE_SECONDS) {
       return;
     }
     samples.add(new Sample(scope.readNanos(), clock.getDateSeconds()));
-    // Counting samples as well makes a pause or a jump of the clock worth at most one interval.
+    // The size check limits the effect of a pause or a monotonic clock jump to one SAMPLE_INTERVAL.
     while (samples.size() > RETENTION.dividedBy(SAMPLE_INTERVAL)
         && scope.hasElapsed(samples.element().nanos(), RETENTION)) {
-      horizonDateSeconds =
-          Math.max(
-              0,
-              samples.stream()
-                  .mapToLong(Sample::dateSeconds)
-                  .reduce(clock.getDateSeconds() - RETENTION.toSeconds(), Math::min));
+      horizonDateSeconds = computeHorizonSeconds();
       samples.remove();
     }
     highestHorizonSeconds = Math.max(highestHorizonSeconds, horizonDateSeconds);
     minStampSeconds =
         samples.stream().mapToLong(Sample::dateSeconds).reduce(horizonDateSeconds, Math::max);
+  }
+
+  private long computeHorizonSeconds() {
+    long limitSeconds = clock.getDateSeconds() - RETENTION.toSeconds();
+    return Math.max(
+        0, samples.stream().mapToLong(Sample::dateSeconds).reduce(limitSeconds, Math::min));
   }
 }
