@@ -38,16 +38,16 @@ public final class Bucket {
 
   /** Returns whether the store has recently throttled a write of this node. */
   public boolean isThrottled() {
-    return sender.writes.isThrottled();
+    return sender.isWriteThrottled();
   }
 
   public boolean isReadThrottled() {
-    return sender.reads.isThrottled();
+    return sender.isReadThrottled();
   }
 
   /** Returns whether requests have recently been slow, as when the store is short of bandwidth. */
   public boolean isCongested() {
-    return sender.writes.isCongested() || sender.reads.isCongested();
+    return sender.isCongested();
   }
 
   /** Reads an object that may be absent. */

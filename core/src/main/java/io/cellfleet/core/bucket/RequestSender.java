@@ -31,8 +31,8 @@ public final class RequestSender {
   private final ObjectStore store;
   private final StoreClock clock;
   private final Counters counters;
-  final RequestScheduler reads;
-  final RequestScheduler writes;
+  private final RequestScheduler reads;
+  private final RequestScheduler writes;
   private long lastWarningNanos;
 
   RequestSender(TaskScope scope, ObjectStore store, StoreClock clock, Counters counters) {
@@ -42,6 +42,18 @@ public final class RequestSender {
     this.counters = counters;
     this.reads = new RequestScheduler(scope);
     this.writes = new RequestScheduler(scope);
+  }
+
+  boolean isWriteThrottled() {
+    return writes.isThrottled();
+  }
+
+  boolean isReadThrottled() {
+    return reads.isThrottled();
+  }
+
+  boolean isCongested() {
+    return writes.isCongested() || reads.isCongested();
   }
 
   /** Makes one attempt of a write that is built only when the rate limit admits it. */
