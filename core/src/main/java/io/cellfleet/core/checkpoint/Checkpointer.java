@@ -97,13 +97,7 @@ public final class Checkpointer {
                 changes ->
                     Futures.mapAll(
                         shard.getId().getChildren(),
-                        child ->
-                            writeLayer(child, parent.getGeneration(), changes)
-                                .thenApply(layer ->
-                                    buildCheckpoint(parent, layer, sequence)
-                                        .setShard(child.bits())
-                                        .setSplitState(SplitState.NEW_LEAF)
-                                        .build())))
+                        child -> writeChildLayer(parent, child, changes, sequence)))
             .thenCompose(children ->
                 shards.updateRecord(
                     shard,
@@ -116,6 +110,17 @@ public final class Checkpointer {
               counters.increment(Counters.Event.SHARDS_SPLIT);
             });
     return markIfDamaged(shard, split);
+  }
+
+  /** Writes the first layer of {@code child}, and returns its first record. */
+  private CompletableFuture<OwnershipRecord> writeChildLayer(
+      OwnershipRecord parent, ShardId child, List<CellChange> changes, long sequence) {
+    return writeLayer(child, parent.getGeneration(), changes)
+        .thenApply(layer ->
+            buildCheckpoint(parent, layer, sequence)
+                .setShard(child.bits())
+                .setSplitState(SplitState.NEW_LEAF)
+                .build());
   }
 
   private CompletableFuture<Void> writeCheckpoint(Shard shard, int retainedCount) {

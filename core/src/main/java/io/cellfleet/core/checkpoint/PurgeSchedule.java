@@ -8,8 +8,8 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /**
- * Bounds how long a deleted cell's bytes stay in the bucket. Its old state is in layers that a
- * quiet shard would never merge again, and its last replies are in idempotency records. So a
+ * Bounds how long a deleted cell's bytes stay in the bucket. Its old state is in layers that an
+ * idle shard would never merge again, and its last replies are in idempotency records. So a
  * deletion schedules a merge of all layers for when those records have expired.
  */
 final class PurgeSchedule {

@@ -128,40 +128,51 @@ public final class HandoffSender {
             ? Long.MAX_VALUE
             : reservedBytes;
     var snapshot = ShardSnapshot.capture(shard.getCache(), budgetBytes);
-    HandoffCompletion.Builder completion =
-        HandoffCompletion.newBuilder().setHandoffId(offer.getHandoffId());
     return new StateStream(scope, memory, peers, target, offer.getHandoffId(), stateDeadlineNanos)
         .sendSnapshot(snapshot)
-        .thenCompose(streamed -> {
-          if (!streamed) {
-            scope.spawn(
-                peers.sendControl(
-                    target, PeerRequest.newBuilder().setHandoffCompletion(completion)));
-            return completedFuture(new Outcome.Refused(0));
-          }
-          return freezeAndWriteOwner(shard, target.getIncarnation())
-              .thenCompose(result -> {
-                // After a conflict the record has moved on, and the snapshot may not match its
-                // layers.
-                if (result
-                    instanceof
-                    CasResult.Applied<OwnershipRecord>(Versioned<OwnershipRecord> record)) {
-                  completion
-                      .setRecord(record.value())
-                      .setEtag(record.etag())
-                      .setDateSeconds(clock.getDateSeconds())
-                      .addAllUnloaded(snapshot.unloadedHashes());
-                }
-                return peers
-                    .sendControl(target, PeerRequest.newBuilder().setHandoffCompletion(completion))
-                    .thenApply(_ -> {
-                      shards.removeShard(shard, OwnershipStore.toRoute(result.current().value()));
-                      moves.recordHandoff(
-                          shard.getId(), target.getLease().getNodeId(), offer.getReason());
-                      return new Outcome.Moved();
-                    });
-              });
-        });
+        .thenCompose(streamed ->
+            streamed
+                ? commitHandoff(shard, target, offer, snapshot)
+                : cancelHandoff(target, offer));
+  }
+
+  /** A completion without a record releases the target's reservation. */
+  private CompletableFuture<Outcome> cancelHandoff(Member target, HandoffOffer offer) {
+    scope.spawn(sendCompletion(target, offer, HandoffCompletion.newBuilder()));
+    return completedFuture(new Outcome.Refused(0));
+  }
+
+  private CompletableFuture<Outcome> commitHandoff(
+      Shard shard, Member target, HandoffOffer offer, ShardSnapshot snapshot) {
+    return freezeAndWriteOwner(shard, target.getIncarnation())
+        .thenCompose(result ->
+            sendCompletion(target, offer, buildCompletion(result, snapshot))
+                .thenApply(_ -> {
+                  shards.removeShard(shard, OwnershipStore.toRoute(result.current().value()));
+                  moves.recordHandoff(
+                      shard.getId(), target.getLease().getNodeId(), offer.getReason());
+                  return new Outcome.Moved();
+                }));
+  }
+
+  /** After a conflict the record has moved on, and the snapshot may not match its layers. */
+  private HandoffCompletion.Builder buildCompletion(
+      CasResult<OwnershipRecord> result, ShardSnapshot snapshot) {
+    HandoffCompletion.Builder completion = HandoffCompletion.newBuilder();
+    if (result instanceof CasResult.Applied<OwnershipRecord>(Versioned<OwnershipRecord> record)) {
+      completion
+          .setRecord(record.value())
+          .setEtag(record.etag())
+          .setDateSeconds(clock.getDateSeconds())
+          .addAllUnloaded(snapshot.unloadedHashes());
+    }
+    return completion;
+  }
+
+  private CompletableFuture<?> sendCompletion(
+      Member target, HandoffOffer offer, HandoffCompletion.Builder completion) {
+    completion.setHandoffId(offer.getHandoffId());
+    return peers.sendControl(target, PeerRequest.newBuilder().setHandoffCompletion(completion));
   }
 
   private CompletableFuture<CasResult<OwnershipRecord>> freezeAndWriteOwner(

@@ -27,8 +27,8 @@ public final class Balancer {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
   private static final Duration MIN_IMBALANCE_DURATION = Duration.ofSeconds(5);
   private static final Duration SHARD_COOLDOWN = Duration.ofSeconds(10);
-  private static final Duration DRAIN_QUIET_PERIOD = Duration.ofSeconds(12);
-  private static final Duration MIXED_VERSION_QUIET_PERIOD = Duration.ofMinutes(2);
+  private static final Duration DRAIN_COOLDOWN = Duration.ofSeconds(12);
+  private static final Duration MIXED_VERSION_COOLDOWN = Duration.ofMinutes(2);
   private static final Duration STATE_TRANSFER_TIMEOUT = Duration.ofSeconds(20);
   private static final double TOLERANCE = 0.1;
 
@@ -146,7 +146,6 @@ public final class Balancer {
   private boolean isDeployInProgress() {
     boolean mixedVersions = membership.hasOtherAppVersion(appVersion);
     return !scope.hasElapsed(
-        membership.getLastDrainNanos(),
-        mixedVersions ? MIXED_VERSION_QUIET_PERIOD : DRAIN_QUIET_PERIOD);
+        membership.getLastDrainNanos(), mixedVersions ? MIXED_VERSION_COOLDOWN : DRAIN_COOLDOWN);
   }
 }
