@@ -5,6 +5,7 @@ import io.cellfleet.cli.operator.ShardTree.Assignment;
 import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.checkpoint.ShardContent;
 import io.cellfleet.core.layer.LayerStore;
+import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.ownership.ShardId;
 import io.cellfleet.core.proto.BlockHandle;
 import io.cellfleet.core.proto.Lease;
@@ -166,8 +167,7 @@ final class CellScanner {
       return connection.callReader(reader -> reader.readCells(content, range));
     } catch (IllegalStateException | IllegalArgumentException failure) {
       throw new CorruptObjectException(
-          BucketReader.getRecordKey(ShardId.of(record)),
-          "is inconsistent: " + failure.getMessage());
+          OwnershipStore.getKey(ShardId.of(record)), "is inconsistent: " + failure.getMessage());
     }
   }
 

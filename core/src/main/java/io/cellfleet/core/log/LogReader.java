@@ -31,7 +31,7 @@ public final class LogReader {
   record Extent(long floorSlot, long lastSlot) {}
 
   /** Above the floor a slot's content never changes, so each is read once. */
-  final Map<Long, Segment> knownSegments = new HashMap<>();
+  private final Map<Long, Segment> knownSegments = new HashMap<>();
 
   private final Bucket bucket;
   private final LeaseStore leases;
@@ -96,6 +96,15 @@ public final class LogReader {
           found.ifPresent(segment -> knownSegments.put(slot, segment));
           return found;
         });
+  }
+
+  Optional<Segment> getCachedSegment(long slot) {
+    return Optional.ofNullable(knownSegments.get(slot));
+  }
+
+  /** Records a {@code segment} that the caller has created, so that it is not read back. */
+  void cacheSegment(long slot, Segment segment) {
+    knownSegments.put(slot, segment);
   }
 
   /** Like {@link #findSegment}, without retaining the segment. */

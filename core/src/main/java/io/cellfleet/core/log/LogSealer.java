@@ -144,7 +144,7 @@ public final class LogSealer {
 
   /** Returns whether {@code slot} holds a seal afterwards. */
   private CompletableFuture<Boolean> createSeal(long slot) {
-    if (SEAL.equals(reader.knownSegments.get(slot))) {
+    if (reader.getCachedSegment(slot).filter(SEAL::equals).isPresent()) {
       return completedFuture(true);
     }
     String key = LogKeys.getSlotKey(log, slot);
@@ -152,7 +152,7 @@ public final class LogSealer {
         .createIfAbsent(key, Frames.encode(key, SEAL), priority)
         .thenCompose(created -> {
           if (created) {
-            reader.knownSegments.put(slot, SEAL);
+            reader.cacheSegment(slot, SEAL);
           }
           return reader
               .findSegment(slot)

@@ -115,19 +115,25 @@ public final class OwnershipStore {
                 : completedFuture(record.value()));
   }
 
+  /** Reads a record as it is stored, without finishing a pending split. */
+  public CompletableFuture<OwnershipRecord> readRecordWithoutRepair(
+      ShardId shard, Priority priority) {
+    return bucket
+        .read(getKey(shard), OwnershipRecord.parser(), priority)
+        .thenApply(Versioned::value);
+  }
+
   /**
    * Like {@link #readLeaf}, for a reader that must not write: it takes a pending split's child from
    * the parent.
    */
-  public CompletableFuture<OwnershipRecord> readWithoutRepair(
+  public CompletableFuture<OwnershipRecord> readLeafWithoutRepair(
       ShardId ancestor, long hash, Priority priority) {
-    return bucket
-        .read(getKey(ancestor), OwnershipRecord.parser(), priority)
-        .thenApply(Versioned::value)
+    return readRecordWithoutRepair(ancestor, priority)
         .thenCompose(record ->
             switch (record.getSplitState()) {
               case SPLIT_COMPLETE ->
-                  readWithoutRepair(ancestor.getChildContaining(hash), hash, priority);
+                  readLeafWithoutRepair(ancestor.getChildContaining(hash), hash, priority);
               case SPLIT_PENDING ->
                   completedFuture(
                       Iterables.find(
@@ -188,7 +194,7 @@ public final class OwnershipStore {
         getKey(ShardId.of(record)), expectedEtag, record, OwnershipRecord.parser(), priority);
   }
 
-  private static String getKey(ShardId shard) {
+  public static String getKey(ShardId shard) {
     return PREFIX + shard;
   }
 }

@@ -9,7 +9,6 @@ import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.bucket.StoreClock;
-import io.cellfleet.core.bucket.Versioned;
 import io.cellfleet.core.checkpoint.ShardContent;
 import io.cellfleet.core.config.Tuning;
 import io.cellfleet.core.layer.LayerStore;
@@ -29,7 +28,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -57,6 +55,7 @@ public final class BucketReader {
   private final TaskScope scope;
   private final Bucket bucket;
   private final LeaseStore leases;
+  private final OwnershipStore ownership;
   private final LayerStore layers;
   private final ExpiryHorizon horizon;
 
@@ -64,12 +63,9 @@ public final class BucketReader {
     this.scope = scope;
     this.bucket = bucket;
     this.leases = new LeaseStore(scope, bucket);
+    this.ownership = new OwnershipStore(scope, bucket);
     this.layers = new LayerStore(scope, bucket, Tuning.DEFAULT.blockBytes());
     this.horizon = new ExpiryHorizon(scope, new StoreClock());
-  }
-
-  public static String getRecordKey(ShardId shard) {
-    return "shards/" + shard;
   }
 
   /**
@@ -77,29 +73,29 @@ public final class BucketReader {
    * A scan of many shards should share each {@link OwnerLog} instead.
    */
   public CompletableFuture<StoredShard> readShard(ShardId ancestor, Range<Long> hashes) {
-    Supplier<CompletableFuture<OwnershipRecord>> readLeaf =
-        () ->
-            new OwnershipStore(scope, bucket)
-                .readWithoutRepair(ancestor, hashes.lowerEndpoint(), PRIORITY);
-    return readLeaf
-        .get()
+    long hash = hashes.lowerEndpoint();
+    return ownership
+        .readLeafWithoutRepair(ancestor, hash, PRIORITY)
         .thenCompose(record ->
             record.getOwner().isEmpty()
                 ? completedFuture(OwnerLog.EMPTY)
                 : readLease(record.getOwner()).thenCompose(this::readOwnerLog))
         .thenCompose(log ->
-            readLeaf
-                .get()
-                .thenCompose(record ->
-                    readCells(
-                            getContent(record, log),
-                            hashes.intersection(ShardId.of(record).getHashRange()))
-                        .thenApply(cells -> new StoredShard(record, cells))));
+            ownership
+                .readLeafWithoutRepair(ancestor, hash, PRIORITY)
+                .thenCompose(record -> readStoredShard(record, log, hashes)));
+  }
+
+  private CompletableFuture<StoredShard> readStoredShard(
+      OwnershipRecord record, OwnerLog log, Range<Long> hashes) {
+    return readCells(
+            getContent(record, log), hashes.intersection(ShardId.of(record).getHashRange()))
+        .thenApply(cells -> new StoredShard(record, cells));
   }
 
   /** Lists the shards of all ownership records, split ones included. */
   public CompletableFuture<List<ShardId>> listShards() {
-    return new OwnershipStore(scope, bucket).listShards();
+    return ownership.listShards();
   }
 
   public CompletableFuture<Boolean> containsAnyLease() {
@@ -113,9 +109,7 @@ public final class BucketReader {
 
   /** Reads a record as it is stored, without finishing a pending split. */
   public CompletableFuture<OwnershipRecord> readRecord(ShardId shard) {
-    return bucket
-        .read(getRecordKey(shard), OwnershipRecord.parser(), PRIORITY)
-        .thenApply(Versioned::value);
+    return ownership.readRecordWithoutRepair(shard, PRIORITY);
   }
 
   /** Reads a lease, without its secret. */

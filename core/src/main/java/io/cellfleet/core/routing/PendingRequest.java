@@ -73,7 +73,7 @@ final class PendingRequest {
   }
 
   /**
-   * Passes on the owner's answer if it settles all attempts: either it comes from an idempotency
+   * Passes on the owner's answer if it decides all attempts: either it comes from an idempotency
    * record, or from a later generation, whose state includes whatever the earlier ones ever
    * applied.
    */
