@@ -1,12 +1,14 @@
 package io.cellfleet.faults;
 
 import static io.cellfleet.faults.ProbeClient.runConcurrently;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellfleet.bench.fleet.NodeMonitor;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Alarms become due in cells that are not in memory and get no request. */
+/** Alarms become due in cells that get no request. */
 class AlarmScenarios extends FleetScenario {
   private static final int CELL_COUNT = 512;
   private static final int CLIENT_COUNT = 8;
@@ -61,6 +63,25 @@ class AlarmScenarios extends FleetScenario {
     results.expectAtLeast("ms without a node", outageMs, 2_000);
     Thread.sleep(Math.max(0, outageMs));
     restartFleet();
+    alarms.checkFinalState();
+  }
+
+  @Test
+  void keepsAlarmsWhileRollbackRemovesTheirCellType() throws Exception {
+    startFleet();
+    long dueEpochMs = System.currentTimeMillis() + 30_000;
+    setAlarms("rolled-back-", dueEpochMs);
+    Host.createJar(directory, DefectiveCell.class);
+    runSteps("deploy");
+    Thread.sleep(Math.max(0, dueEpochMs - System.currentTimeMillis()) + 5_000);
+    assertThat(sendRequest("recording/rolled-back-0/listEvents", "").status()).isEqualTo(404);
+    long failureCount = 0;
+    for (NodeMonitor node : fleet.getNodes()) {
+      failureCount += inspector.fetchReport(node).requiredAt("/counters/wakeups_failed").asLong();
+    }
+    results.expectAtLeast("failed wakeups", failureCount, 1);
+    Host.createJar(directory, RecordingCell.class);
+    runSteps("deploy");
     alarms.checkFinalState();
   }
 

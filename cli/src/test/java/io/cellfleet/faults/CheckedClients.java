@@ -1,13 +1,13 @@
 package io.cellfleet.faults;
 
 /**
- * Clients that record their acknowledged commands and compare them with the cells' final state,
- * without the history checker. Each client index has its own thread.
+ * Clients that record their responses and compare them with the cells' final state, without the
+ * history checker. Each client index has its own thread.
  */
 interface CheckedClients {
   int CLIENT_COUNT = 16;
 
-  /** Sends one client's next commands, and retries each until it is acknowledged. */
+  /** Sends one client's next commands. */
   void sendCommands(int clientIndex, int iteration) throws InterruptedException;
 
   /** Runs after the faults have ended and all clients have stopped. */

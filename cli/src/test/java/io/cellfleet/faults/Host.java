@@ -66,9 +66,11 @@ final class Host {
         directory.resolve("launcher.sh"), PosixFilePermissions.fromString("rwx------"));
   }
 
-  /** Writes a JAR with {@code type} and its nested classes. */
+  /** Writes the scenario's JAR, with {@code type} and its nested classes. */
   static Path createJar(Path directory, Class<?> type) throws IOException {
-    Path jar = directory.resolve(type.getSimpleName() + ".jar");
+    Path jar = directory.resolve("cells.jar");
+    // Running nodes keep the unlinked file.
+    Files.deleteIfExists(jar);
     try (var output = new JarOutputStream(Files.newOutputStream(jar))) {
       for (Class<?> member : type.getNestMembers()) {
         String name = member.getName().replace('.', '/') + ".class";

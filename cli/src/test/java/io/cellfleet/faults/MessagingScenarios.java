@@ -68,7 +68,11 @@ class MessagingScenarios extends FleetScenario {
     startFleet();
     // The alarm check comes first: its interval without requests is also the messages' deadline.
     List<CheckedClients> groups =
-        List.of(new AlarmClients(this), new MessageClients(this), new CheckoutClients(this));
+        List.of(
+            new AlarmClients(this),
+            new MessageClients(this),
+            new CheckoutClients(this),
+            new TransactionClients(this));
     var clients =
         new FutureTask<>(() ->
             runConcurrently(

@@ -5,6 +5,7 @@ import io.cellfleet.api.CellContext;
 import io.cellfleet.api.Command;
 import io.cellfleet.api.Handler;
 import io.cellfleet.api.Query;
+import io.cellfleet.api.RejectionException;
 import io.cellfleet.api.StoredMap;
 import java.time.Instant;
 import java.util.List;
@@ -12,6 +13,14 @@ import java.util.List;
 /** Appends an event for each alarm and message that takes effect, so that a repeat is visible. */
 @Cell("recording")
 public final class RecordingCell {
+  public enum Outcome {
+    RETURN,
+    REJECT,
+    THROW
+  }
+
+  public record Transaction(String name, String receiverId, Outcome outcome) {}
+
   public record Name(String name) {}
 
   public record Batch(String receiverId, List<String> names) {}
@@ -32,6 +41,18 @@ public final class RecordingCell {
   public RecordingCell(CellContext context) {
     this.context = context;
     events = context.openMap("events", Long.class, Event.class);
+  }
+
+  @Command
+  public void runTransaction(Transaction transaction) {
+    recordEvent(new Name("write:" + transaction.name()));
+    setAlarm(new Schedule("alarm:" + transaction.name(), 0));
+    sendMessages(new Batch(transaction.receiverId(), List.of("message:" + transaction.name())));
+    switch (transaction.outcome()) {
+      case RETURN -> {}
+      case REJECT -> throw new RejectionException("requested", "The outcome is REJECT");
+      case THROW -> throw new IllegalStateException("The outcome is THROW");
+    }
   }
 
   @Command
