@@ -71,6 +71,22 @@ public final class Application {
     return Optional.ofNullable(cellType == null ? null : cellType.methods().get(method));
   }
 
+  /** Explains why clients cannot call {@code type.method}, and lists the valid names. */
+  public String describeUnknownMethod(String type, String method) {
+    CellType cellType = types.get(type);
+    if (cellType == null) {
+      return "This node has no cell type '%s'; the valid names are %s"
+          .formatted(type, types.keySet());
+    }
+    List<String> methodNames =
+        cellType.methods().entrySet().stream()
+            .filter(entry -> entry.getValue().getKind() != MethodKind.HANDLER)
+            .map(Map.Entry::getKey)
+            .toList();
+    return "Cell type '%s' has no command or query '%s' on this node; the valid names are %s"
+        .formatted(type, method, methodNames);
+  }
+
   /**
    * Returns the method that a method reference such as {@code Cart::addItem} names.
    *

@@ -142,15 +142,13 @@ public final class CellApi implements HttpApi {
         : (Route.Endpoint) _ -> callCell(cellRequest, ByteString.copyFrom(query, ISO_8859_1));
   }
 
-  private static Problem describeUnknownMethod(String type, String method, boolean retryable) {
-    String detail =
-        "The application has no cell type '%s' with a command or query '%s'"
-            .formatted(type, method);
+  private Problem describeUnknownMethod(String type, String method, boolean retryable) {
+    String detail = application.describeUnknownMethod(type, method);
     return retryable
         ? new Problem(
             HttpResponseStatus.SERVICE_UNAVAILABLE,
             "method_unavailable",
-            detail + " on this node, but other nodes run another version")
+            detail + ". Other nodes run another version")
         : new Problem(HttpResponseStatus.NOT_FOUND, "unknown_method", detail);
   }
 
