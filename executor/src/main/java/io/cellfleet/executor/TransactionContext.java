@@ -41,7 +41,7 @@ final class TransactionContext implements CellContext {
   public <T> StoredValue<T> openValue(String name, Class<T> type, T defaultValue) {
     checkNotNull(defaultValue, "The defaultValue of state '%s' is null", name);
     ByteString key = StateKeys.createValueKey(name);
-    ValueCodec<T> codec = new ValueCodec<>(type);
+    ValueCodec<T> codec = ValueCodec.forState(type);
     return new StoredValue<>() {
       @Override
       public T get() {

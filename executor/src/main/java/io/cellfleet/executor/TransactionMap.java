@@ -34,7 +34,7 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
     this.keyType = keyType;
     keyFormat = StateKeys.KeyFormat.forType(keyType);
     entryPrefix = keyFormat.createEntryPrefix(name);
-    codec = new ValueCodec<>(valueType);
+    codec = ValueCodec.forState(valueType);
   }
 
   @Override

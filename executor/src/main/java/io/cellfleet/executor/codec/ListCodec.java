@@ -45,9 +45,8 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
   }
 
   /**
-   * An element inherits the unknown members of the previous element that equals it. Failing that, a
-   * record inherits those of a remaining record with the same first component, which serves as its
-   * key.
+   * An element inherits the unknown members of the previous element that equals it or, failing
+   * that, of the first remaining one with the same key.
    */
   @Override
   public void rewriteValue(JsonGenerator generator, Object value, JsonParser previous) {
@@ -68,7 +67,7 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
     ByteString[] previousJson = new ByteString[elements.size()];
     unmatched = matchElements(elements, unmatched, UnaryOperator.identity(), previousJson);
     if (elementCodec instanceof RecordCodec recordCodec) {
-      var _ = matchElements(elements, unmatched, recordCodec::getFirstComponent, previousJson);
+      var _ = matchElements(elements, unmatched, recordCodec::getKey, previousJson);
     }
     generator.writeStartArray();
     for (int index = 0; index < elements.size(); index++) {
@@ -103,6 +102,11 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
   private static List<?> checkElements(Object list) {
     return ((List<?>) list)
         .stream().map(element -> checkNotNull(element, "A list element is null")).toList();
+  }
+
+  @Override
+  public void checkStorable(int listDistance) {
+    elementCodec.checkStorable(listDistance + 1);
   }
 
   @Override

@@ -145,6 +145,19 @@ final class RecordCodec implements TypeCodec {
   }
 
   @Override
+  public void checkStorable(int listDistance) {
+    checkArgument(
+        listDistance <= 1,
+        "a stored List has a List or Map of record %s as its element; wrap that element in a record with a @Key",
+        type.getName());
+    checkArgument(
+        listDistance == 0 || members.values().stream().anyMatch(RecordMember::isKey),
+        "record %s is an element of a stored List and has no @Key; annotate the components that identify an element",
+        type.getName());
+    members.values().forEach(RecordMember::checkStorable);
+  }
+
+  @Override
   public Optional<Object> findZeroValue() {
     return Optional.empty();
   }
@@ -188,8 +201,11 @@ final class RecordCodec implements TypeCodec {
     return parameters;
   }
 
-  /** Returns the first component of {@code record}, or the record itself if it has none. */
-  Object getFirstComponent(Object record) {
-    return members.isEmpty() ? record : members.values().iterator().next().getComponent(record);
+  /** Returns the values of the {@code @Key} components of {@code record}. */
+  List<Object> getKey(Object record) {
+    return members.values().stream()
+        .filter(RecordMember::isKey)
+        .map(member -> member.getComponent(record))
+        .toList();
   }
 }

@@ -3,6 +3,7 @@ package io.cellfleet.executor.codec;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkNotNull;
 
+import io.cellfleet.api.Key;
 import io.cellfleet.api.Range;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.ParameterizedType;
@@ -28,6 +29,7 @@ final class RecordMember {
   private final SerializedString name;
   private final String qualifiedName;
   private final boolean optional;
+  private final boolean key;
   private final TypeCodec codec;
   private final long minimum;
   private final long maximum;
@@ -39,6 +41,7 @@ final class RecordMember {
     name = new SerializedString(component.getName());
     qualifiedName = component.getDeclaringRecord().getSimpleName() + "." + component.getName();
     optional = component.getType() == Optional.class;
+    key = component.isAnnotationPresent(Key.class);
     Type type =
         optional && component.getGenericType() instanceof ParameterizedType generic
             ? generic.getActualTypeArguments()[0]
@@ -68,6 +71,14 @@ final class RecordMember {
 
   boolean isOptional() {
     return optional;
+  }
+
+  boolean isKey() {
+    return key;
+  }
+
+  void checkStorable() {
+    codec.checkStorable(0);
   }
 
   Object getComponent(Object record) {

@@ -48,6 +48,14 @@ sealed interface TypeCodec permits ScalarCodec, RecordCodec, ListCodec, MapCodec
     }
   }
 
+  /**
+   * Throws if {@link #rewriteValue} could not find the predecessor of a record within this type.
+   *
+   * @param listDistance 0 outside a list, 1 for a list's element, and more within an element that
+   *     is a list or map. It restarts at 0 for the components of a record.
+   */
+  default void checkStorable(int listDistance) {}
+
   /** Returns what a member missing from a stored record reads as, if the type has such a value. */
   Optional<Object> findZeroValue();
 

@@ -24,6 +24,16 @@ public final class ValueCodec<T> {
         }
       };
 
+  private static final ClassValue<TypeCodec> STATE_CODECS =
+      new ClassValue<>() {
+        @Override
+        protected TypeCodec computeValue(Class<?> type) {
+          TypeCodec codec = CODECS.get(type);
+          codec.checkStorable(0);
+          return codec;
+        }
+      };
+
   private final Class<T> type;
   private final TypeCodec codec;
 
@@ -33,8 +43,17 @@ public final class ValueCodec<T> {
    * @throws IllegalArgumentException if {@code type} is not supported
    */
   public ValueCodec(Class<T> type) {
+    this(type, CODECS.get(type));
+  }
+
+  private ValueCodec(Class<T> type, TypeCodec codec) {
     this.type = Primitives.wrap(type);
-    codec = CODECS.get(type);
+    this.codec = codec;
+  }
+
+  /** Creates a codec for stored state, in which each record in a list must have a key. */
+  public static <T> ValueCodec<T> forState(Class<T> type) {
+    return new ValueCodec<>(type, STATE_CODECS.get(type));
   }
 
   /** Encodes {@code value}, which replaces the stored {@code previousJson} unless that is null. */

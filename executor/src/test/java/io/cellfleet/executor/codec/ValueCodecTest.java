@@ -1,9 +1,11 @@
 package io.cellfleet.executor.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.api.Key;
 import io.cellfleet.api.Range;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -23,7 +25,7 @@ class ValueCodecTest {
     RED
   }
 
-  record OldLine(long quantity, Optional<String> note) {}
+  record OldLine(@Key long quantity, Optional<String> note) {}
 
   record OldOrder(OldLine first, List<OldLine> lines, Map<String, OldLine> linesBySku) {}
 
@@ -138,12 +140,31 @@ class ValueCodecTest {
   }
 
   @Test
-  void changedListElementKeepsUnknownFieldsByItsFirstComponent() {
-    record Line(String sku, long quantity) {}
+  void changedListElementKeepsUnknownFieldsByItsKey() {
+    record Line(long quantity, @Key String sku, @Key int size) {}
     record Lines(List<Line> lines) {}
     ByteString previous =
-        toJson("{'lines':[{'sku':'a','quantity':1,'x':1},{'sku':'b','quantity':1,'x':2}]}");
-    assertThat(encodeValue(new Lines(List.of(new Line("b", 5), new Line("c", 1))), previous))
-        .isEqualTo("{'lines':[{'sku':'b','quantity':5,'x':2},{'sku':'c','quantity':1}]}");
+        toJson(
+            "{'lines':[{'quantity':5,'sku':'a','size':1,'x':1},"
+                + "{'quantity':1,'sku':'a','size':2,'x':2}]}");
+    assertThat(encodeValue(new Lines(List.of(new Line(5, "a", 2), new Line(1, "c", 1))), previous))
+        .isEqualTo(
+            "{'lines':[{'quantity':5,'sku':'a','size':2,'x':2},"
+                + "{'quantity':1,'sku':'c','size':1}]}");
+  }
+
+  @Test
+  void refusesStateWhoseListElementsHaveNoKey() {
+    record Lines(List<NewLine> lines) {}
+    record Orders(Optional<Map<String, Lines>> orders) {}
+    record Rows(List<List<OldLine>> rows) {}
+    record Groups(List<Map<String, OldLine>> groups) {}
+    record LinesBySku(Map<String, NewLine> lines, OldOrder order, Labels labels) {}
+    assertThatThrownBy(() -> ValueCodec.forState(Orders.class))
+        .hasMessageContainingAll("NewLine", "no @Key");
+    assertThatThrownBy(() -> ValueCodec.forState(Rows.class)).hasMessageContaining("wrap");
+    assertThatThrownBy(() -> ValueCodec.forState(Groups.class)).hasMessageContaining("wrap");
+    assertThatNoException().isThrownBy(() -> ValueCodec.forState(LinesBySku.class));
+    assertThat(encodeValue(new Lines(List.of()), null)).isEqualTo("{'lines':[]}");
   }
 }
