@@ -1,5 +1,8 @@
 package io.cellfleet.cli.node;
 
+import com.google.common.hash.Hashing;
+import com.google.common.io.ByteSource;
+import com.google.common.io.MoreFiles;
 import io.cellfleet.cli.converter.ByteSizeConverter;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.config.Tuning;
@@ -71,9 +74,9 @@ final class NodeOptions extends OptionGroup {
   @Option(
       names = "--app-version",
       paramLabel = "LABEL",
-      defaultValue = "unversioned",
-      description = "The application's version. Drains prefer nodes that run the new one.")
-  String appVersion;
+      description =
+          "The application's version. Drains prefer nodes that run the new one. Default: a hash of the JARs.")
+  @Nullable String appVersion;
 
   @Option(
       names = "--zone",
@@ -128,8 +131,11 @@ final class NodeOptions extends OptionGroup {
         "--commit-interval is %d ms, expected 1 to 250 ms",
         commitInterval.toMillis());
     BucketLocation location = BucketLocation.parse(bucket);
+    Application application =
+        Application.load(applicationJars.isEmpty() ? List.of(findExamplesJar()) : applicationJars);
+    String version = resolveAppVersion();
     return new FleetNodeFactory(
-        Application.load(applicationJars.isEmpty() ? List.of(findExamplesJar()) : applicationJars),
+        application,
         loop -> new S3ObjectStore(loop, location, endpoint),
         ports ->
             new NodeConfig(
@@ -138,12 +144,25 @@ final class NodeOptions extends OptionGroup {
                 ports.peerPort(),
                 ports.formatCellUrl(cellHost),
                 machine,
-                appVersion,
+                version,
                 zone,
                 memoryLimit,
                 commitInterval,
                 readCheck == ReadCheck.WITNESS,
                 tuning));
+  }
+
+  /** Nodes with different JARs must differ in version, or a new method gets 404 during a deploy. */
+  String resolveAppVersion() throws IOException {
+    if (appVersion != null) {
+      return appVersion;
+    }
+    if (applicationJars.isEmpty()) {
+      return "examples";
+    }
+    ByteSource content =
+        ByteSource.concat(applicationJars.stream().map(MoreFiles::asByteSource).toList());
+    return content.hash(Hashing.sha256()).toString().substring(0, 12);
   }
 
   /** Containers on one machine have different addresses and the same boot id. */
