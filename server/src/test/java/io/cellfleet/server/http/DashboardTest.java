@@ -167,6 +167,10 @@ final class DashboardTest {
     waitForText("#nodes tbody tr", "node-3 draining v1");
     waitForText("#nodes tbody tr", "0.4 s 16 0 3.0 MiB");
     waitForText("#charts", "1,500 commands");
+
+    setFleet(3, nodes -> nodes.get(2).setAppVersion("v2"));
+    waitForText("#versions", "v2: 1 of 3");
+    waitForText("#moves", "s01 node-3 node-2 drain");
   }
 
   @Test

@@ -81,6 +81,8 @@ const HOT_CELL_COLUMNS = [
 /** By default, the nodes that are not ready come first. */
 let order = { column: NODE_COLUMNS[1], descending: false };
 let nodes = [];
+const MOVE_RETENTION_MS = 60_000;
+const retainedMoves = new Map();
 
 const filterInput = document.getElementById("filter");
 const nodeTable = createTable("nodes", NODE_COLUMNS, createSortButton, "No node matches the filter");
@@ -91,10 +93,22 @@ filterInput.addEventListener("input", renderNodes);
 export function updateTables(latestNodes) {
   nodes = latestNodes;
   renderNodes();
-  const moves = nodes.flatMap((node) => node.recentMoves).sort((a, b) => b.dateSeconds - a.dateSeconds);
-  renderRows(moveTable, moves.slice(0, MAX_LIST_ROWS));
+  renderRows(moveTable, collectMoves().slice(0, MAX_LIST_ROWS));
   const hotCells = nodes.flatMap((node) => node.hotCells.map((cell) => ({ ...cell, owner: node.nodeId })));
   renderRows(hotCellTable, hotCells.sort((a, b) => b.requestsPerSecond - a.requestsPerSecond).slice(0, MAX_LIST_ROWS));
+}
+
+/** Only its source reports a handoff, so the page retains the moves of a node that has drained and exited. */
+function collectMoves() {
+  const now = performance.now();
+  const reported = new Map(nodes.flatMap((node) => node.recentMoves).map((move) => [JSON.stringify(move), move]));
+  for (const [key, move] of reported) {
+    if (!retainedMoves.has(key)) retainedMoves.set(key, { ...move, firstSeenMs: now });
+  }
+  for (const [key, move] of retainedMoves) {
+    if (!reported.has(key) && now - move.firstSeenMs > MOVE_RETENTION_MS) retainedMoves.delete(key);
+  }
+  return [...retainedMoves.values()].sort((a, b) => b.dateSeconds - a.dateSeconds);
 }
 
 function createTable(id, columns, renderHeading, emptyMessage) {
