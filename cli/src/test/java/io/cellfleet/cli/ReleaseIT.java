@@ -8,6 +8,7 @@ import io.cellfleet.client.FleetClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
     disabledReason = "bin/test-release runs this test")
 @Timeout(600)
 class ReleaseIT {
+  private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([^:#)]+)[#)]");
+
   @TempDir private Path directory;
 
   @Test
@@ -27,6 +30,9 @@ class ReleaseIT {
     Path launcher = release.resolve("bin/cellfleet");
     runCommand(
         release, "tar", "-xzf", System.getProperty("cellfleet.archive"), "--strip-components=1");
+    assertLinksResolve(release);
+    assertLinksResolve(release.resolve("docs"));
+    assertLinksResolve(release.resolve("starter"));
     runCommand(directory, launcher.toString(), "aot-cache");
     assertThat(runCommand(directory, launcher.toString(), "aot-cache")).contains("is current");
 
@@ -60,7 +66,21 @@ class ReleaseIT {
     }
   }
 
-  private static String runCommand(Path workingDirectory, String... command) throws Exception {
+  private static void assertLinksResolve(Path documentDirectory) throws Exception {
+    try (var documents = Files.newDirectoryStream(documentDirectory, "*.md")) {
+      for (Path document : documents) {
+        RELATIVE_LINK
+            .matcher(Files.readString(document))
+            .results()
+            .forEach(link ->
+                assertThat(document.resolveSibling(link.group(1)))
+                    .as("Link in %s", document)
+                    .exists());
+      }
+    }
+  }
+
+  static String runCommand(Path workingDirectory, String... command) throws Exception {
     var builder = new ProcessBuilder(command).directory(workingDirectory.toFile());
     builder.environment().remove("CELLFLEET_SKIP_BUILD");
     Process process = builder.redirectErrorStream(true).start();
