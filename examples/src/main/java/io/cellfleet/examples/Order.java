@@ -1,6 +1,6 @@
 package io.cellfleet.examples;
 
-import io.cellfleet.api.Key;
+import io.cellfleet.api.ElementKey;
 import java.util.List;
 
 /**
@@ -26,7 +26,7 @@ public record Order(String orderId, Status status, List<Line> lines) {
     RELEASED
   }
 
-  public record Line(@Key String sku, long quantity, LineState state) {
+  public record Line(@ElementKey String sku, long quantity, LineState state) {
     Line withState(LineState newState) {
       return new Line(sku, quantity, newState);
     }

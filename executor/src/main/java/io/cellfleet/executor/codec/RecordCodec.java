@@ -148,11 +148,11 @@ final class RecordCodec implements TypeCodec {
   public void checkStorable(int listDistance) {
     checkArgument(
         listDistance <= 1,
-        "a stored List has a List or Map of record %s as its element; wrap that element in a record with a @Key",
+        "a stored List has a List or Map of record %s as its element; wrap that element in a record with an @ElementKey",
         type.getName());
     checkArgument(
         listDistance == 0 || members.values().stream().anyMatch(RecordMember::isKey),
-        "record %s is an element of a stored List and has no @Key; annotate the components that identify an element",
+        "record %s is an element of a stored List and has no @ElementKey; annotate the components that identify an element",
         type.getName());
     members.values().forEach(RecordMember::checkStorable);
   }
@@ -201,7 +201,7 @@ final class RecordCodec implements TypeCodec {
     return parameters;
   }
 
-  /** Returns the values of the {@code @Key} components of {@code record}. */
+  /** Returns the values of the {@code @ElementKey} components of {@code record}. */
   List<Object> getKey(Object record) {
     return members.values().stream()
         .filter(RecordMember::isKey)

@@ -3,7 +3,7 @@ package io.cellfleet.executor.codec;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkNotNull;
 
-import io.cellfleet.api.Key;
+import io.cellfleet.api.ElementKey;
 import io.cellfleet.api.Range;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.ParameterizedType;
@@ -41,7 +41,7 @@ final class RecordMember {
     name = new SerializedString(component.getName());
     qualifiedName = component.getDeclaringRecord().getSimpleName() + "." + component.getName();
     optional = component.getType() == Optional.class;
-    key = component.isAnnotationPresent(Key.class);
+    key = component.isAnnotationPresent(ElementKey.class);
     Type type =
         optional && component.getGenericType() instanceof ParameterizedType generic
             ? generic.getActualTypeArguments()[0]

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.cellfleet.api.Key;
+import io.cellfleet.api.ElementKey;
 import io.cellfleet.api.Range;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -25,7 +25,7 @@ class ValueCodecTest {
     RED
   }
 
-  record OldLine(@Key long quantity, Optional<String> note) {}
+  record OldLine(@ElementKey long quantity, Optional<String> note) {}
 
   record OldOrder(OldLine first, List<OldLine> lines, Map<String, OldLine> linesBySku) {}
 
@@ -141,7 +141,7 @@ class ValueCodecTest {
 
   @Test
   void changedListElementKeepsUnknownFieldsByItsKey() {
-    record Line(long quantity, @Key String sku, @Key int size) {}
+    record Line(long quantity, @ElementKey String sku, @ElementKey int size) {}
     record Lines(List<Line> lines) {}
     ByteString previous =
         toJson(
@@ -161,7 +161,7 @@ class ValueCodecTest {
     record Groups(List<Map<String, OldLine>> groups) {}
     record LinesBySku(Map<String, NewLine> lines, OldOrder order, Labels labels) {}
     assertThatThrownBy(() -> ValueCodec.forState(Orders.class))
-        .hasMessageContainingAll("NewLine", "no @Key");
+        .hasMessageContainingAll("NewLine", "no @ElementKey");
     assertThatThrownBy(() -> ValueCodec.forState(Rows.class)).hasMessageContaining("wrap");
     assertThatThrownBy(() -> ValueCodec.forState(Groups.class)).hasMessageContaining("wrap");
     assertThatNoException().isThrownBy(() -> ValueCodec.forState(LinesBySku.class));

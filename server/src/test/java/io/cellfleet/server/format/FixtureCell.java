@@ -3,6 +3,7 @@ package io.cellfleet.server.format;
 import io.cellfleet.api.Cell;
 import io.cellfleet.api.CellContext;
 import io.cellfleet.api.Command;
+import io.cellfleet.api.ElementKey;
 import io.cellfleet.api.Handler;
 import io.cellfleet.api.Query;
 import io.cellfleet.api.StoredMap;
@@ -21,7 +22,7 @@ import java.util.UUID;
 /** Uses every kind of stored state. Archived buckets contain its names, so none may change. */
 @Cell("fixture")
 public final class FixtureCell {
-  public record Entry(String key, String value) {}
+  public record Entry(@ElementKey String key, String value) {}
 
   public record Key(String key) {}
 
