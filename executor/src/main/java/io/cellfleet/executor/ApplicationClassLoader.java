@@ -2,6 +2,7 @@ package io.cellfleet.executor;
 
 import com.google.common.base.Throwables;
 import io.cellfleet.api.Cell;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.Attributes;
@@ -11,11 +12,14 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads application classes with cancellation checks inserted. Thread-safe.
@@ -32,6 +36,13 @@ final class ApplicationClassLoader extends URLClassLoader {
 
   private final CancellationInstrumenter instrumenter = new CancellationInstrumenter(this);
 
+  /**
+   * Class files by entry name, complete before the first class is loaded. Classes load on first
+   * use, which can follow a deploy's replacement of the JAR, and must still be of the version that
+   * the node started with.
+   */
+  private final Map<String, byte[]> classFiles = new HashMap<>();
+
   private ApplicationClassLoader() {
     super("application", new URL[0], getPlatformClassLoader());
   }
@@ -42,7 +53,7 @@ final class ApplicationClassLoader extends URLClassLoader {
     Set<String> classNames = new LinkedHashSet<>();
     for (Path jar : jars) {
       try {
-        classNames.addAll(findCellClassNames(jar));
+        classNames.addAll(loader.readClassFiles(jar));
         loader.addURL(jar.toUri().toURL());
       } catch (IOException | IllegalArgumentException e) {
         throw new ApplicationLoadException(
@@ -52,13 +63,17 @@ final class ApplicationClassLoader extends URLClassLoader {
     return classNames.stream().<Class<?>>map(loader::initializeClass).toList();
   }
 
-  private static List<String> findCellClassNames(Path jar) throws IOException {
+  /** Adds the class files of {@code jar}, and returns the names of its cell classes. */
+  private List<String> readClassFiles(Path jar) throws IOException {
     List<String> classNames = new ArrayList<>();
-    try (JarFile file = new JarFile(jar.toFile())) {
+    try (JarFile file =
+        new JarFile(jar.toFile(), true, JarFile.OPEN_READ, JarFile.runtimeVersion())) {
       for (JarEntry entry :
-          file.stream().filter(entry -> entry.getName().endsWith(".class")).toList()) {
+          file.versionedStream().filter(entry -> entry.getName().endsWith(".class")).toList()) {
         try (InputStream input = file.getInputStream(entry)) {
-          ClassModel model = ClassFile.of().parse(input.readAllBytes());
+          byte[] bytes = input.readAllBytes();
+          classFiles.putIfAbsent(entry.getName(), bytes);
+          ClassModel model = ClassFile.of().parse(bytes);
           if (hasCellAnnotation(model)) {
             classNames.add(model.thisClass().asInternalName().replace('/', '.'));
           }
@@ -81,6 +96,12 @@ final class ApplicationClassLoader extends URLClassLoader {
       throw new ApplicationLoadException(
           "Cannot load cell class %s: %s".formatted(name, Throwables.getRootCause(e)), e);
     }
+  }
+
+  @Override
+  public @Nullable InputStream getResourceAsStream(String name) {
+    byte[] bytes = classFiles.get(name);
+    return bytes == null ? super.getResourceAsStream(name) : new ByteArrayInputStream(bytes);
   }
 
   @Override

@@ -163,6 +163,19 @@ class ApplicationTest {
   }
 
   @Test
+  void loadsClassesOnFirstUseAfterJarsWereOverwritten(@TempDir Path directory) throws IOException {
+    Path cells = TestJars.createJar(directory, LibraryCell.class.getName());
+    Path library = TestJars.createJar(directory, "com.google.common.base.");
+    try (TestHost host =
+        new TestHost(Application.load(List.of(cells, library)), ExecutionLimits.DEFAULT)) {
+      Files.writeString(cells, "another version");
+      Files.writeString(library, "another version");
+
+      assertThat(host.callMethod("library/1/splitWords", "")).isEqualTo("{'words':['a','b']}");
+    }
+  }
+
+  @Test
   void resolvesLibrariesFromApplicationJarsOnly(@TempDir Path directory) throws IOException {
     Path cells = TestJars.createJar(directory, LibraryCell.class.getName());
     Path library = TestJars.createJar(directory, "com.google.common.base.");
