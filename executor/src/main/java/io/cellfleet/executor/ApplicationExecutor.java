@@ -1,9 +1,5 @@
 package io.cellfleet.executor;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.RateLimiter;
 import io.cellfleet.api.InvalidArgumentException;
 import io.cellfleet.api.RejectionException;
@@ -14,7 +10,6 @@ import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.state.Table;
 import io.cellfleet.core.state.Transaction;
-import java.net.URLEncoder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -26,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs an application's cell code on worker threads, and quarantines cells that exceed a limit.
+ * Runs an application's cell code on worker threads, and quarantines code that exceeds a limit.
  *
  * <p>Invariant: every future completes on the event loop, in a later task than {@link #execute} and
  * within a bounded number of watchdog ticks, whatever the cell code does. No application code runs
@@ -37,7 +32,6 @@ import org.slf4j.LoggerFactory;
 public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ApplicationExecutor.class);
   private static final RateLimiter STACK_TRACE_LIMITER = RateLimiter.create(1);
-  private static final int MAX_QUARANTINED_CELLS = 10_000;
   private static final ExecutionResult CLOSED =
       Failure.EXECUTOR_CLOSED.createResult("The node is shutting down");
 
@@ -46,7 +40,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
   private final ExecutionLimits limits;
   private final Watchdog watchdog;
   private final WorkerPool workers;
-  private final Cache<Invocation.CellKey, ExecutionResult> quarantine;
+  private final Quarantine quarantine;
   private boolean tickScheduled;
   private volatile boolean closed;
 
@@ -63,12 +57,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
     this.eventLoop = eventLoop;
     this.limits = limits;
     watchdog = new Watchdog(limits);
-    quarantine =
-        CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumSize(MAX_QUARANTINED_CELLS)
-            .expireAfterWrite(limits.quarantineDuration())
-            .build();
+    quarantine = new Quarantine(limits.quarantineDuration());
     workers =
         new WorkerPool(
             eventLoop,
@@ -91,7 +80,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
   private CompletableFuture<ExecutionResult> submitInvocation(
       CellRequest request, StateSnapshot state, Consumer<ExecutionResult> continuation) {
     Invocation invocation = new Invocation(runner, request, state, continuation);
-    ExecutionResult refusal = findRefusal(invocation.getCell());
+    ExecutionResult refusal = findRefusal(invocation);
     if (refusal != null) {
       return refuseRequest(refusal);
     }
@@ -101,7 +90,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
     return invocation.getFuture();
   }
 
-  private @Nullable ExecutionResult findRefusal(Invocation.CellKey cell) {
+  private @Nullable ExecutionResult findRefusal(Invocation invocation) {
     if (closed) {
       return CLOSED;
     }
@@ -110,7 +99,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
           "The node has reached its limit of %d pending invocations"
               .formatted(limits.maxPendingCount()));
     }
-    return quarantine.getIfPresent(cell);
+    return quarantine.findRefusal(invocation.getQuarantineScope());
   }
 
   private CompletableFuture<ExecutionResult> refuseRequest(ExecutionResult refusal) {
@@ -139,21 +128,16 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
     // The quarantine comes first, because completion may submit the cell's next command.
     if (result instanceof ExecutionResult.Failed(CellError error)
         && Failure.requiresQuarantine(error)) {
-      quarantineCell(invocation, error);
+      startQuarantine(invocation, error);
     }
     invocation.getFuture().complete(result);
   }
 
-  private void quarantineCell(Invocation failed, CellError cause) {
-    Invocation.CellKey cell = failed.getCell();
-    String detail =
-        "The cell is quarantined for %d s because %s"
-            .formatted(limits.quarantineDuration().toSeconds(), cause.getDetail());
-    LOGGER.warn("{}: type={} id={}", detail, cell.type(), URLEncoder.encode(cell.id(), UTF_8));
-    ExecutionResult refusal = Failure.CELL_QUARANTINED.createResult(detail);
-    quarantine.put(cell, refusal);
+  private void startQuarantine(Invocation failed, CellError cause) {
+    Quarantine.Scope scope = failed.getQuarantineScope();
+    ExecutionResult refusal = quarantine.addScope(scope, cause);
     for (Invocation invocation : watchdog.listInvocations()) {
-      if (!invocation.equals(failed) && invocation.getCell().equals(cell)) {
+      if (!invocation.equals(failed) && scope.contains(invocation.getQuarantineScope())) {
         abortInvocation(invocation, refusal);
       }
     }
@@ -173,16 +157,8 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
     scheduleTick();
     Watchdog.Report report = watchdog.countTick();
     report.violations().forEach(this::abortInvocation);
-    report.unresponsiveCells().forEach(this::extendQuarantine);
+    report.unresponsiveScopes().forEach(quarantine::extendScope);
     workers.resizePool(report.slowCount());
-  }
-
-  /** Prevents a cell that ignores cancellation from taking more workers after each quarantine. */
-  private void extendQuarantine(Invocation.CellKey cell) {
-    ExecutionResult refusal = quarantine.getIfPresent(cell);
-    if (refusal != null) {
-      quarantine.put(cell, refusal);
-    }
   }
 
   private static void logException(CellRequest request, Throwable thrown) {

@@ -1,5 +1,6 @@
 package io.cellfleet.executor;
 
+import io.cellfleet.core.cell.SystemCommands;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
@@ -47,6 +48,12 @@ final class Invocation {
 
   CellKey getCell() {
     return cell;
+  }
+
+  /** Returns what is quarantined if this invocation exceeds a limit. */
+  Quarantine.Scope getQuarantineScope() {
+    return new Quarantine.Scope(
+        cell, SystemCommands.isSystemCommand(request) ? request.getMethod() : null);
   }
 
   boolean isCommand() {

@@ -29,12 +29,12 @@ final class Watchdog {
    *
    * @param slowCount the number of invocations that have been running since the previous tick
    * @param violations the invocations to cancel, each with its result
-   * @param unresponsiveCells the cells whose code is still running although it was cancelled
+   * @param unresponsiveScopes the scopes whose code is still running although it was cancelled
    */
   record Report(
       int slowCount,
       Map<Invocation, ExecutionResult> violations,
-      Set<Invocation.CellKey> unresponsiveCells) {}
+      Set<Quarantine.Scope> unresponsiveScopes) {}
 
   private static final class Usage {
     int queuedTicks;
@@ -74,7 +74,7 @@ final class Watchdog {
 
   Report countTick() {
     int slowCount = 0;
-    Set<Invocation.CellKey> unresponsiveCells = new HashSet<>();
+    Set<Quarantine.Scope> unresponsiveScopes = new HashSet<>();
     Map<Invocation, ExecutionResult> violations = new LinkedHashMap<>();
     for (Map.Entry<Invocation, Usage> entry : pending.entrySet()) {
       Invocation invocation = entry.getKey();
@@ -91,10 +91,10 @@ final class Watchdog {
       } else if (worker != null) {
         // Cell code may have caught the previous interrupt and blocked again.
         invocation.cancelExecution();
-        unresponsiveCells.add(invocation.getCell());
+        unresponsiveScopes.add(invocation.getQuarantineScope());
       }
     }
-    return new Report(slowCount, violations, unresponsiveCells);
+    return new Report(slowCount, violations, unresponsiveScopes);
   }
 
   private Optional<? extends ExecutionResult> checkLimits(

@@ -65,6 +65,16 @@ public final class FaultyCell {
     loopForever();
   }
 
+  @Command
+  public void overflowStackInCommand() {
+    overflowStack();
+  }
+
+  @Command
+  public void enterMonitorInCommand() {
+    enterMonitor();
+  }
+
   @Query
   public Count loopForever() {
     long odd = 1;

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.Delivery;
 import io.cellfleet.core.spi.ExecutionResult;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -93,6 +94,60 @@ class IsolationTest {
       for (int count = 0; count < 10; count++) {
         assertThat(host.callMethod("faulty/2/addEntry", "")).isEqualTo("{}");
       }
+    }
+  }
+
+  private static String fireAlarm(TestHost host, String path) {
+    CellRequest request = host.createRequest(path, "").toBuilder().setAlarmName("alarm").build();
+    return TestHost.formatResult(host.submitRequest(request).join());
+  }
+
+  private static String deliverMessage(TestHost host, String path) {
+    CellRequest request =
+        host.createRequest(path, "").toBuilder().setDelivery(Delivery.getDefaultInstance()).build();
+    return TestHost.formatResult(host.submitRequest(request).join());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "loopInCommand, cell_timeout",
+    "overflowStackInCommand, cell_stack_overflow",
+    "writeUntilRefused, cell_memory_exceeded"
+  })
+  void quarantinesOnlyHandlerThatExceedsLimit(String method, String expectedCode) {
+    try (TestHost host = startHost(expectedCode.equals("cell_timeout") ? SHORT : LONG, LONG)) {
+      assertThat(deliverMessage(host, "faulty/1/" + method)).contains(expectedCode);
+      assertThat(deliverMessage(host, "faulty/1/" + method)).contains("cell_quarantined");
+      assertThat(fireAlarm(host, "faulty/1/" + method)).contains("cell_quarantined");
+
+      assertThat(deliverMessage(host, "faulty/1/addEntry")).isEqualTo("{}");
+      assertThat(host.callMethod("faulty/1/addEntry", "")).isEqualTo("{}");
+      assertThat(host.callMethod("faulty/1/countEntries", "")).isEqualTo("{'count':2}");
+
+      assertThat(fireAlarm(host, "faulty/2/" + method)).contains(expectedCode);
+      assertThat(host.callMethod("faulty/2/addEntry", "")).isEqualTo("{}");
+    }
+  }
+
+  @Test
+  void refusesHandlersOfQuarantinedCell() {
+    try (TestHost host = startHost(LONG, LONG)) {
+      assertThat(host.callMethod("faulty/1/overflowStack", "")).contains("cell_stack_overflow");
+      assertThat(fireAlarm(host, "faulty/1/addEntry")).contains("cell_quarantined");
+    }
+  }
+
+  @Test
+  void handlerQuarantineExpiresOnlyAfterHandlerStops() {
+    String path = "faulty/1/enterMonitorInCommand";
+    try (TestHost host = startHost(SHORT, SHORT)) {
+      synchronized (FaultyCell.MONITOR) {
+        assertThat(fireAlarm(host, path)).contains("cell_timeout");
+        Uninterruptibles.sleepUninterruptibly(SHORT.multipliedBy(2));
+        assertThat(fireAlarm(host, path)).contains("cell_quarantined");
+        assertThat(host.callMethod("faulty/1/addEntry", "")).isEqualTo("{}");
+      }
+      await().until(() -> fireAlarm(host, path).equals("{}"));
     }
   }
 
