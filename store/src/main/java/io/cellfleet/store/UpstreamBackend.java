@@ -60,7 +60,18 @@ final class UpstreamBackend extends AbstractChannelPoolHandler implements Backen
             .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
             .option(ChannelOption.AUTO_CLOSE, false)
             .remoteAddress(host, port);
-    pool = new SimpleChannelPool(bootstrap, this);
+    pool =
+        new SimpleChannelPool(bootstrap, this) {
+          // The superclass recurses for each closed connection, so thousands overflow the stack.
+          @Override
+          protected @Nullable Channel pollChannel() {
+            Channel channel = super.pollChannel();
+            while (channel != null && !channel.isOpen()) {
+              channel = super.pollChannel();
+            }
+            return channel;
+          }
+        };
   }
 
   @Override
