@@ -77,6 +77,11 @@ final class ConnectionPool {
     Connection connection = new Connection(this::releaseChannel);
     ChannelFuture connect = connector.openChannel(connection);
     Channel channel = connect.channel();
+    if (connect.cause() != null) {
+      // If no socket could be created, Netty would call a listener outside of the event loop.
+      exchange.response().tryFailure(connect.cause());
+      return channel;
+    }
     channels.add(channel);
     connect.addListener(_ -> {
       if (connect.isSuccess()) {
@@ -100,17 +105,17 @@ final class ConnectionPool {
 
   private void releaseChannel(Channel channel) {
     idleSinceNanos.put(channel, System.nanoTime());
-    startQueuedExchange();
+    startQueuedExchanges();
   }
 
   private void removeChannel(Channel channel) {
     channels.remove(channel);
     idleSinceNanos.remove(channel);
-    startQueuedExchange();
+    startQueuedExchanges();
   }
 
-  private void startQueuedExchange() {
-    if (!queuedExchanges.isEmpty() && hasCapacity()) {
+  private void startQueuedExchanges() {
+    while (!queuedExchanges.isEmpty() && hasCapacity()) {
       startExchange(queuedExchanges.pollFirstEntry().getValue());
     }
   }
