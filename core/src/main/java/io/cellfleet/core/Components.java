@@ -271,8 +271,8 @@ final class Components {
             scope, config.tuning(), clock, shards, checkpointer, memory, peers, moves);
     mover = new ShardMover(scope, clock, membership, routes, sender);
     drainer = new Drainer(scope, bucket, lease, membership, shards, mover, this::isReleasingShards);
-    objections = new GateObjections(scope, config, shards, detector, orphans, loader, commitLog);
-    gate = new RolloutGate(config.nodeId(), membership, statuses, objections);
+    objections = new GateObjections(scope, config, shards, loader, commitLog);
+    gate = new RolloutGate(config.nodeId(), membership, statuses, orphans);
   }
 
   /** Starts the work that needs a live lease and a first view of the fleet. */

@@ -2,6 +2,7 @@ package io.cellfleet.core;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterables;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Priority;
@@ -26,6 +27,8 @@ final class Incarnation implements Components.Lifecycle {
 
   private static final Duration ROLE_IDLE_PERIOD = Duration.ofMillis(250);
   private static final Duration ROLE_HANDOVER_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final int MAX_REPORTED_SUSPECTS = 16;
 
   final Components components;
   final Reporter reporter;
@@ -190,6 +193,8 @@ final class Incarnation implements Components.Lifecycle {
         NodeStatus.newBuilder()
             .setAcceptingShards(state == NodeState.READY)
             .setDraining(draining)
+            .addAllSuspects(
+                Iterables.limit(components.detector.listSuspects(), MAX_REPORTED_SUSPECTS))
             .setIsolationDateSeconds(components.isolation.getIsolationDateSeconds())
             .setLogBytesPerSecond(components.logSelector.getBytesPerSecond())
             .addAllRecoveryFailures(components.recoveryFailures.listOwnFailures())

@@ -8,6 +8,7 @@ import io.cellfleet.core.async.ConcurrencyLimiter;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.lease.LeaseKeeper;
+import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.proto.NodeStatus;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.Route;
@@ -93,6 +94,13 @@ public final class StatusExchange {
               Member member = membership.findMember(sender);
               if (member != null) {
                 membership.recordStatus(member, status);
+                // The sender may have missed the announcement that its suspect has ended.
+                for (String suspect : status.getSuspectsList()) {
+                  membership
+                      .findEndedLease(suspect)
+                      .filter(LeaseStore::hasFinalRecords)
+                      .ifPresent(ended -> scope.spawn(peers.sendEndedLease(member, ended)));
+                }
               }
             }));
     return addressStatus(buildOwnStatus(), membership.findMember(sender));

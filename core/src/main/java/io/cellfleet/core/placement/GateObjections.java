@@ -6,8 +6,6 @@ import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.log.CommitLog;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.Shard;
-import io.cellfleet.core.recovery.FailureDetector;
-import io.cellfleet.core.recovery.OrphanScanner;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,14 +22,9 @@ public final class GateObjections {
   private static final int MAX_PENDING_LOADS = 24;
   private static final Duration MAX_COMMIT_LAG = Duration.ofSeconds(1);
 
-  /** Every status carries the objections, so their size must not grow with the fleet's. */
-  private static final int MAX_NAMED_SUSPECTS = 3;
-
   private final TaskScope scope;
   private final NodeConfig config;
   private final OwnedShards shards;
-  private final FailureDetector detector;
-  private final OrphanScanner orphans;
   private final CellLoader loader;
   private final CommitLog commitLog;
   private long shardChangeNanos;
@@ -40,33 +33,18 @@ public final class GateObjections {
       TaskScope scope,
       NodeConfig config,
       OwnedShards shards,
-      FailureDetector detector,
-      OrphanScanner orphans,
       CellLoader loader,
       CommitLog commitLog) {
     this.scope = scope;
     this.config = config;
     this.shards = shards;
-    this.detector = detector;
-    this.orphans = orphans;
     this.loader = loader;
     this.commitLog = commitLog;
     shards.addListener(_ -> shardChangeNanos = scope.readNanos());
   }
 
-  boolean isFailureInProgress() {
-    return !detector.listSuspects().isEmpty() || orphans.countOrphans() > 0;
-  }
-
   public List<String> listObjections() {
     List<String> objections = new ArrayList<>();
-    detector.listSuspects().stream()
-        .limit(MAX_NAMED_SUSPECTS)
-        .forEach(suspect ->
-            objections.add("waits for incarnation " + suspect + " to answer or be recovered"));
-    if (orphans.countOrphans() > 0) {
-      objections.add("knows no owner of " + orphans.countOrphans() + " shards");
-    }
     if (!scope.hasElapsed(shardChangeNanos, BACKLOG_PERIOD)) {
       checkBound(objections, "pending loads", loader.getPendingLoadCount(), MAX_PENDING_LOADS);
       checkBound(

@@ -8,8 +8,10 @@ import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.membership.StatusExchange;
 import io.cellfleet.core.memory.MemoryBudget;
 import io.cellfleet.core.proto.NodeStatus;
+import io.cellfleet.core.recovery.OrphanScanner;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -23,13 +25,13 @@ public final class RolloutGate {
   private final String nodeId;
   private final Membership membership;
   private final StatusExchange statuses;
-  private final GateObjections objections;
+  private final OrphanScanner orphans;
   private CompletableFuture<Void> previousRefresh = completedFuture(null);
   private CompletableFuture<Void> latestRefresh = completedFuture(null);
 
   public RolloutGate(
-      String nodeId, Membership membership, StatusExchange statuses, GateObjections objections) {
-    this.objections = objections;
+      String nodeId, Membership membership, StatusExchange statuses, OrphanScanner orphans) {
+    this.orphans = orphans;
     this.nodeId = nodeId;
     this.membership = membership;
     this.statuses = statuses;
@@ -40,25 +42,46 @@ public final class RolloutGate {
    * maxUnavailable} nodes at once.
    */
   public CompletableFuture<List<String>> checkGate(int maxUnavailable) {
-    return refreshStatuses()
-        .thenApply(_ -> {
-          NodeStatus ownStatus = statuses.buildOwnStatus();
-          List<NodeStatus> fleet = new ArrayList<>(List.of(ownStatus));
-          List<String> reasons = new ArrayList<>(listObjections(nodeId, ownStatus));
-          for (Member member : membership.listMembers(Member::isReachable)) {
-            fleet.add(member.getStatus());
-            reasons.addAll(listObjections(member.getLease().getNodeId(), member.getStatus()));
-          }
-          long objectingCount =
-              fleet.stream().filter(status -> status.getGateObjectionsCount() > 0).count();
-          if (objectingCount < maxUnavailable && !objections.isFailureInProgress()) {
-            reasons.clear();
-          }
-          checkCapacity(
-                  fleet.stream().filter(NodeStatus::getAcceptingShards).toList(), maxUnavailable)
-              .ifPresent(reasons::add);
-          return reasons;
-        });
+    return refreshStatuses().thenApply(_ -> listReasons(maxUnavailable));
+  }
+
+  private List<String> listReasons(int maxUnavailable) {
+    NodeStatus ownStatus = statuses.buildOwnStatus();
+    List<NodeStatus> fleet = new ArrayList<>(List.of(ownStatus));
+    List<String> reasons = new ArrayList<>(listObjections(nodeId, ownStatus));
+    for (Member member : membership.listMembers(Member::isReachable)) {
+      fleet.add(member.getStatus());
+      reasons.addAll(listObjections(member.getLease().getNodeId(), member.getStatus()));
+    }
+    // A suspect counts once, however many nodes report it.
+    List<String> suspects =
+        fleet.stream()
+            .flatMap(status -> status.getSuspectsList().stream())
+            .distinct()
+            .filter(suspect -> membership.findEndedLease(suspect).isEmpty())
+            .toList();
+    suspects.forEach(suspect ->
+        reasons.add(
+            "Node %s does not answer all of its peers"
+                .formatted(Objects.toString(membership.findMember(suspect), suspect))));
+    if (fleet.stream().filter(status -> status.getGateObjectionsCount() > 0).count()
+            + suspects.size()
+        < maxUnavailable) {
+      reasons.clear();
+    }
+    ownStatus
+        .getSuspectsList()
+        .forEach(suspect ->
+            membership
+                .findEndedLease(suspect)
+                .ifPresent(fenced ->
+                    reasons.add("Node %s is being recovered".formatted(fenced.getNodeId()))));
+    if (orphans.countOrphans() > 0) {
+      reasons.add("Node %s knows no owner of %d shards".formatted(nodeId, orphans.countOrphans()));
+    }
+    checkCapacity(fleet.stream().filter(NodeStatus::getAcceptingShards).toList(), maxUnavailable)
+        .ifPresent(reasons::add);
+    return reasons;
   }
 
   /**
