@@ -30,7 +30,7 @@ public final class CellAccess {
   /**
    * How long a request may wait. It leaves slack within the 10 seconds in which each is answered.
    */
-  public static final Duration REQUEST_TIMEOUT = Duration.ofMillis(8_500);
+  public static final Duration REQUEST_TIMEOUT = Duration.ofMillis(7_500);
 
   /** A step that runs on a cell, in the same event loop task as the check. */
   interface Step {

@@ -38,9 +38,17 @@ public final class Alarms {
 
   /** Returns up to {@code limit} alarms that are due at {@code dateSeconds}, earliest first. */
   public static List<Alarm> listDueAlarms(StateSnapshot state, long dateSeconds, int limit) {
+    return listDueAlarms(state, dateSeconds, Alarm.getDefaultInstance(), limit);
+  }
+
+  /**
+   * Like {@link #listDueAlarms(StateSnapshot, long, int)}, but starts at the date and name of
+   * {@code first}.
+   */
+  public static List<Alarm> listDueAlarms(
+      StateSnapshot state, long dateSeconds, Alarm first, int limit) {
     var transaction = new Transaction(state);
-    return SystemKeys.scanPrefix(
-            state, SystemKeys.ALARM_DATE_PREFIX, SystemKeys.ALARM_DATE_PREFIX, limit)
+    return SystemKeys.scanPrefix(state, SystemKeys.ALARM_DATE_PREFIX, getIndexKey(first), limit)
         .stream()
         .map(entry ->
             entry

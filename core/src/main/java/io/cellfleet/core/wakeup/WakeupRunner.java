@@ -8,6 +8,7 @@ import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.cell.CellAccess;
 import io.cellfleet.core.cell.CellErrors;
 import io.cellfleet.core.proto.Acknowledgement;
+import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
@@ -25,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /**
  * One wakeup of a cell: reads its confirmed state, and routes a command for each due alarm and each
@@ -51,8 +51,12 @@ public final class WakeupRunner {
               "The cell's state cannot be read at the moment")
           .getError();
 
-  /** Whether any command of a wakeup succeeded, and the first error. */
-  record Outcome(boolean progressed, Optional<CellError> failure) {}
+  /**
+   * Whether any command of a wakeup succeeded, and the first error.
+   *
+   * @param nextAlarm where a retry starts, so that alarms that keep failing do not hide later ones
+   */
+  record Outcome(boolean progressed, Optional<CellError> failure, Alarm nextAlarm) {}
 
   /** Routes a command under one wakeup's deadline and concurrency limit. */
   private interface CommandSender {
@@ -72,7 +76,7 @@ public final class WakeupRunner {
     this.counters = counters;
   }
 
-  CompletableFuture<Outcome> wakeCell(CellId cell, long generation) {
+  CompletableFuture<Outcome> wakeCell(CellId cell, long generation, Alarm firstAlarm) {
     // The deadline precedes the read; Inbox says why.
     long deadline = router.computeDeadline();
     var cellLimiter = new ConcurrencyLimiter(MAX_COMMANDS_PER_CELL);
@@ -81,8 +85,8 @@ public final class WakeupRunner {
         .readConfirmedState(cell, generation, deadline)
         .thenCompose(state ->
             state.isEmpty()
-                ? completedFuture(new Outcome(false, Optional.of(UNREADABLE)))
-                : sendDueCommands(cell, state.get(), sender));
+                ? completedFuture(new Outcome(false, Optional.of(UNREADABLE), firstAlarm))
+                : sendDueCommands(cell, state.get(), firstAlarm, sender));
   }
 
   private CompletableFuture<CellResponse> routeCommand(CellRequest.Builder command, long deadline) {
@@ -92,15 +96,20 @@ public final class WakeupRunner {
   }
 
   private CompletableFuture<Outcome> sendDueCommands(
-      CellId cell, CellState state, CommandSender sender) {
-    return fireAlarms(cell, state, sender)
-        .thenCombine(advanceOutbox(cell, state, sender), WakeupRunner::summarizeResponses);
+      CellId cell, CellState state, Alarm firstAlarm, CommandSender sender) {
+    List<Alarm> alarms =
+        Alarms.listDueAlarms(state.data(), clock.getDateSeconds(), firstAlarm, MAX_ALARMS);
+    Alarm nextAlarm = alarms.size() == MAX_ALARMS ? alarms.getLast() : Alarm.getDefaultInstance();
+    return Futures.flatMapAll(
+            List.of(fireAlarms(cell, alarms, sender), advanceOutbox(cell, state, sender)),
+            part -> part)
+        .thenApply(responses -> summarizeResponses(responses, nextAlarm));
   }
 
   private CompletableFuture<List<CellResponse>> fireAlarms(
-      CellId cell, CellState state, CommandSender sender) {
+      CellId cell, List<Alarm> alarms, CommandSender sender) {
     return Futures.mapAll(
-        Alarms.listDueAlarms(state.data(), clock.getDateSeconds(), MAX_ALARMS),
+        alarms,
         alarm ->
             runOnSuccess(
                 sender.sendCommand(
@@ -192,11 +201,10 @@ public final class WakeupRunner {
     });
   }
 
-  private static Outcome summarizeResponses(
-      List<CellResponse> alarms, List<CellResponse> messages) {
-    List<CellResponse> responses = Stream.concat(alarms.stream(), messages.stream()).toList();
+  private static Outcome summarizeResponses(List<CellResponse> responses, Alarm nextAlarm) {
     return new Outcome(
         responses.stream().anyMatch(CellResponse::hasReply),
-        responses.stream().filter(CellResponse::hasError).map(CellResponse::getError).findFirst());
+        responses.stream().filter(CellResponse::hasError).map(CellResponse::getError).findFirst(),
+        nextAlarm);
   }
 }

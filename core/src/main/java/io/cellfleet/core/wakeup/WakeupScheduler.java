@@ -6,6 +6,7 @@ import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.Shard;
+import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.state.CellClock;
 import io.cellfleet.core.state.CellId;
 import java.time.Duration;
@@ -83,7 +84,8 @@ public final class WakeupScheduler {
           .forEach(cell -> {
             activeCells.add(cell);
             runningCount++;
-            scope.spawn(wakeCell(cell, 0).thenRun(() -> runningCount--));
+            scope.spawn(
+                wakeCell(cell, 0, Alarm.getDefaultInstance()).thenRun(() -> runningCount--));
           });
     }
   }
@@ -91,14 +93,14 @@ public final class WakeupScheduler {
   /**
    * Retries do not count as running, so cells whose handlers keep failing cannot starve the others.
    */
-  private CompletableFuture<Void> wakeCell(CellId cell, int failureCount) {
+  private CompletableFuture<Void> wakeCell(CellId cell, int failureCount, Alarm firstAlarm) {
     Shard shard = shards.findShard(cell.hash());
     if (shard == null || !enabled.getAsBoolean()) {
       activeCells.remove(cell);
       return completedFuture(null);
     }
     return runner
-        .wakeCell(cell, shard.getGeneration())
+        .wakeCell(cell, shard.getGeneration(), firstAlarm)
         .thenAccept(outcome -> {
           if (outcome.failure().isEmpty() || outcome.progressed()) {
             activeCells.remove(cell);
@@ -119,7 +121,7 @@ public final class WakeupScheduler {
           scope.schedule(
               scope.addJitter(
                   MIN_BACKOFF.multipliedBy(1L << Math.min(failureCount, MAX_BACKOFF_DOUBLINGS))),
-              () -> scope.spawn(wakeCell(cell, failureCount + 1)));
+              () -> scope.spawn(wakeCell(cell, failureCount + 1, outcome.nextAlarm())));
         });
   }
 }

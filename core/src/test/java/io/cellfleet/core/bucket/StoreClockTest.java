@@ -22,6 +22,15 @@ class StoreClockTest {
   }
 
   @Test
+  void recoversFromFutureDatesThatWereThemselvesOutOfOrder() {
+    observeHeaders(1, 3_600);
+    observeHeaders(1, 3_590);
+    observeHeaders(10, 0);
+
+    assertThat(environment.storeClock.getDateSeconds()).isEqualTo(trueDateSeconds);
+  }
+
+  @Test
   void retainsRecordStampedWhileTheDateWasBehind() {
     observeHeaders(300, 0);
     observeHeaders(25, -3_600);
