@@ -102,10 +102,9 @@ final class AttemptChecker {
   }
 
   private boolean wasNodeRunning(AttemptRecord attempt) {
-    // An attempt that the generator itself abandoned has no node.
-    return !attempt.node().isEmpty()
-        && downtimesByNode.get(attempt.node()).stream()
-            .noneMatch(downtime ->
-                downtime.startUs() <= attempt.endUs() && attempt.startUs() <= downtime.endUs());
+    // An attempt that never completed has no node, so no downtime excuses it.
+    return downtimesByNode.get(attempt.node()).stream()
+        .noneMatch(downtime ->
+            downtime.startUs() <= attempt.endUs() && attempt.startUs() <= downtime.endUs());
   }
 }

@@ -35,8 +35,8 @@ record LifecycleChecker(EventLog events, Findings findings) {
     Optional<Event> end =
         events
             .findNext(start, endType, EventType.KILLED)
-            // A machine that is lost during its drain never reports the end.
-            .or(() -> events.findNext(start, EventType.UNREACHABLE, EventType.UNRESPONSIVE));
+            // A process that dies never reports the end. A probe timeout may be a hung drain.
+            .or(() -> events.findNext(start, EventType.UNREACHABLE));
     long durationUs = end.map(Event::timeUs).orElse(events.getEndUs()) - start.timeUs();
     boolean hasFinished = end.isPresent() && end.get().type() == endType;
     if (hasFinished || durationUs > DRAIN_DEADLINE_US) {

@@ -6,6 +6,7 @@ import io.cellfleet.bench.history.Event;
 import io.cellfleet.bench.history.EventLog;
 import io.cellfleet.bench.history.EventType;
 import io.cellfleet.bench.history.Operation;
+import java.util.EnumSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +73,7 @@ final class StepStatistics {
         requestReport,
         summarizeNodes(allMoves),
         failover == null ? null : failover.toReport(),
-        hasCounter(Counter.STORE_WRITES)
+        hasValidStoreCounters()
             ? summarizeStore(requestReport.acknowledgedWriteCount(), seconds)
             : null,
         summarizeResources(requestReport.count()));
@@ -149,6 +150,13 @@ final class StepStatistics {
 
   private boolean containsTime(long timeUs) {
     return timeUs >= start.timeUs() && timeUs < end.timeUs();
+  }
+
+  /** A store that restarts resets its counters, so their increase in that step is unknown. */
+  private boolean hasValidStoreCounters() {
+    return hasCounter(Counter.STORE_WRITES)
+        && EnumSet.range(Counter.STORE_WRITES, Counter.STORE_BYTES_READ).stream()
+            .allMatch(counter -> getIncrease(counter) >= 0);
   }
 
   private boolean hasCounter(Counter counter) {

@@ -248,6 +248,27 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsRequestThatNeverCompletedEvenIfNodeWasKilled() throws Exception {
+    getStock(Origin.LOAD, createSuccess(0, 1, 0, 0));
+    addEvent(2, EventType.KILLED, "");
+    getStock(
+        Origin.LOAD,
+        new AttemptRecord("", 0, 120 * SECOND_US, 0, FailureKind.CONNECTION_LOST, null, null));
+    assertViolations(Rule.RESPONSE_DEADLINE);
+  }
+
+  @Test
+  void acceptsUnfinishedDrainOnlyOfUnreachableNode() throws Exception {
+    addEvent(0, EventType.DRAINING, "");
+    addEvent(5, EventType.UNREACHABLE, "");
+    addEvent(100, EventType.STEP_ENDED, "deploy");
+    assertViolations();
+    addEvent(50, EventType.DRAINING, "");
+    addEvent(55, EventType.UNRESPONSIVE, "");
+    assertViolations(Rule.DRAIN_DEADLINE);
+  }
+
+  @Test
   void detectsSlowDrain() throws Exception {
     addEvent(0, EventType.TERMINATED, "");
     addEvent(40, EventType.EXITED, "0");

@@ -49,6 +49,31 @@ class RunStatisticsTest {
   }
 
   @Test
+  void omitsStoreFiguresOfStepInWhichCounterDecreased() {
+    assertThat(summarizeStore(150, 100)).isNotNull();
+    assertThat(summarizeStore(50, 150)).isNull();
+    assertThat(summarizeStore(150, 50)).isNull();
+  }
+
+  private static StepReport.Store summarizeStore(long finalWriteCount, long finalReadCount) {
+    var start =
+        new Event(
+            0,
+            EventType.STEP_STARTED,
+            "",
+            "step",
+            Map.of("store_writes", 100L, "store_reads", 100L));
+    var end =
+        new Event(
+            1_000_000,
+            EventType.STEP_ENDED,
+            "",
+            "step",
+            Map.of("store_writes", finalWriteCount, "store_reads", finalReadCount));
+    return new RunStatistics(new EventLog(List.of(start, end))).summarizeSteps().getFirst().store();
+  }
+
+  @Test
   void separatesCellsOfFailedNodeFromOtherCells() {
     addEvent(2_000, EventType.KILLED, "a", "");
     var statistics = new RunStatistics(new EventLog(events));
