@@ -6,13 +6,13 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.state.Alarms;
 import io.cellfleet.core.state.CellState;
+import io.cellfleet.simulator.environment.DateErrors;
 import io.cellfleet.simulator.environment.EventQueue;
 import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.NodeProcess;
 import io.cellfleet.simulator.environment.SeededRandom;
 import io.cellfleet.simulator.environment.World;
 import io.cellfleet.simulator.history.InvariantViolation;
-import io.cellfleet.simulator.invariant.InitialDates;
 import io.cellfleet.simulator.messaging.AlarmDelivery;
 import io.cellfleet.simulator.messaging.CommittedHistory;
 import io.cellfleet.simulator.messaging.DeletedBytesPurged;
@@ -34,7 +34,6 @@ final class MessagingWorkload {
   private static final long PROGRESS_TIMEOUT_NANOS = Nanos.MINUTE;
 
   private static final long QUIESCENCE_TIMEOUT_NANOS = 20 * Nanos.MINUTE;
-  private static final long PURGE_TIMEOUT_NANOS = 12 * Nanos.MINUTE;
 
   /** The run waits for the alarms that are due within this time. */
   private static final long ALARM_LOOKAHEAD_SECONDS = 60;
@@ -50,12 +49,12 @@ final class MessagingWorkload {
   private final ScriptCell scriptCell;
   private final List<String> cells;
   private final ScriptGenerator generator;
-  private final DeletedBytesPurged deletedBytes = new DeletedBytesPurged();
+  private final DeletedBytesPurged deletedBytes;
   private final ScriptModel model;
   private final CommittedHistory history;
   private final double requestProbability;
 
-  MessagingWorkload(World world, ScriptCell scriptCell, InitialDates initialDates) {
+  MessagingWorkload(World world, ScriptCell scriptCell) {
     this.world = world;
     this.scriptCell = scriptCell;
     SeededRandom random = world.random();
@@ -65,11 +64,9 @@ final class MessagingWorkload {
             .mapToObj(id -> "m" + id)
             .toList();
     generator = new ScriptGenerator(random, cells);
-    model =
-        new ScriptModel(
-            new AlarmDelivery(
-                world.bucket()::getMaxDateOffsetSeconds, initialDates::getMaxLeadSeconds),
-            deletedBytes);
+    DateErrors dateErrors = world.bucket().getDateErrors();
+    deletedBytes = new DeletedBytesPurged(dateErrors);
+    model = new ScriptModel(new AlarmDelivery(dateErrors), deletedBytes);
     history = new CommittedHistory(scriptCell, model);
     requestProbability = random.nextDouble(0.05, 0.4);
   }
@@ -133,17 +130,19 @@ final class MessagingWorkload {
 
   /** Checks that the deletions that are known now have left no bytes 12 minutes later. */
   void checkPurge() {
-    // The purge is late by as much as the Date was ahead, and hours cost too many events.
-    long delayNanos = world.bucket().getMaxDateOffsetSeconds() * Nanos.SECOND;
-    if (delayNanos > PURGE_TIMEOUT_NANOS) {
-      return;
-    }
     world.trace().printLine("phase", () -> "wait for the purge");
-    world.queue().runFor(PURGE_TIMEOUT_NANOS + delayNanos);
-    world
-        .bucket()
-        .getObjects("")
-        .forEach((key, object) -> deletedBytes.checkObject(key, object.body()));
+    world.queue().runFor(DeletedBytesPurged.PURGE_TIMEOUT_SECONDS * Nanos.SECOND);
+    long dueNanos = world.queue().getNowNanos();
+    for (long delaySeconds : deletedBytes.listDelaysSeconds()) {
+      if (delaySeconds > DeletedBytesPurged.PURGE_TIMEOUT_SECONDS) {
+        return; // Hours cost too many events.
+      }
+      world.queue().runFor(dueNanos + delaySeconds * Nanos.SECOND - world.queue().getNowNanos());
+      world
+          .bucket()
+          .getObjects("")
+          .forEach((key, object) -> deletedBytes.checkObject(key, object.body(), delaySeconds));
+    }
   }
 
   private Map<String, CellState> readCells() {

@@ -52,14 +52,12 @@ public final class Simulation {
   private final Convergence convergence;
   private final BoundedBucketGrowth bucketGrowth;
   private final ScriptCell scriptCell;
-  private final InitialDates initialDates;
 
   private Simulation(EventQueue queue, Trace trace, Scenario scenario, NodeFactory nodeFactory) {
     this.scenario = scenario;
     world = World.create(queue, trace, scenario.listPageSize(), scenario.maxStoreLatencyNanos());
     corruption = new ObjectCorruption(world);
     bucketGrowth = new BoundedBucketGrowth(world);
-    initialDates = new InitialDates(world.bucket());
     var invariants =
         new ArrayList<>(
             List.of(
@@ -70,7 +68,7 @@ public final class Simulation {
                 new MutableKeysNeverDeleted(),
                 new AccurateCorruptionErrors(corruption),
                 bucketGrowth,
-                initialDates));
+                new InitialDates(world.bucket())));
     if (scenario.faultKinds().isEmpty()) {
       invariants.add(new NoFailureWithoutFault());
     }
@@ -148,7 +146,7 @@ public final class Simulation {
 
   private void runMessagingPhases() {
     SeededRandom random = world.random();
-    var workload = new MessagingWorkload(world, scriptCell, initialDates);
+    var workload = new MessagingWorkload(world, scriptCell);
     clients.setAttemptListener(workload::drawRequest);
     runActions();
     if (!scenario.faultKinds().isEmpty() && random.drawChoice(Choice.DELIVERY_FAULT, 0.3)) {

@@ -12,26 +12,14 @@ import java.util.TreeMap;
 public final class Bucket {
   private final NavigableMap<String, StoreResult.Found> objects = new TreeMap<>();
   private final int pageSize;
-  private long dateOffsetSeconds;
-  private long maxDateOffsetSeconds;
+  private final DateErrors dateErrors = new DateErrors();
 
   public Bucket(int pageSize) {
     this.pageSize = pageSize;
   }
 
-  /** Returns the error of the {@code Date} header. */
-  public long getDateOffsetSeconds() {
-    return dateOffsetSeconds;
-  }
-
-  public void setDateOffsetSeconds(long offsetSeconds) {
-    dateOffsetSeconds = offsetSeconds;
-    maxDateOffsetSeconds = Math.max(maxDateOffsetSeconds, offsetSeconds);
-  }
-
-  /** Returns how far the {@code Date} header has ever been ahead. */
-  public long getMaxDateOffsetSeconds() {
-    return maxDateOffsetSeconds;
+  public DateErrors getDateErrors() {
+    return dateErrors;
   }
 
   /** Applies {@code request} atomically. */

@@ -127,7 +127,7 @@ public final class SimulatedStore implements ObjectStore {
   }
 
   private long getDateSeconds() {
-    return world.getTrueDateSeconds() + world.bucket().getDateOffsetSeconds();
+    return world.getTrueDateSeconds() + world.bucket().getDateErrors().getOffsetSeconds();
   }
 
   private void printOutcome(StoreRequest request, String outcome) {

@@ -1,5 +1,6 @@
 package io.cellfleet.simulator.fault;
 
+import io.cellfleet.simulator.environment.DateErrors;
 import io.cellfleet.simulator.environment.FaultKind;
 import io.cellfleet.simulator.environment.Host;
 import io.cellfleet.simulator.environment.Nanos;
@@ -14,8 +15,7 @@ final class ClockFaults {
   /** The time between two clock faults, so that no lease period sees two wrong clocks. */
   private static final long GAP_NANOS = 10 * Nanos.SECOND;
 
-  /** A node keeps a date that is up to 30 s ahead until the store's date has reached it. */
-  private static final long DATE_RECOVERY_NANOS = 30 * Nanos.SECOND;
+  private static final long DATE_RECOVERY_NANOS = DateErrors.RECOVERY_SECONDS * Nanos.SECOND;
 
   private final World world;
   private final FaultSchedule schedule;
@@ -52,12 +52,12 @@ final class ClockFaults {
       return;
     }
     datesCorrectNanos = nextFaultNanos - GAP_NANOS;
-    world.bucket().setDateOffsetSeconds(offsetSeconds);
+    world.bucket().getDateErrors().setOffset(world.getTrueDateSeconds(), offsetSeconds);
     schedule.addFault(
         FaultKind.STORE_DATE,
         "offsetSeconds=" + offsetSeconds,
         durationNanos,
-        () -> world.bucket().setDateOffsetSeconds(0));
+        () -> world.bucket().getDateErrors().setOffset(world.getTrueDateSeconds(), 0));
   }
 
   void waitUntilFaultIsAllowed() {

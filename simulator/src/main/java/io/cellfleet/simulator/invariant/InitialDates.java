@@ -11,15 +11,9 @@ import java.util.Set;
 public final class InitialDates implements FleetInvariant {
   private final Bucket bucket;
   private final Set<NodeProcess> joinedProcesses = new HashSet<>();
-  private long maxLeadSeconds;
 
   public InitialDates(Bucket bucket) {
     this.bucket = bucket;
-  }
-
-  /** Returns how far the {@code Date} has been ahead before a process's first incarnation. */
-  public long getMaxLeadSeconds() {
-    return maxLeadSeconds;
   }
 
   @Override
@@ -32,7 +26,7 @@ public final class InitialDates implements FleetInvariant {
     if (process.getIncarnation().isPresent()) {
       joinedProcesses.add(process);
     } else if (!joinedProcesses.contains(process)) {
-      maxLeadSeconds = Math.max(maxLeadSeconds, bucket.getDateOffsetSeconds());
+      bucket.getDateErrors().recordProcessStart();
     }
   }
 }

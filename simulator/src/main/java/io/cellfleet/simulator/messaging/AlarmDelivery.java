@@ -1,24 +1,15 @@
 package io.cellfleet.simulator.messaging;
 
+import io.cellfleet.simulator.environment.DateErrors;
 import io.cellfleet.simulator.history.InvariantViolation;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** An alarm takes effect only while it is set, and so at most once, and not before its date. */
 public final class AlarmDelivery {
-  /** A {@code Date} that is ahead for a minute advances the cells' clock by less than this. */
-  private static final long MAX_CLOCK_LEAD_SECONDS = 300;
+  private final DateErrors dateErrors;
 
-  private final LongSupplier maxDateLeadSeconds;
-  private final LongSupplier maxInitialLeadSeconds;
-
-  /**
-   * The parameters return how far the store's {@code Date} has been ahead at any time, and at the
-   * start of a process.
-   */
-  public AlarmDelivery(LongSupplier maxDateLeadSeconds, LongSupplier maxInitialLeadSeconds) {
-    this.maxDateLeadSeconds = maxDateLeadSeconds;
-    this.maxInitialLeadSeconds = maxInitialLeadSeconds;
+  public AlarmDelivery(DateErrors dateErrors) {
+    this.dateErrors = dateErrors;
   }
 
   void checkAlarm(Execution execution, CellContent.@Nullable PendingAlarm pending) {
@@ -29,8 +20,7 @@ public final class AlarmDelivery {
           execution + " pending=" + pending);
     }
     long leadSeconds = pending.dateSeconds() - execution.trueDateSeconds();
-    if (leadSeconds > Math.min(MAX_CLOCK_LEAD_SECONDS, maxDateLeadSeconds.getAsLong())
-        && leadSeconds > maxInitialLeadSeconds.getAsLong()) {
+    if (leadSeconds > dateErrors.getMaxAlarmLeadSeconds(execution.trueDateSeconds())) {
       throw new InvariantViolation(
           getClass(), "an alarm fired early", execution + " leadSeconds=" + leadSeconds);
     }

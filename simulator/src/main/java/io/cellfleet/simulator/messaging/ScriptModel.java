@@ -76,7 +76,7 @@ public final class ScriptModel {
       switch (effect) {
         case Script.WriteMarker(String key, String marker) -> {
           markers.put(key, marker);
-          deletedBytes.recordWrite(execution.getCell(), marker);
+          deletedBytes.recordWrite(execution, marker);
         }
         case Script.SetAlarm(String name, long delaySeconds, Script handler) ->
             alarms.compute(
@@ -100,7 +100,7 @@ public final class ScriptModel {
           balance = 0;
           markers.clear();
           alarms.clear();
-          deletedBytes.recordDeletion(execution.getCell());
+          deletedBytes.recordDeletion(execution);
         }
       }
     }

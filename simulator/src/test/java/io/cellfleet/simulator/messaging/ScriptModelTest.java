@@ -11,6 +11,7 @@ import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.state.Outbox;
 import io.cellfleet.core.state.Table;
 import io.cellfleet.core.state.Transaction;
+import io.cellfleet.simulator.environment.DateErrors;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -21,9 +22,9 @@ class ScriptModelTest {
   private static final long DATE_SECONDS = 1_000;
 
   private final ScriptCell scriptCell = new ScriptCell(() -> DATE_SECONDS, _ -> {});
-  private final DeletedBytesPurged deletedBytes = new DeletedBytesPurged();
+  private final DeletedBytesPurged deletedBytes = new DeletedBytesPurged(new DateErrors());
   private final ScriptModel model =
-      new ScriptModel(new AlarmDelivery(() -> 0, () -> 0), deletedBytes);
+      new ScriptModel(new AlarmDelivery(new DateErrors()), deletedBytes);
   private final CommittedHistory history = new CommittedHistory(scriptCell, model);
   private Table data = CellState.EMPTY.data();
   private int scriptCount;
@@ -86,9 +87,9 @@ class ScriptModelTest {
         new Script.WriteMarker("key", "<marker1>"),
         new Script.DeleteCell(),
         new Script.WriteMarker("key", "<marker2>"));
-    deletedBytes.checkObject("layers/a", ByteString.copyFromUtf8("<marker2>"));
-    assertThatThrownBy(
-            () -> deletedBytes.checkObject("logs/a", ByteString.copyFromUtf8("<marker2><marker1>")))
+    deletedBytes.checkObject("layers/a", ByteString.copyFromUtf8("<marker2>"), 0);
+    assertThatThrownBy(() ->
+            deletedBytes.checkObject("logs/a", ByteString.copyFromUtf8("<marker2><marker1>"), 0))
         .hasMessageContaining("remain under logs/");
   }
 

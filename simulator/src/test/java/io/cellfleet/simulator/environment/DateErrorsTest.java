@@ -1,0 +1,38 @@
+package io.cellfleet.simulator.environment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DateErrorsTest {
+  private final DateErrors errors = new DateErrors();
+
+  @ParameterizedTest
+  @CsvSource({
+    "1010, true, 999, 0",
+    "1010, true, 1040, 5000",
+    "1010, true, 1041, 0",
+    "1010, false, 1040, 300",
+    "1200, false, 1090, 300",
+    "1200, false, 1091, 5000"
+  })
+  void permitsEarlyAlarmOnlyDuringFault(
+      long endSeconds, boolean hasProcessStart, long dateSeconds, long expectedSeconds) {
+    errors.setOffset(1000, 5000);
+    if (hasProcessStart) {
+      errors.recordProcessStart();
+    }
+    errors.setOffset(endSeconds, 0);
+    assertThat(errors.getMaxAlarmLeadSeconds(dateSeconds)).isEqualTo(expectedSeconds);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 999, 0", "0, 1000, 5000", "1220, 2000, 5000", "1221, 2000, 0"})
+  void permitsLatePurgeOnlyOfBytesThatOverlapFault(
+      long writeSeconds, long dueSeconds, long expectedSeconds) {
+    errors.setOffset(1000, 5000);
+    errors.setOffset(1010, 0);
+    assertThat(errors.getMaxPurgeDelaySeconds(writeSeconds, dueSeconds)).isEqualTo(expectedSeconds);
+  }
+}
