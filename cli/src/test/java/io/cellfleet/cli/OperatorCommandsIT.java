@@ -106,7 +106,8 @@ class OperatorCommandsIT {
     Set<String> damagedKeys = new TreeSet<>(Set.of("shards/s"));
     fleet.getBucket().deleteObject("shards/s");
     for (var object : readObjects().entrySet()) {
-      if (object.getValue().size() > 80_000) {
+      // A checkpoint may have copied a note to a layer, and the kill may precede its publication.
+      if (object.getValue().size() > 80_000 && isReferenced(object.getKey())) {
         byte[] body = object.getValue().toByteArray();
         body[body.length / 2] ^= 1;
         fleet.getBucket().writeObject(object.getKey(), body);
@@ -118,8 +119,8 @@ class OperatorCommandsIT {
 
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.parseJson().get("damagedObjects").propertyNames())
-        .hasSize(3)
-        .isSubsetOf(damagedKeys);
+        .hasSizeGreaterThanOrEqualTo(3)
+        .containsExactlyInAnyOrderElementsOf(damagedKeys);
     CommandResult inspection = fleet.runCommand("inspect", "notebook/c1");
     assertThat(inspection.stdout()).isEmpty();
     assertThat(inspection.stderr()).contains("damaged", "checksum");
@@ -158,6 +159,10 @@ class OperatorCommandsIT {
     for (int index = 0; index < CELL_COUNT; index++) {
       assertThat(fleet.addNote("c" + index, "first")).isEqualTo(200);
     }
+  }
+
+  private boolean isReferenced(String key) throws Exception {
+    return !fleet.getBucket().findKeysContaining(key).isEmpty();
   }
 
   private Map<String, ByteString> readObjects() throws Exception {

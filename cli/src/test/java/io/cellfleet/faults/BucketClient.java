@@ -42,7 +42,7 @@ public record BucketClient(HttpClient http, int port) {
   }
 
   /** Returns the keys of the objects that contain the ASCII {@code text}. */
-  List<String> findKeysContaining(String text) throws IOException, InterruptedException {
+  public List<String> findKeysContaining(String text) throws IOException, InterruptedException {
     var keys = new ArrayList<String>();
     for (String key : listKeys()) {
       HttpResponse<byte[]> response = fetchResponse("GET", "cellfleet/" + key, new byte[0]);
