@@ -31,6 +31,6 @@ final class RequestSignerTest {
     assertThat(head.headers().get("Authorization"))
         .contains(
             "Credential=id/20261231/eu-west-1/s3/aws4_request",
-            "SignedHeaders=host;if-none-match;x-amz-content-sha256;x-amz-date;x-amz-security-token");
+            "SignedHeaders=host;if-none-match;x-amz-checksum-crc32;x-amz-content-sha256;x-amz-date;x-amz-security-token");
   }
 }
