@@ -23,18 +23,30 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A pause between two requests of one socket read, where no timer can detect it first. */
 final class EventLoopStallTest {
   @AutoClose private final NodeEventLoop loop = new NodeEventLoop();
   private volatile Instant wallTime = Instant.EPOCH;
+  private volatile long pausedNanos;
   private final PauseDetector detector =
-      new PauseDetector(loop, PauseDetector.DEFAULT_THRESHOLD, System::nanoTime, () -> wallTime);
+      new PauseDetector(
+          loop,
+          PauseDetector.DEFAULT_THRESHOLD,
+          () -> System.nanoTime() + pausedNanos,
+          () -> wallTime);
   private final FakeNode node = new FakeNode();
 
-  @Test
-  void dropsSecondClientRequest() throws IOException {
-    node.clientHandler = _ -> pauseAndReturn(FakeNode.createReply(ByteString.EMPTY));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsSecondClientRequest(boolean isMonotonicClockStopped) throws IOException {
+    node.clientHandler =
+        _ -> {
+          pausedNanos = isMonotonicClockStopped ? 0 : Duration.ofMinutes(3).toNanos();
+          return pauseAndReturn(FakeNode.createReply(ByteString.EMPTY));
+        };
     var api = new CellApi(node, FakeNode.APPLICATION, loop, BearerToken.NONE);
     var server =
         new HttpServer(loop, detector, ANY_PORT, null, api, HttpLimits.DEFAULT, (_, _, _) -> {});
@@ -43,6 +55,10 @@ final class EventLoopStallTest {
       client.sendText("POST /v1/cells/cart/c1/add HTTP/1.1\r\n\r\n".repeat(2));
 
       assertThat(client.readResponse().status()).isEqualTo(200);
+      if (isMonotonicClockStopped) {
+        // The node cannot distinguish this pause from a step of its wall clock.
+        assertThat(client.readResponse().status()).isEqualTo(503);
+      }
       assertThat(client.isClosedByServer()).isTrue();
       assertThat(node.clientRequests).hasSize(1);
     }
