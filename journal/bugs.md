@@ -1,7 +1,7 @@
 # Bugs, and the layer that found each
 
-No layer found a lost write or a stale read in the protocol. Three findings could apply a command twice under a wrong store date;
-the rest cost time, memory or availability. "Reading" is a model's inspection of code that it had not written.
+No layer found a lost write or a stale read in the protocol. The findings in bold could apply a command twice under a wrong store
+date, or lose data in a codec; the rest cost time, memory or availability. "Reading" is a model's inspection of code that it had not written.
 
 | Bug | Found by | Fix |
 | --- | --- | --- |
@@ -35,6 +35,21 @@ the rest cost time, memory or availability. "Reading" is a model's inspection of
 | A pause after a wrong date left a node refusing every request | Simulator | The same |
 | A drained node checkpointed a late shard; a retiring node abandoned a recovery; a lone node recovered a fleet too slowly; a busy cell was evicted between its commands | Simulator, about 40 seeds in 100,500 with the row above | One small change each |
 | One huge array in cell code ended the node | Real processes | [Only that call fails](garbage-collector.md) |
+| Requests that waited for loads filled the load shedder's limit, and refusals and retries sustained each other | Real processes | Only recent requests count, and a cell with queued commands is never evicted |
+| A node that deploys skipped collected most shards | Real processes (soak) | Balancing resumes after a minute above 1.5 times the mean |
+| Time in the accept queue and in sockets was outside the deadline | Real processes | [The server counts it](response-deadline.md) |
+| A load copied a large cell about eleven times, and a shard that was mostly one cell was split up to nine more times | Real processes; profile | Four copies; no such split |
+| **Truncated state:** that change passed a length as an end offset, and was on main for five minutes | Simulator, every seed; real processes | The offset. It had been pushed while the simulator did not compile |
+| Deleted bytes stayed in an idle log's last slot, in a stopped log, in a leaked layer, and in objects that a delayed PUT revived | Simulator | An empty last segment; stopped logs are emptied; faster sweeps; repeated deletes and `LateObjectSweeper` |
+| Alarms were hours late after a suspension or a date that was behind, and early if the date jumped between a process's start and its join | Reading; simulator | `CellClock` never moves back, belongs to the process, and starts from its first date |
+| The store clock stayed ahead, for 30 s or for good, which stalled recoveries and one stop | Simulator, 1 seed in 39,000 and 1 in 67,000 | It follows a lag of over 2 s, and restarts its count |
+| A cell's queue of large commands grew until each expired with an unknown outcome | Simulator, 1 seed in 67,000 | It refuses once a command has waited 3 s |
+| A recovery waited its turn behind a fencer that had ended | Simulator, 1 seed in 67,000, which also had listing pages of two keys | The lease names its fencer |
+| A full cell could not reject a message; 1,024 failing alarms hid later ones; a failing handler quarantined its whole cell | Reading; real processes | Bookkeeping is exempt; retries page on; only the handler is quarantined |
+| **Data loss:** a rollback dropped a new field from a changed list element | Real processes | [`@ElementKey`](new-user-trial.md) |
+| Thousands of closed pooled connections overflowed the client's stack, and a request never completed | Real processes | No recursion |
+| A forward step of the wall clock closed every connection: 776 requests got no answer | Real machines. The scenario had excused it | They get 503, and the excuse is gone |
+| Among 600 nodes, those that missed an announcement kept the rollout gate closed | Real machines | [A suspect counts once](real-machines.md) |
 
 The simulator has no model of CPU, heap or bandwidth, and every bug of those kinds needed real processes. The models found nothing;
 they were written after the code.
@@ -44,9 +59,10 @@ they were written after the code.
 | Condition | Effect |
 | --- | --- |
 | A shared log's segment is damaged while the writer and its clients have all crashed | All cells of those clients fail with an error that names the object. No command accepts the loss. |
-| 10 of 100,500 simulated seeds at `6e60f02` | Seven returned service after more than 10 s (`mixed` 2572, 8100, 44038, 57336 and one more; `fencing` and `ownership` 15764). One node did not stop within 40 s (`mixed` 33759). `corruption` 599 counted a deleted record as naming a drained node, a fault of the check that is fixed. `mixed` 12330 applied a command twice, after a racing clock and a wrong store date within one deduplication window; that one is fixed, as expiry now counts only intervals in which both clocks advanced. |
-| Deploys follow each other within minutes, and one node is never restarted | Balancing stays paused, and that node collects most shards. |
-| Nodes are out of CPU and memory at once | Requests that wait for loads fill the load shedder's limit, so others are refused, and some answers take just over 10 s. |
 | A lease is damaged | The logs of retired log writers are no longer deleted. |
 | The store's date is far ahead for over 170 s | Nodes refuse requests until it is reached or they restart. |
 | A shared log is sealed | Its writer's lease keeps one small entry for it until the node restarts. |
+| A cold node has half a core and 7,000 connections | The slowest answers take 10.6-11.9 s. |
+| One alarm or message of a cell keeps failing | That cell's other alarms and messages start up to 4 s late. |
+| A node is started without `--app` in a fleet that has one | It takes shards, whose cells get 503 until it is stopped. |
+| The warm-up's temporary store stops with a request in flight | One small buffer leaks. |

@@ -1,0 +1,55 @@
+# Faults and growth on real machines
+
+[The simulation](fleet-size.md) predicted a write p99 of 117 ms at 600 nodes, 1.36 times that at 60. These runs tested that on VMs
+behind user-space network tunnels, whose processors differ by up to a factor of two. Latencies are in ms; each row is one run.
+
+## Fleet size
+
+Where nodes share a VM, cells had a tenth of their size and the store was partitioned, which adds a network hop.
+
+| Nodes (per VM, its cores) | Commit | Steady write p50 / p99 | Deploy: nodes at once, duration | Its write p50 / p99 / p99.9 | Read p50 |
+| --- | --- | --- | --- | --- | --- |
+| 60 (1, 4) | 247c65d | 73 / 136 | 1, 454 s | 64 / 128 / 212 | 11 |
+| 60 (3, 6) | 247c65d | 70 / 149 | 2, 236 s | 73 / 160 / 233 | 13 |
+| 200 (4, 8) | 8fa0e55 | 95 / 234 | 10, 200 s | 105 / 268 / 1,626 | 24 |
+| 600 (3, 6), all 36 generators | 21300cf and the gate fix | 107 / 87,949 | 30, 246 s | 110 / 86,639 / 95,945 | 26 |
+| The same, the 28 generators with a schedule lag p99 under 50 | | 105 / 329 | | 108 / 313 / 1,074 | 24 |
+
+**The 600-node run misses its target and does not show promise 4.** One generator's VM was saturated throughout (schedule lag
+p99 20 s), and seven more at times. They left 1.8 million requests unanswered and recorded all 94,512 late or lost answers, 94,242
+of them on that one. The other 28 recorded none. I attribute those to the generators, but no node-side record proves it. Promises
+1, 2, 3 and 5 had no violation in 100.7 million operations; 23 cells had too many unknown outcomes to be decided. The same VM had
+spoiled the first attempt, and I restarted before reading that attempt's report.
+
+Even without those generators, 313 ms is 2.0 times the figure for 60 nodes at the same density. A read, which uses no store, also
+took almost twice as long at the median, so much of the difference is in the network: a VM's two tunnel processes used as much CPU
+as 2.5 nodes. The rest is the slower logs, and single slow VMs: one node had 72% of the slowest 0.1% of steady writes.
+
+Halving the 200 nodes under load moved 0.60 of the cells and doubling them 0.49 (about 0.5 is the least), with no refusal.
+
+## Bottlenecks, in the order met
+
+1. **A hot cell on a cold node.** At 200 nodes the hottest cells shifted onto a node that was 4 s old. It refused 112,164 attempts
+   in 10 s, and held 87% of the slowest 0.1% of writes. A cold node now gives a dominant shard to a warm one. That happened twice
+   in the next 60-node deploy, which had no refusal; the gain was not measured by itself.
+2. **Late witness answers were discarded.** After 20 ms a read waited for the bucket, whatever the witness said. Now the first
+   confirmation counts. I expected steady read p99 at 60 nodes to fall from 35 to 25; it stayed at 36.
+3. **Slow log writers.** In one 60-node deploy, write p50 was 68-87 until its first writers were restarted, and 55-62 at the end. The
+   first writer was also the slowest node for reads. A node whose heartbeats take 1.7 times as long as its peers' now declines the
+   writer and witness roles.
+4. **The gate.** In the first attempt at 600 nodes it let about 40 nodes through in 100 s. One VM's three nodes were fenced again
+   and again, and after each fence or exit a few dozen nodes missed the announcement, polled the lease only every 20 s, and each
+   counted as one objection. A suspect now counts once, and a peer answers a suspicion with the ended lease. With that VM replaced,
+   the second attempt restarted 2.4 nodes/s.
+5. **Slack.** In that first attempt, generators that were not saturated saw seven answers after 10.0-10.6 s, which includes up to
+   2 s of waiting for a connection. The request timeout went from 8.5 to 7.5 s.
+6. **Batches.** At 600 nodes a log starts a segment every 11 ms, so owners now send a batch every 5 ms instead of every 1 ms. Not
+   measured by itself.
+
+## Next
+
+- **A warm node on a slow machine keeps a hot shard.** Three such nodes held 84% of the slowest 0.1% of writes during the 600-node
+  deploy, which had 205,231 refusals for overload at the 28 generators. Placement ignores traffic, which is what rules out
+  ping-pong; a move on sustained overload needs its own proof of termination.
+- **The throttle.** 600 nodes made 3,290-3,380 of the 3,500 permitted writes/s, where the simulation gave 2,645 before
+  checkpoints and the 4 s roll-ups. Batches repeated in own logs are the probable rest.
