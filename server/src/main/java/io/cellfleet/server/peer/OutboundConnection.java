@@ -53,7 +53,10 @@ final class OutboundConnection extends FramedConnection {
   /** Starts to connect. Any failure is reported in a later task. */
   void open(HostResolver resolver, PeerTls tls) {
     // Closing discards unsent data, so the kernel does not deliver it after a partition heals.
-    channel.config().setOption(ChannelOption.SO_LINGER, 0);
+    // An event loop that is stopping has already closed the channel.
+    if (channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+    }
     resolver
         .resolveHost(target.host())
         .whenCompleteAsync(
