@@ -198,7 +198,9 @@ public final class OrphanScanner implements RouteRepair {
             orphan.attemptNanos, orphan.failure == null ? RETRY_INTERVAL : DAMAGE_RETRY_INTERVAL)) {
       return;
     }
-    if (!isOwnedButNotServed(route) && !hasReachedTurn(shard, orphan)) {
+    // Nobody will claim the shard of an unrecoverable owner, so a request gets its error at once.
+boolean awaitsError = orphan.requested && detector.findFailure(route.getOwner()).isPresent();
+if (!isOwnedButNotServed(route) && !awaitsError && !hasReachedTurn(shard, orphan)) {
       return;
     }
     resolvingShards.add(shard);

@@ -102,7 +102,7 @@ public final class WakeupScheduler {
     return runner
         .wakeCell(cell, shard.getGeneration(), firstAlarm)
         .thenAccept(outcome -> {
-          if (outcome.failure().isEmpty() || outcome.progressed()) {
+          if (outcome.failure().isEmpty() || (outcome.progressed() && !outcome.hasMoreAlarms())) {
             activeCells.remove(cell);
             return;
           }
