@@ -199,8 +199,8 @@ public final class OrphanScanner implements RouteRepair {
       return;
     }
     // Nobody will claim the shard of an unrecoverable owner, so a request gets its error at once.
-boolean awaitsError = orphan.requested && detector.findFailure(route.getOwner()).isPresent();
-if (!isOwnedButNotServed(route) && !awaitsError && !hasReachedTurn(shard, orphan)) {
+    boolean awaitsError = orphan.requested && detector.findFailure(route.getOwner()).isPresent();
+    if (!isOwnedButNotServed(route) && !awaitsError && !hasReachedTurn(shard, orphan)) {
       return;
     }
     resolvingShards.add(shard);

@@ -56,7 +56,11 @@ public final class WakeupRunner {
    *
    * @param nextAlarm where a retry starts, so that alarms that keep failing do not hide later ones
    */
-  record Outcome(boolean progressed, Optional<CellError> failure, Alarm nextAlarm) { boolean hasMoreAlarms() { return nextAlarm.getDateSeconds() > 0; } }
+  record Outcome(boolean progressed, Optional<CellError> failure, Alarm nextAlarm) {
+    boolean hasMoreAlarms() {
+      return nextAlarm.getDateSeconds() > 0;
+    }
+  }
 
   /** Routes a command under one wakeup's deadline and concurrency limit. */
   private interface CommandSender {

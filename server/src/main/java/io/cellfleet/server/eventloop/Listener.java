@@ -18,6 +18,7 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.SocketChannel;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -52,11 +53,17 @@ public final class Listener {
    */
   private static final int MAX_ACCEPTS_PER_ITERATION = NetUtil.SOMAXCONN;
 
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+  private static final int BACKLOG_TICKS = 3;
+
   private final Set<Channel> connections = new HashSet<>();
   private final ServerChannel serverChannel =
       Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioListenerChannel();
   private final InetSocketAddress address;
   private boolean backlogIsStale;
+
+  /** While positive, the backlog may still hold connections from before a clock step. */
+  private int remainingBacklogTicks;
 
   /** Binds {@code bindAddress}. {@code initializer} sets up each new connection's pipeline. */
   public Listener(
@@ -93,16 +100,15 @@ public final class Listener {
           bound.cause());
     }
     address = (InetSocketAddress) serverChannel.localAddress();
+    loop.scheduleRepeating(TICK_INTERVAL, this::countBacklogTick);
     pauseDetector.addPauseHandler(() -> {
-      for (Channel connection : List.copyOf(connections)) {
-        if (pauseDetector.isClockStep()
-            && connection.pipeline().last() instanceof RequestRefuser refuser) {
-          refuser.refuseLaterRequests();
-        } else {
-          connection.close();
-        }
+      if (pauseDetector.isClockStep()) {
+        List.copyOf(connections).forEach(Listener::refuseRequests);
+        remainingBacklogTicks = BACKLOG_TICKS;
+      } else {
+        List.copyOf(connections).forEach(Channel::close);
+        discardBacklog();
       }
-      discardBacklog();
     });
   }
 
@@ -140,6 +146,28 @@ public final class Listener {
     connections.add(connection);
     connection.closeFuture().addListener(_ -> connections.remove(connection));
     initializer.accept(connection);
+    if (remainingBacklogTicks > 0) {
+      refuseRequests(connection);
+    }
+  }
+
+  private static void refuseRequests(Channel connection) {
+    if (connection.pipeline().last() instanceof RequestRefuser refuser) {
+      refuser.refuseLaterRequests();
+    } else {
+      connection.close();
+    }
+  }
+
+  /**
+   * The whole backlog is accepted between two ticks, unless Netty has stopped reading after a
+   * failed accept.
+   */
+  private void countBacklogTick() {
+    if (remainingBacklogTicks > 0) {
+      remainingBacklogTicks =
+          serverChannel.config().isAutoRead() ? remainingBacklogTicks - 1 : BACKLOG_TICKS;
+    }
   }
 
   private void discardBacklog() {

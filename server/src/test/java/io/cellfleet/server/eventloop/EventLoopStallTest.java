@@ -65,6 +65,34 @@ final class EventLoopStallTest {
   }
 
   @Test
+  void refusesRequestThatWaitedInBacklogDuringClockStep() throws IOException {
+    var stalled = new CompletableFuture<Void>();
+    var backlogFilled = new CompletableFuture<Void>();
+    node.clientHandler =
+        _ -> {
+          stalled.complete(null);
+          backlogFilled.join();
+          return pauseAndReturn(FakeNode.createReply(ByteString.EMPTY));
+        };
+    var api = new CellApi(node, FakeNode.APPLICATION, loop, BearerToken.NONE);
+    var server =
+        new HttpServer(loop, detector, ANY_PORT, null, api, HttpLimits.DEFAULT, (_, _, _) -> {});
+    String request = "POST /v1/cells/cart/c1/add HTTP/1.1\r\n\r\n";
+
+    try (var accepted = new RawHttpClient(server.getAddress())) {
+      accepted.sendText(request.repeat(2));
+      stalled.join();
+      try (var waiting = new RawHttpClient(server.getAddress())) {
+        waiting.sendText(request);
+        backlogFilled.complete(null);
+
+        assertThat(waiting.readResponse().status()).isEqualTo(503);
+        assertThat(node.clientRequests).hasSize(1);
+      }
+    }
+  }
+
+  @Test
   void dropsSecondPeerRequest() throws IOException {
     node.peerHandler = this::pauseAndReturn;
     int port = PeerServer.listen(loop, detector, ANY_PORT, completedFuture(node)).getPort();
