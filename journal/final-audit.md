@@ -27,10 +27,10 @@ violation that was inserted into the real history, such as a lost write, a stale
 | A rejecting handler rolls back, reply included, and is consumed | No trace in any list; `inspect --pending` ends empty | Holds |
 | A handler that loops or overflows the stack blocks no other request | 42 s of commands, queries, alarms and messages on such cells | Holds; a loop delays them by 3-4 s |
 | Failing alarms block no later one | 1,100 and 3,000 failing alarms in an idle cell | Holds |
-| | 1,100 in a cell that sends 10 messages/s | **Failed**; see below |
+| | 1,100 in a cell that sends 10 messages/s | **Failed**; holds since f498619 |
 | Stored fields survive an upgrade and a rollback | The old version overwrites a record, a nested one, a map and a reordered list | Holds |
 | A deleted cell reads as new, and its bytes leave within about 10 minutes | 30 deletions, SIGKILL of all nodes, then searches of every object | Holds; 315 s, in one run |
-| A wall clock step gets answers | Steps of +1 h, +30 s and back, on busy and idle connections | Holds; after a forward step, each gets one 503 with `Connection: close` |
+| A wall clock step gets answers | Steps of +1 h, +30 s and back, on busy and idle connections | Holds; after a forward step, each gets a 503 with `Connection: close` |
 | The gate is open while fewer than K nodes are unavailable | K = 1, 2, 3 with 0, 1, 2 draining nodes; K = 1 with a paused one | Holds; a drained node does not count |
 | TLS, tokens, and no token in a log | 36 requests with missing or wrong tokens; plain HTTP; the peer port's certificate; logs at `info` | Holds |
 | 400, 404 and 405 for invalid calls | A long id, an unknown member, a handler, a wrong method | Holds |
@@ -43,6 +43,7 @@ violation that was inserted into the real history, such as a lost write, a stale
 
 - **Alarms starved behind 1,024 failing ones in a cell that keeps sending messages.** In 30 s, 0 and 7 of 300 fired; the rest did once
   the messages stopped. `WakeupScheduler` dropped its position in the due alarms after any progress, and an outbox step is progress.
+  With f498619, 281 fired within the 30 s. Every check that was run, except deletion, was repeated there and at 10e62b1, and passed.
 - The manual omitted four behaviors, and now states them: the close after `clock_step`, that the gate ignores drained nodes, 429
   behind a command that waited 3 s, and balancing of an overloaded node during a deploy. The audit's first checks of the
   first two assumed otherwise and failed. They were replaced with the checks above.
