@@ -149,3 +149,26 @@ Unit tests shared the cores during most of the first column's deploy, but not du
 
 The last variant scores all cells of random shards until it has 2,000, since a sample of 12 rarely contains a large cell. It caps
 the size at 128 KiB, so that a hot 20 MB cell stays resident. It is the chosen design.
+
+## Three runs on an idle VM
+
+`docs/performance.md` has the figures. These are the options of `bench`, where `FOUR` is `--nodes 4 --cells 28000 --rate 2000`:
+
+| Experiment | Options | Scenario |
+| --- | --- | --- |
+| Baseline | `--launcher BASELINE/bin/cellfleet --preload-concurrency 900` | `warmup:15s,steady:15s,deploy,kill,pause:8s` |
+| Routing | `--route-to-owner` | `warmup:15s,steady:15s,deploy` |
+| `heavy` | `--workload heavy --nodes 2 --cells 14000 --rate 1000 --memory-fill 0.4` | `warmup:8s,deploy` |
+| `memory` | `--workload memory FOUR`, also with `--memory-fill 3` | `warmup:10s,deploy,steady:10s` |
+| Throttled | `FOUR --write-rate 150 --read-rate 300` | `warmup:10s,deploy` |
+| Hot cell | `--nodes 3 --cells 21000 --size-scale 0.25 --rate 1500 --hot-cell-rate 10000 --write-fraction 1` | `rate:0.3:5s,warmup:8s,steady:12s` |
+| Cell size | `--nodes 2 --cells 12 --rate 600 --write-fraction 1 --size-scale 0.5`, or `10000` | `warmup:8s,steady:10s` |
+
+- Three sets of 8 cores each ran the three `tenth` variants with one seed, in different orders. Steal hit the first run of every set.
+  In that period the `--route-to-owner` deploy had 6 refused attempts. Their status was not kept, so the cause is unknown.
+- Read p99 during a deploy misses 10 ms in every run: 18-28 on 8 cores without steal, and 10.3-13.4 on 14 cores at half the rate.
+- During a pause of 8 s, write p99 over all requests is 7.4-7.6 s, as in the baseline, although the cells are served again after
+  5.4-6.1 s. The likely cause is the requests that wait in the paused entry node.
+- Two of nine throughput windows on three nodes were below 10,000. One run's first window on one node was not kept.
+- The hot cell acknowledged 7,600-10,070 writes/s; cell code rejected the other commands.
+- The time limit ended a further `heavy` run in its preload, and left no time for a third throttled run.

@@ -2,7 +2,7 @@
 
 A comparison means something only if workerd does the same work and is not slowed by its settings. The settings come from single trial runs of
 workerd 1.20270101.1, with 6 nodes, the store and the generator on 6 cores of a busy machine. The comparison
-is in the last section. Latencies are in milliseconds. No run broke a checked rule.
+is in the last two sections. Latencies are in milliseconds. No run broke a checked rule.
 
 ## The worker
 
@@ -72,3 +72,25 @@ write p99 of 708, which uses all of the store's write rate, and failed at 5,250.
 (p99 of 12 s and 3 s). Its schedule lag of up to 1 s suggests another job on its cores, but that was not verified. On 11 cores,
 cellfleet had a write p99 of 110 at 19,500 requests/s and of 655 at 24,000, the highest rate tried, using 16% of the store's write
 rate. The measured ratio is thus 5.3, limited by CPU; showing the target of 10 needs more cores.
+
+## Three rounds
+
+At 2ee644a, both commands ran at once on an otherwise idle 32-core EPYC VM, three times with `ROUND_COUNT=1`:
+
+```sh
+EXPERIMENTS=latency LATENCY_SCENARIO=warmup:25s,steady:15s,deploy,kill:1:25s taskset -c 0-13 bench/compare-workerd latency --rate 1500
+EXPERIMENTS=peak PEAK_SCENARIO=warmup:20s,find-peak:2:8s taskset -c 14-31 bench/compare-workerd peak --rate 1500 --base-port 26100
+```
+
+A timeout of 450 s per round was a mistake: it ended all three of workerd's latency runs in the read-back, before their reports. A
+round needs about 540 s. Those runs were repeated on another VM of that type, with `bench --target workerd` at 6e5fa7b, the same
+options, three threads per node and new seeds. `docs/performance.md` has the latencies. No completed run broke a checked rule.
+
+| Round | cellfleet sustained; failed, requests/s | Highest steal | workerd sustained; failed | Highest steal |
+| --- | --- | --- | --- | --- |
+| 1 | 28,600; 31,111 | 4.5% | 5,020; 5,471 | 0.2% |
+| 2 | 43,954; 47,700 | 0.2% | 5,941; 6,497 | 0.4% |
+| 3 | 43,936; 47,931 | 1.3% | 4,187; 4,558 | 13.4% |
+
+Only round 2 was free of steal, and its ratio of 7.4 misses the target of 10. workerd reached the store's throttle there. cellfleet
+was never throttled; its failed stage had refusals and a schedule lag p99 of 318, which suggests that the 18 cores were the limit.
