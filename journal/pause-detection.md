@@ -51,3 +51,10 @@ reset and was not applied. The node rejoined 0.8 s after SIGCONT.
   through a partition of more than 2 minutes. That needs a deadline from the client.
 - A request that the core already holds when the monotonic clock stops. The core's deadlines apply.
 - A suspension that stops both clocks, until the wall clock is corrected.
+
+## A step of the wall clock
+
+Closing everything looked like a cheap false positive. On [real machines](real-machines.md), one forward step on 20 nodes left 776
+requests without an answer. If only the wall clock has jumped, HTTP connections now answer 503 and then close. That includes
+those accepted in the next three ticks, counted afresh after a failed accept: the listener takes its whole backlog per iteration,
+so this is no longer a guess at a time.

@@ -27,6 +27,29 @@ as 2.5 nodes. The rest is the slower logs, and single slow VMs: one node had 72%
 
 Halving the 200 nodes under load moved 0.60 of the cells and doubling them 0.49 (about 0.5 is the least), with no refusal.
 
+## Faults at 30,000 requests/s
+
+Sixty VMs in three zones, with the natural round trip of 2-3 ms between all of them. Each fault lasted 18-22 s unless it says
+otherwise. The figure is the slowest write in seconds, retries included; clients also send to the faulty nodes.
+
+| Fault | 8fa0e55 | 6e5fa7b |
+| --- | --- | --- |
+| Three nodes cut from peers and store | 8.8 | 7.7 |
+| Three nodes cut from peers only | 19.2 | 17.3 |
+| Three nodes receive nothing from peers or store | 8.8 | 7.8 |
+| A zone cut off | 9.8 | 10.8 |
+| 2% packet loss on every node | 1.2 | 1.1 |
+| One node delays what it sends by 200-300 ms | 1.2 | 1.2 |
+| One zone's clocks jump 10 minutes ahead, another's an hour back | 0.6 | At most 1.2 |
+| A zone loses power for 12 s | 12.1 | 12.1 |
+| Both machines of an on-disk store lose power for 3 s | 16.5 | Not run |
+| Three machines are destroyed | 12.1 | 14.1 |
+
+Neither run lost a write or served a stale read, in 15.1 and 24.3 million operations. Both broke promise 4. The first had 779
+violations: the forward clock step lost 776 answers, and I did not identify the other three. The second had one, a connection lost
+at that step, presumably from the accept backlog. Those now get 503 too, which a test shows, but this run has not been repeated.
+The power loss figures are the client's 12 s timeout on connections that are never reset.
+
 ## Bottlenecks, in the order met
 
 1. **A hot cell on a cold node.** At 200 nodes the hottest cells shifted onto a node that was 4 s old. It refused 112,164 attempts
@@ -36,7 +59,7 @@ Halving the 200 nodes under load moved 0.60 of the cells and doubling them 0.49 
    confirmation counts. I expected steady read p99 at 60 nodes to fall from 35 to 25; it stayed at 36.
 3. **Slow log writers.** In one 60-node deploy, write p50 was 68-87 until its first writers were restarted, and 55-62 at the end. The
    first writer was also the slowest node for reads. A node whose heartbeats take 1.7 times as long as its peers' now declines the
-   writer and witness roles.
+   writer and witness roles. Three later deploys, on other VMs, had a write p50 of 59-62 and a p99 of 111-121, against 64 and 128.
 4. **The gate.** In the first attempt at 600 nodes it let about 40 nodes through in 100 s. One VM's three nodes were fenced again
    and again, and after each fence or exit a few dozen nodes missed the announcement, polled the lease only every 20 s, and each
    counted as one objection. A suspect now counts once, and a peer answers a suspicion with the ended lease. With that VM replaced,
