@@ -134,6 +134,12 @@ ignores a record that corruption has destroyed. In `corruption` seed 599 at `6e6
 record was deleted 25 ms after it was written and its source crashed, so the target could neither
 learn of it nor release it.
 
+`messaging` seed 14 failed `DeletedBytesPurged` at `10e62b1`, and the check was changed, not the system. The `Date` was
+54,921 s ahead for 3 s, and 40 s later the whole fleet paused for 94 minutes. A reply written just after the pause was
+stamped with the wrong date, because a node's window of dates counts running time, so that a pause cannot expire an
+idempotency record. Late erasure after such a `Date` is a stated limit, but the check measured the window in true time.
+It now leaves out pauses of the whole fleet, and subtracts them from the permitted delay.
+
 ## Speed
 
 8,000 mixed seeds took 192 s on 8 threads of a 32-core machine whose load average was 80 to 120. A

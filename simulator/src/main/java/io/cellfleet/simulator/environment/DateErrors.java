@@ -17,7 +17,7 @@ public final class DateErrors {
 
   private static final long MAX_GRADUAL_LEAD_SECONDS = 300;
 
-  /** A node stamps its records with the highest date that it has sampled within this time. */
+  /** A node stamps its records with the highest date that it has sampled in this running time. */
   private static final long STAMP_WINDOW_SECONDS = 180;
 
   private static final class Interval {
@@ -32,7 +32,10 @@ public final class DateErrors {
     }
   }
 
+  private record FleetPause(long startSeconds, long endSeconds) {}
+
   private final List<Interval> intervals = new ArrayList<>(List.of(new Interval(0, 0)));
+  private final List<FleetPause> fleetPauses = new ArrayList<>();
 
   /** Returns the current error of the {@code Date} header. */
   public long getOffsetSeconds() {
@@ -46,6 +49,11 @@ public final class DateErrors {
 
   public void recordProcessStart() {
     intervals.getLast().hasProcessStart = true;
+  }
+
+  /** Records an interval in which no process ran. */
+  public void recordFleetPause(long startSeconds, long endSeconds) {
+    fleetPauses.add(new FleetPause(startSeconds, endSeconds));
   }
 
   /** Returns how early an alarm may be that fires at {@code dateSeconds}. */
@@ -62,7 +70,22 @@ public final class DateErrors {
 
   /** Returns how long bytes written at {@code writeSeconds} may outlast {@code dueSeconds}. */
   public long getMaxPurgeDelaySeconds(long writeSeconds, long dueSeconds) {
-    return findIntervals(writeSeconds - STAMP_WINDOW_SECONDS, dueSeconds)
+    long pausedSeconds = 0;
+    long fromSeconds = writeSeconds - STAMP_WINDOW_SECONDS;
+    for (FleetPause pause : fleetPauses.reversed()) {
+      if (pause.endSeconds() <= writeSeconds
+          && pause.endSeconds() >= fromSeconds - pausedSeconds - RECOVERY_SECONDS) {
+        pausedSeconds += pause.endSeconds() - pause.startSeconds();
+      }
+    }
+    // A date that was sampled before a pause has lost the pause's duration of its lead.
+    return Math.max(
+        getMaxOffsetSeconds(fromSeconds, dueSeconds),
+        getMaxOffsetSeconds(fromSeconds - pausedSeconds, dueSeconds) - pausedSeconds);
+  }
+
+  private long getMaxOffsetSeconds(long fromSeconds, long toSeconds) {
+    return findIntervals(fromSeconds, toSeconds)
         .mapToLong(interval -> interval.offsetSeconds)
         .reduce(0, Math::max);
   }

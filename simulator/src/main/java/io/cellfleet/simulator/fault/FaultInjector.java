@@ -183,6 +183,7 @@ public final class FaultInjector {
     world.queue().runFor(activeNanos);
     clients.stopTraffic();
     operator.cancelDeploy();
+    long pauseDateSeconds = world.getTrueDateSeconds();
     long resumeNanos = world.queue().getNowNanos() + skippedNanos;
     var resumeActions = new ArrayList<Runnable>();
     // The loop also pauses the crashed nodes that restart during the interval.
@@ -195,6 +196,7 @@ public final class FaultInjector {
           .findProcesses(NodeProcess::isRunning)
           .forEach(process -> resumeActions.add(process.getLoop().pause()));
     }
+    world.bucket().getDateErrors().recordFleetPause(pauseDateSeconds, world.getTrueDateSeconds());
     resumeActions.forEach(Runnable::run);
     clients.startTraffic();
     world.queue().runFor(activeNanos);

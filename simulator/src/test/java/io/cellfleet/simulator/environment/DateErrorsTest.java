@@ -35,4 +35,20 @@ class DateErrorsTest {
     errors.setOffset(1010, 0);
     assertThat(errors.getMaxPurgeDelaySeconds(writeSeconds, dueSeconds)).isEqualTo(expectedSeconds);
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1100, 3100, 3220, 3000",
+    "1100, 3100, 3221, 0",
+    "1100, 7100, 7100, 0",
+    "1221, 3221, 3221, 0",
+    "1300, 3300, 1221, 0"
+  })
+  void excludesFleetPauseFromStampWindowAndFromDelay(
+      long pauseSeconds, long resumeSeconds, long writeSeconds, long expectedSeconds) {
+    errors.setOffset(1000, 5000);
+    errors.setOffset(1010, 0);
+    errors.recordFleetPause(pauseSeconds, resumeSeconds);
+    assertThat(errors.getMaxPurgeDelaySeconds(writeSeconds, 9000)).isEqualTo(expectedSeconds);
+  }
 }
