@@ -136,7 +136,7 @@ final class LatencyPlot {
       StepReport step = report.steps().get(index);
       if (step.requests().count() > 0) {
         double x = toX(step.startSeconds());
-        int labelY = TOP - 6 - 15 * (index % 2);
+        int labelY = TOP - 4 - 14 * (index % 3);
         drawRectangle(x - 0.5, x + 0.5, labelY - 10, BOTTOM, "#777777");
         drawText(x + 4, labelY, "start", step.name());
       }
