@@ -62,6 +62,7 @@ they were written after the code.
 | A lease is damaged | The logs of retired log writers are no longer deleted. |
 | The store's date is far ahead for over 170 s | Nodes refuse requests until it is reached or they restart. |
 | A shared log is sealed | Its writer's lease keeps one small entry for it until the node restarts. |
+| A fast node gets twice its capacity | It [serves 41% of that capacity](overload.md), and `OverloadScenarios` fails. |
 | A cold node has half a core and 7,000 connections | The slowest answers take 10.6-11.9 s. |
 | One alarm or message of a cell keeps failing | That cell's other alarms and messages start up to 4 s late. |
 | A node is started without `--app` in a fleet that has one | It takes shards, whose cells get 503 until it is stopped. |

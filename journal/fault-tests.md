@@ -63,6 +63,17 @@ The soak's heap rose from 29 to 35 MB again, and histograms show cell state, not
 2,536 to 3,953 resident cells of 4,512: drains and crashes give it shards, and a deploy every 95 s keeps balancing paused. The heap
 outside the accounted cell state stayed at about 13 MB. Ended leases also grow, up to a bound of 2,048.
 
+## Third round
+
+The scenarios ran on 8-core VMs, except deletion, which ran on the development machine.
+
+| Test | Commit | Result |
+| --- | --- | --- |
+| 66 scenarios | 6e5fa7b | 65 pass, including both memory scenarios. [Overload](overload.md) fails |
+| Soak | 6e5fa7b | Passes narrowly: heap 32.0 MB (limit 32.3), bucket 34.1 MB (35.2); failover 1.55 s |
+| 9 of those scenarios | 10e62b1 | All pass |
+| 39,000, 67,000 and 56,500 simulator seeds | 484ca84 to 6e5fa7b | 1, 4 and 1 fail; each cause is fixed |
+
 ## Mistakes in the tests
 
 - One round of probes measured 1.1 s for a cut from the store: the node commits through the shared log until its lease lapses.
