@@ -49,6 +49,7 @@ date, or lose data in a codec; the rest cost time, memory or availability. "Read
 | **Data loss:** a rollback dropped a new field from a changed list element | Real processes | [`@ElementKey`](new-user-trial.md) |
 | Thousands of closed pooled connections overflowed the client's stack, and a request never completed | Real processes | No recursion |
 | A forward step of the wall clock closed every connection: 776 requests got no answer | Real machines. The scenario had excused it | They get 503, and the excuse is gone |
+| A deleted cell's reply that had been stamped with a future date was never erased | [Independent check of a changed invariant](simulator.md) | A second purge date, from the cell's latest reply |
 | Among 600 nodes, those that missed an announcement kept the rollout gate closed | Real machines | [A suspect counts once](real-machines.md) |
 
 The simulator has no model of CPU, heap or bandwidth, and every bug of those kinds needed real processes. The models found nothing;

@@ -134,11 +134,15 @@ ignores a record that corruption has destroyed. In `corruption` seed 599 at `6e6
 record was deleted 25 ms after it was written and its source crashed, so the target could neither
 learn of it nor release it.
 
-`messaging` seed 14 failed `DeletedBytesPurged` at `10e62b1`, and the check was changed, not the system. The `Date` was
-54,921 s ahead for 3 s, and 40 s later the whole fleet paused for 94 minutes. A reply written just after the pause was
-stamped with the wrong date, because a node's window of dates counts running time, so that a pause cannot expire an
-idempotency record. Late erasure after such a `Date` is a stated limit, but the check measured the window in true time.
-It now leaves out pauses of the whole fleet, and subtracts them from the permitted delay.
+`messaging` seed 14 failed `DeletedBytesPurged` at `10e62b1`. The `Date` was 54,921 s ahead for 3 s, and 40 s later the
+whole fleet paused for 94 minutes. A reply written just after the pause was stamped with the wrong date, because a
+node's window of dates counts running time. The check measured that window in true time. It now leaves out pauses of the
+whole fleet, and subtracts them from the permitted delay. In 301 seeds, that skips 658 more of 74,047 markers.
+
+The first conclusion, that only the check was wrong, was a mistake. A second model rejected it after making the check
+wait out the permitted delay: the reply was never erased. The purge date came from the checkpointing process's clock, so
+after a handoff the merge kept the unexpired reply and cleared the date. A deletion now also schedules a purge for the
+cell's latest reply. The check had hidden this by skipping every delay above 12 minutes.
 
 ## Speed
 

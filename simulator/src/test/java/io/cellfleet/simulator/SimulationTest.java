@@ -39,6 +39,15 @@ class SimulationTest {
   }
 
   @Test
+  void erasesReplyThatWasStampedWithFutureDate() {
+    var focus = Set.of(Choice.ONLY_STORE_DATE, Choice.PURGE_CHECK);
+    assertThat(
+            Simulation.runSeed(251, Mode.MESSAGING, focus, NodeFactory.PRODUCTION, null)
+                .violation())
+        .isEmpty();
+  }
+
+  @Test
   void replaysSeedExactlyWithAndWithoutTraceOutput() {
     var firstLines = new ArrayList<String>();
     var secondLines = new ArrayList<String>();

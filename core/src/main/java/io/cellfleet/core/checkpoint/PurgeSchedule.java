@@ -1,9 +1,11 @@
 package io.cellfleet.core.checkpoint;
 
 import io.cellfleet.core.ownership.Shard;
+import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.state.CellChanges;
 import io.cellfleet.core.state.ExpiryHorizon;
+import io.cellfleet.core.state.IdempotencyRecords;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
@@ -32,10 +34,17 @@ final class PurgeSchedule {
     if (mergesAllLayers) {
       dates.headSet(horizon.getDateSeconds(), true).clear();
     }
-    if (shard.listUncheckpointedChanges(Long.MAX_VALUE).stream()
-        .anyMatch(CellChanges::deletesCell)) {
-      dates.add((horizon.getStampSeconds() / PERIOD_SECONDS + 1) * PERIOD_SECONDS);
+    long stampSeconds = horizon.getStampSeconds();
+    for (CellChange change : shard.listUncheckpointedChanges(Long.MAX_VALUE)) {
+      if (CellChanges.deletesCell(change)) {
+        dates.add(getPeriodEnd(stampSeconds));
+        dates.add(getPeriodEnd(IdempotencyRecords.getLatestDateSeconds(change, stampSeconds)));
+      }
     }
     return record.toBuilder().clearPurgeDatesSeconds().addAllPurgeDatesSeconds(dates).build();
+  }
+
+  private static long getPeriodEnd(long dateSeconds) {
+    return (dateSeconds / PERIOD_SECONDS + 1) * PERIOD_SECONDS;
   }
 }

@@ -1,6 +1,7 @@
 package io.cellfleet.core.state;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellRequest;
@@ -47,13 +48,19 @@ public record CellState(long version, Table data, Table replies, long wakeupDate
    */
   public CellChange createChange(
       CellId cellId, CellRequest command, ExecutionResult.Returned result, long dateSeconds) {
+    ByteString mutations = UnsafeByteOperations.unsafeWrap(SortedRun.encode(result.mutations()));
+    ByteString records =
+        IdempotencyRecords.encodeRecord(command, version + 1, result.body(), dateSeconds);
+    if (SortedRun.containsRangeTombstone(mutations)) {
+      // The purge must wait for every record, even one that was stamped with a date in the future.
+      records = IdempotencyRecords.addLatestRecord(records, replies, dateSeconds);
+    }
     return newChangeBuilder(cellId)
         .setWakeupDateSeconds(computeWakeupAfter(result))
         .setPreviousVersion(version)
         .setVersion(version + 1)
-        .setData(UnsafeByteOperations.unsafeWrap(SortedRun.encode(result.mutations())))
-        .setReplies(
-            IdempotencyRecords.encodeRecord(command, version + 1, result.body(), dateSeconds))
+        .setData(mutations)
+        .setReplies(records)
         .build();
   }
 

@@ -1,8 +1,10 @@
 package io.cellfleet.core.state;
 
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.StoredReply;
 import java.nio.ByteBuffer;
@@ -64,6 +66,27 @@ public final class IdempotencyRecords {
         encodeKey((int) (dateSeconds / EPOCH_SECONDS), hashKey(command.getIdempotencyKey()));
     return UnsafeByteOperations.unsafeWrap(
         SortedRun.encode(Map.of(key, Optional.of(reply.toByteString()))));
+  }
+
+  /** Returns the date of the latest record of {@code change}, or {@code minDateSeconds}. */
+  public static long getLatestDateSeconds(CellChange change, long minDateSeconds) {
+    return findLatestRecord(Table.EMPTY.applyRun(change.getReplies()), minDateSeconds)
+        .map(entry -> (long) entry.getKey().asReadOnlyByteBuffer().getInt() * EPOCH_SECONDS)
+        .orElse(minDateSeconds);
+  }
+
+  /** Adds the latest of {@code records} to {@code run}, if it is later than {@code dateSeconds}. */
+  static ByteString addLatestRecord(ByteString run, Table records, long dateSeconds) {
+    return findLatestRecord(records, dateSeconds)
+        .map(entry -> SortedRun.encode(Map.of(entry.getKey(), Optional.of(entry.getValue()))))
+        .map(record -> run.concat(UnsafeByteOperations.unsafeWrap(record)))
+        .orElse(run);
+  }
+
+  private static Optional<Map.Entry<ByteString, ByteString>> findLatestRecord(
+      Table records, long afterDateSeconds) {
+    return Streams.findLast(
+        Streams.stream(records.scanFrom(getLowestKey(afterDateSeconds + EPOCH_SECONDS))));
   }
 
   /** Returns a lower bound on the keys of the records written at or after {@code dateSeconds}. */

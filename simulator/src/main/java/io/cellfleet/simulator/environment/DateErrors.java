@@ -70,24 +70,24 @@ public final class DateErrors {
 
   /** Returns how long bytes written at {@code writeSeconds} may outlast {@code dueSeconds}. */
   public long getMaxPurgeDelaySeconds(long writeSeconds, long dueSeconds) {
-    long pausedSeconds = 0;
-    long fromSeconds = writeSeconds - STAMP_WINDOW_SECONDS;
-    for (FleetPause pause : fleetPauses.reversed()) {
-      if (pause.endSeconds() <= writeSeconds
-          && pause.endSeconds() >= fromSeconds - pausedSeconds - RECOVERY_SECONDS) {
-        pausedSeconds += pause.endSeconds() - pause.startSeconds();
-      }
-    }
-    // A date that was sampled before a pause has lost the pause's duration of its lead.
-    return Math.max(
-        getMaxOffsetSeconds(fromSeconds, dueSeconds),
-        getMaxOffsetSeconds(fromSeconds - pausedSeconds, dueSeconds) - pausedSeconds);
+    return findIntervals(0, dueSeconds)
+        .mapToLong(interval -> {
+          long pausedSeconds = sumPausedSeconds(interval.endSeconds, writeSeconds);
+          long runningSeconds = writeSeconds - interval.endSeconds - pausedSeconds;
+          // A date that was sampled before a pause has lost the pause's duration of its lead.
+          return runningSeconds <= STAMP_WINDOW_SECONDS + RECOVERY_SECONDS
+              ? interval.offsetSeconds - pausedSeconds
+              : 0;
+        })
+        .reduce(0, Math::max);
   }
 
-  private long getMaxOffsetSeconds(long fromSeconds, long toSeconds) {
-    return findIntervals(fromSeconds, toSeconds)
-        .mapToLong(interval -> interval.offsetSeconds)
-        .reduce(0, Math::max);
+  private long sumPausedSeconds(long fromSeconds, long toSeconds) {
+    return fleetPauses.stream()
+        .mapToLong(pause ->
+            Math.min(pause.endSeconds(), toSeconds) - Math.max(pause.startSeconds(), fromSeconds))
+        .filter(overlapSeconds -> overlapSeconds > 0)
+        .sum();
   }
 
   private Stream<Interval> findIntervals(long fromSeconds, long toSeconds) {

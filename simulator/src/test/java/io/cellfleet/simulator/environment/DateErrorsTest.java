@@ -48,6 +48,7 @@ class DateErrorsTest {
       long pauseSeconds, long resumeSeconds, long writeSeconds, long expectedSeconds) {
     errors.setOffset(1000, 5000);
     errors.setOffset(1010, 0);
+    errors.recordFleetPause(0, 990);
     errors.recordFleetPause(pauseSeconds, resumeSeconds);
     assertThat(errors.getMaxPurgeDelaySeconds(writeSeconds, 9000)).isEqualTo(expectedSeconds);
   }
