@@ -52,6 +52,11 @@ Reading the changes since 25c59c1 in `membership`, `placement`, `witness`, `reco
 from peers lack logs or roll-ups, but every recovery reads the lease from the bucket. A late witness answer releases only requests
 that preceded its check. `LateObjectSweeper` deletes no segment above a log's floor, so it keeps the seals.
 
+## After the erasure fix
+
+A model that had not written the fix repeated the audit once at 3546bc3: 62 checks passed, with no finding in 47,953 attempts.
+That run has no erasure check, so only the simulator has verified the fix itself.
+
 ## Changed tests
 
 Each was compared with its predecessor by reading.

@@ -144,6 +144,10 @@ wait out the permitted delay: the reply was never erased. The purge date came fr
 after a handoff the merge kept the unexpired reply and cleared the date. A deletion now also schedules a purge for the
 cell's latest reply. The check had hidden this by skipping every delay above 12 minutes.
 
+A third model accepted the fix and the check at `3546bc3`. With delays of up to 4,000 s waited out, 151 focused seeds
+pass, and 7 fail without the second purge date. With the usual limit only seed 412 of 417 fails without it, so that seed
+is a regression test, and there is no mutation.
+
 ## Speed
 
 8,000 mixed seeds took 192 s on 8 threads of a 32-core machine whose load average was 80 to 120. A

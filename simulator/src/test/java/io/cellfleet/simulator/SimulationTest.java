@@ -38,11 +38,12 @@ class SimulationTest {
     assertThat(failures).isEmpty();
   }
 
-  @Test
-  void erasesReplyThatWasStampedWithFutureDate() {
+  @ParameterizedTest
+  @CsvSource({"251", "412"})
+  void erasesReplyThatWasStampedWithFutureDate(long seed) {
     var focus = Set.of(Choice.ONLY_STORE_DATE, Choice.PURGE_CHECK);
     assertThat(
-            Simulation.runSeed(251, Mode.MESSAGING, focus, NodeFactory.PRODUCTION, null)
+            Simulation.runSeed(seed, Mode.MESSAGING, focus, NodeFactory.PRODUCTION, null)
                 .violation())
         .isEmpty();
   }
