@@ -74,7 +74,13 @@ import io.cellfleet.core.witness.ReadRevocation;
 import io.cellfleet.core.witness.WitnessSelector;
 import io.cellfleet.core.witness.WitnessService;
 
-/** Constructs and connects the components of one incarnation, from the bucket upwards. */
+/**
+ * Constructs and connects the components of one incarnation, from the bucket upwards.
+ *
+ * <p>Invariant: a component receives only components that are constructed before it, so their
+ * dependencies have no cycle. The compiler checks that as long as all wiring is in the constructor:
+ * a method could read a field that is still null.
+ */
 final class Components {
   private static final int SECRET_BYTES = 32;
 
@@ -231,7 +237,9 @@ final class Components {
     // The request path, from the response back to the router.
     witnessService = new WitnessService(scope, membership);
     witnessSelector = new WitnessSelector(scope, clock, lease, membership, peers);
-    ResponseGate responseGate = createResponseGate();
+    var barrier = new BucketBarrier(scope, leases, lease, counters);
+    var ownershipCheck = new OwnershipCheck(scope, lease, witnessSelector, barrier, counters);
+    var responseGate = new ResponseGate(scope, commitLog, ownershipCheck);
     access =
         new CellAccess(scope, horizon, lease, shards, loader, responseGate, orphans::findRedirect);
     var eventLoop = new EventLoopMonitor(scope);
@@ -305,12 +313,6 @@ final class Components {
     new LateObjectSweeper(bucket, leases, membership).startSweeping(scope);
     new IncarnationSweeper(bucket, leases, layers, ownership, membership, routes)
         .startSweeping(scope);
-  }
-
-  private ResponseGate createResponseGate() {
-    var barrier = new BucketBarrier(scope, leases, lease, counters);
-    var check = new OwnershipCheck(scope, lease, witnessSelector, barrier, counters);
-    return new ResponseGate(scope, commitLog, check);
   }
 
   /** The source announces a handoff, because its target has often just started. */
