@@ -31,10 +31,8 @@ import io.cellfleet.simulator.environment.SeededRandom;
 import io.cellfleet.simulator.environment.World;
 import io.cellfleet.simulator.history.Operation;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -62,9 +60,7 @@ public final class ZombieFault {
   private final String incarnation;
   private final String leaseKey;
   private final long durationNanos;
-
-  /** The peers that do not learn of the fence, so their statuses tell the zombie nothing. */
-  private final Set<String> uninformedIncarnations = new HashSet<>();
+  private final FenceNotificationFaults notifications;
 
   ZombieFault(
       World world,
@@ -90,12 +86,13 @@ public final class ZombieFault {
             TRUNCATION_NANOS,
             random.nextLogUniform(6 * Nanos.SECOND, 30 * Nanos.SECOND));
     messages = new MessageFaults(schedule, durationNanos, 1);
+    notifications = new FenceNotificationFaults(world, messages, zombie, leaseKey);
   }
 
   /** Advances simulated time until most of the fault is over. */
   void runFault() {
     clockFaults.waitUntilFaultIsAllowed();
-    Lease lease = findLease(leaseKey).orElse(null);
+    Lease lease = notifications.findLease(leaseKey).orElse(null);
     if (lease == null || lease.getState() != LeaseState.LIVE || !zombie.isReady()) {
       return;
     }
@@ -128,12 +125,16 @@ public final class ZombieFault {
       slowClock(zombie, random.nextBoolean() ? 0 : 0.1);
     }
     messages.failPeerCalls(zombie, FaultKind.CONNECTION_REFUSAL, "all calls", _ -> true);
-    hideEndedLease(zombie, leaseKey);
+    notifications.hideEndedLease(zombie, leaseKey);
     fleet
         .getStepFaults()
         .waitForStoreRequest(
-            (_, request) -> accessesEndedLease(request, leaseKey), FENCE_TIMEOUT_NANOS)
-        .ifPresent(recoverer -> disruptRecovery(recoverer, witness));
+            (_, request) -> notifications.accessesEndedLease(request, leaseKey),
+            FENCE_TIMEOUT_NANOS)
+        .ifPresent(recoverer -> {
+          disruptRecovery(recoverer, witness);
+          sendRequestsAfterFence();
+        });
     clients.startTraffic();
   }
 
@@ -226,11 +227,11 @@ public final class ZombieFault {
                   Messages.getKey(request).contains(writerIncarnation)
                       && (closing || request instanceof StoreRequest.Create));
     }
-    withholdFence(writer);
+    notifications.withholdFence(writer);
     slowClock(zombie, 0.1);
     if (closing) {
       messages.failPeerCalls(zombie, FaultKind.PEER_DELAY, "statuses", PeerRequest::hasStatus);
-      hideEndedLease(writer, "leases/" + writerIncarnation);
+      notifications.hideEndedLease(writer, "leases/" + writerIncarnation);
       operator.terminateNode(writer, 0, /* restart= */ true);
       clients.sendWriteBurst(zombie, delayNanos, delayNanos);
     } else {
@@ -239,6 +240,7 @@ public final class ZombieFault {
     }
   }
 
+  /** Leaves some peers uninformed, and may pause the recoverer and make one clock wrong. */
   private void disruptRecovery(NodeProcess recoverer, Optional<NodeProcess> witness) {
     var informedPeers = new ArrayList<NodeProcess>();
     for (NodeProcess peer :
@@ -246,7 +248,7 @@ public final class ZombieFault {
       if (witness.equals(Optional.of(peer))
           ? random.drawChoice(Choice.UNINFORMED_WITNESS, 0.7)
           : random.nextBoolean(0.2)) {
-        withholdFence(peer);
+        notifications.withholdFence(peer);
       } else {
         informedPeers.add(peer);
       }
@@ -272,12 +274,11 @@ public final class ZombieFault {
       case DATE_AHEAD -> clockFaults.startDateFault(random.nextLong(4, 15), 2 * Nanos.SECOND);
       default -> {}
     }
-    // Statuses carry the new routes, with which the zombie would forward instead of answering.
-    messages.failPeerCalls(
-        zombie,
-        FaultKind.PEER_LOSS,
-        "statuses",
-        request -> request.hasStatus() && !uninformedIncarnations.contains(request.getReceiver()));
+  }
+
+  /** Sends the requests that the zombie must not answer, while successors take over its cells. */
+  private void sendRequestsAfterFence() {
+    notifications.withholdNewRoutes();
     if (random.nextBoolean()) {
       messages.failStoreRequests(
           zombie,
@@ -293,24 +294,6 @@ public final class ZombieFault {
     world.queue().runFor(durationNanos);
   }
 
-  private void withholdFence(NodeProcess peer) {
-    peer.getIncarnation().ifPresent(uninformedIncarnations::add);
-    hideEndedLease(peer, leaseKey);
-    messages.failPeerCalls(
-        peer,
-        random.nextBoolean(0.3) ? FaultKind.PEER_LOSS : FaultKind.CONNECTION_REFUSAL,
-        "fence notices",
-        request -> request.hasEndedLease() || request.hasFenceLogClient());
-  }
-
-  private void hideEndedLease(NodeProcess process, String key) {
-    messages.failStoreRequests(
-        process,
-        FaultKind.STORE_RESPONSE_LOSS,
-        key + " once it has ended",
-        request -> accessesEndedLease(request, key));
-  }
-
   private void slowClock(NodeProcess process, double rate) {
     FaultKind kind = rate == 0 ? FaultKind.CLOCK_STOP : FaultKind.CLOCK_RATE;
     clockFaults.startClockFault(kind, process.getHost(), 0, rate, durationNanos);
@@ -322,16 +305,6 @@ public final class ZombieFault {
 
   private FaultKind drawStoreLoss() {
     return random.nextBoolean() ? FaultKind.STORE_REQUEST_LOSS : FaultKind.STORE_RESPONSE_LOSS;
-  }
-
-  private boolean accessesEndedLease(StoreRequest request, String key) {
-    return Messages.getKey(request).equals(key)
-        && findLease(key).filter(lease -> lease.getState() != LeaseState.LIVE).isPresent();
-  }
-
-  private Optional<Lease> findLease(String key) {
-    return Optional.ofNullable(world.bucket().getObjects(key).get(key))
-        .map(stored -> Frames.decode(key, stored.body(), Lease.parser()));
   }
 
   private Optional<NodeProcess> findPeer(List<String> incarnations) {
