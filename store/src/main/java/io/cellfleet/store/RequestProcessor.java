@@ -154,14 +154,20 @@ final class RequestProcessor {
     return (long) (transferNanosPerByte * body.readableBytes());
   }
 
+  /**
+   * A shutdown, which cancels timers, also ends the wait, so that the request's buffers are
+   * released.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // The timer's task cannot fail.
   private static CompletableFuture<Boolean> waitUntil(long deadlineNanos, EventLoop eventLoop) {
     CompletableFuture<Boolean> elapsed = new CompletableFuture<>();
     long delayNanos = deadlineNanos - System.nanoTime();
-    if (delayNanos <= 0) {
+    if (delayNanos <= 0 || eventLoop.isShuttingDown()) {
       elapsed.complete(true);
     } else {
-      eventLoop.schedule(() -> elapsed.complete(true), delayNanos, TimeUnit.NANOSECONDS);
+      eventLoop
+          .schedule(() -> {}, delayNanos, TimeUnit.NANOSECONDS)
+          .addListener(_ -> elapsed.complete(true));
     }
     return elapsed;
   }
