@@ -64,12 +64,22 @@ final class ResponseDecoder {
         case StoreRequest.Get _ ->
             new Complete(new StoreResult.Found(response.body(), getEtag(response)));
         case StoreRequest.GetRange range -> new Complete(decodeRange(range, response));
+        // S3 can report an error in the body after it has sent status 200.
         case StoreRequest.Create _, StoreRequest.Replace _ ->
-            new Complete(new StoreResult.Stored(getEtag(response)));
-        case StoreRequest.ListKeys list ->
-            decodeListing(list, parseXml(response, "/ListBucketResult/IsTruncated"));
-        case StoreRequest.Delete _ ->
-            new Complete(decodeDeletion(parseXml(response, "/DeleteResult")));
+            new Complete(
+                !response.body().isEmpty() && isError(new XmlDocument(response.body()))
+                    ? decodeError(request, response)
+                    : new StoreResult.Stored(getEtag(response)));
+        case StoreRequest.ListKeys list -> {
+          var xml = new XmlDocument(response.body());
+          yield isError(xml)
+              ? new Complete(decodeError(request, response))
+              : decodeListing(list, xml);
+        }
+        case StoreRequest.Delete _ -> {
+          var xml = new XmlDocument(response.body());
+          yield new Complete(isError(xml) ? decodeError(request, response) : decodeDeletion(xml));
+        }
       };
     } catch (XMLStreamException | ProtocolException | IllegalArgumentException e) {
       return new Complete(
@@ -89,6 +99,7 @@ final class ResponseDecoder {
 
   private Outcome decodeListing(StoreRequest.ListKeys list, XmlDocument xml)
       throws ProtocolException {
+    requireElement(xml, "/ListBucketResult/IsTruncated");
     boolean urlEncoded = xml.getText("/ListBucketResult/EncodingType").equals("url");
     List<String> keys = new ArrayList<>();
     for (String text : xml.getTexts("/ListBucketResult/Contents/Key")) {
@@ -110,21 +121,31 @@ final class ResponseDecoder {
     return new Complete(new StoreResult.Listed(keys, truncated));
   }
 
-  private static StoreResult decodeDeletion(XmlDocument xml) {
+  private static StoreResult decodeDeletion(XmlDocument xml) throws ProtocolException {
+    requireElement(xml, "/DeleteResult");
     int failedCount = xml.getTexts("/DeleteResult/Error").size();
-    return failedCount == 0
-        ? new StoreResult.Deleted()
-        : new StoreResult.Indeterminate(
-            "Batch delete failed for %d keys; key=%s has code=%s"
-                .formatted(
-                    failedCount,
-                    xml.getText("/DeleteResult/Error/Key"),
-                    xml.getText("/DeleteResult/Error/Code")));
+    if (failedCount == 0) {
+      return new StoreResult.Deleted();
+    }
+    List<String> codes = xml.getTexts("/DeleteResult/Error/Code");
+    if (codes.stream().anyMatch(THROTTLING_CODE.asMatchPredicate())) {
+      return new StoreResult.Throttled();
+    }
+    String reason =
+        "Batch delete failed for %d keys; key=%s has code=%s"
+            .formatted(
+                failedCount,
+                xml.getText("/DeleteResult/Error/Key"),
+                xml.getText("/DeleteResult/Error/Code"));
+    return codes.contains("AccessDenied")
+        ? new StoreResult.Refused(reason)
+        : new StoreResult.Indeterminate(reason);
   }
 
   private static StoreResult decodeError(StoreRequest request, S3Response response) {
     int status = response.status();
-    if (status == 412) {
+    if (status == 412
+        && (request instanceof StoreRequest.Create || request instanceof StoreRequest.Replace)) {
       return new StoreResult.PreconditionFailed();
     }
     if (status == 416 && request instanceof StoreRequest.GetRange) {
@@ -154,6 +175,7 @@ final class ResponseDecoder {
       reason += " (set AWS_REGION=" + bucketRegion + ")";
     }
     return (status >= 500 && status != 501)
+            || status == 200
             || status == 408
             || status == 409
             || TRANSIENT_CODES.contains(code)
@@ -161,13 +183,14 @@ final class ResponseDecoder {
         : new StoreResult.Refused(reason);
   }
 
-  private static XmlDocument parseXml(S3Response response, String requiredPath)
-      throws XMLStreamException, ProtocolException {
-    XmlDocument xml = new XmlDocument(response.body());
-    if (!xml.hasElement(requiredPath)) {
-      throw new ProtocolException("element " + requiredPath + " is missing");
+  private static boolean isError(XmlDocument xml) {
+    return xml.hasElement("/Error/Code");
+  }
+
+  private static void requireElement(XmlDocument xml, String path) throws ProtocolException {
+    if (!xml.hasElement(path)) {
+      throw new ProtocolException("element " + path + " is missing");
     }
-    return xml;
   }
 
   private static String getEtag(S3Response response) throws ProtocolException {

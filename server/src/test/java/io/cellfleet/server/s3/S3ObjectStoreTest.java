@@ -92,6 +92,42 @@ final class S3ObjectStoreTest {
     assertIndeterminate(client.sendRequest(new StoreRequest.ListKeys("", "")), "Malformed");
   }
 
+  @ParameterizedTest
+  @CsvSource({"SlowDown,Throttled", "InternalError,Indeterminate"})
+  void classifiesErrorDocumentWithStatus200(String code, String expectedResult) {
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.getResponseHeaders().add("ETag", "etag");
+          sendResponse(exchange, 200, "<Error><Code>" + code + "</Code></Error>");
+        });
+
+    assertThat(
+            List.of(
+                CREATE, new StoreRequest.Delete(List.of("a")), new StoreRequest.ListKeys("", "")))
+        .extracting(request -> client.sendRequest(request).getClass().getSimpleName())
+        .containsOnly(expectedResult);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SlowDown,Throttled", "AccessDenied,Refused", "InternalError,Indeterminate"})
+  void classifiesFailedKeyOfBatchDelete(String code, String expectedResult) {
+    respondWith(
+        200, "<DeleteResult><Error><Key>a</Key><Code>" + code + "</Code></Error></DeleteResult>");
+
+    StoreResult result = client.sendRequest(new StoreRequest.Delete(List.of("a", "b")));
+
+    assertThat(result.getClass().getSimpleName()).isEqualTo(expectedResult);
+  }
+
+  @Test
+  void reportsStatus412OfUnconditionalRequestAsRefusal() {
+    respondWith(412, "text");
+
+    assertThat(client.sendRequest(new StoreRequest.Get("key")))
+        .isInstanceOf(StoreResult.Refused.class);
+  }
+
   @Test
   void reportsTruncatedListingWithoutKeys() {
     respondWith(200, "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>");
