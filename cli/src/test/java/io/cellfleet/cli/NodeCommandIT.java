@@ -41,6 +41,7 @@ class NodeCommandIT {
   @AutoClose private LocalStore store;
   private DevPorts ports;
   private Process node;
+  private Path logFile;
 
   @AfterEach
   void killNode() {
@@ -106,6 +107,26 @@ class NodeCommandIT {
     assertThat(waitForExit(1)).contains("exiting after an OutOfMemoryError");
   }
 
+  @Test
+  void refusesNodeWithoutApplicationEvenIfFleetHasExampleTypeNames() throws Exception {
+    Path launcher = Path.of(System.getProperty("cellfleet.launcher"));
+    startNode(
+        "--warm-up=0",
+        "--app=" + launcher.resolveSibling("../examples/target/cellfleet-examples.jar"));
+    Process firstNode = node;
+    try {
+      waitUntil(() -> fetchAdminRoute("/readyz").statusCode() == 200);
+
+      launchNode("n2", "--warm-up=0");
+
+      assertThat(waitForExit(1))
+          .contains(
+              "node n1 has the cell types [calendar, cart, inventory], and this node has no application");
+    } finally {
+      firstNode.destroyForcibly().onExit().join();
+    }
+  }
+
   private void startAllocatingNode() throws IOException {
     startNode(
         "--warm-up=0",
@@ -115,10 +136,15 @@ class NodeCommandIT {
 
   private void startNode(String... extraArguments) throws IOException {
     store = LocalStore.start(LocalStoreConfig.createDefault());
+    launchNode("n1", extraArguments);
+  }
+
+  private void launchNode(String nodeId, String... extraArguments) throws IOException {
+    logFile = directory.resolve(nodeId + ".log");
     ports = TestProcesses.findFreePorts(1);
     var builder =
         TestProcesses.buildNodeCommand(
-            "n1",
+            nodeId,
             ports,
             0,
             "--bucket=s3://cellfleet",
@@ -127,17 +153,13 @@ class NodeCommandIT {
             "--shutdown-delay=0");
     builder.command().addAll(List.of(extraArguments));
     builder.environment().put("JAVA_OPTS", "-Xmx128m");
-    node =
-        builder
-            .redirectErrorStream(true)
-            .redirectOutput(directory.resolve("node.log").toFile())
-            .start();
+    node = builder.redirectErrorStream(true).redirectOutput(logFile.toFile()).start();
   }
 
   /** Returns the node's output. */
   private String waitForExit(int expectedExitCode) throws IOException {
     waitUntil(() -> !node.isAlive());
-    String output = Files.readString(directory.resolve("node.log"));
+    String output = Files.readString(logFile);
     assertThat(node.exitValue()).as(output).isEqualTo(expectedExitCode);
     return output;
   }

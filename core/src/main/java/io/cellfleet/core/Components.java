@@ -343,6 +343,7 @@ final class Components {
         .setPort(config.peerPort())
         .setSecret(ByteString.copyFrom(secret))
         .setAppVersion(config.appVersion())
+        .addAllCellTypes(config.cellTypes())
         .setMachineId(config.machineId())
         .setZone(config.zone())
         .setCellUrl(config.cellUrl())

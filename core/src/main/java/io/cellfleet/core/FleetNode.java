@@ -12,6 +12,7 @@ import io.cellfleet.core.bucket.StoreClock;
 import io.cellfleet.core.cell.CellErrors;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.lease.LeaseStore;
+import io.cellfleet.core.membership.ApplicationCheck;
 import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
@@ -67,12 +68,16 @@ public final class FleetNode implements Node {
   @Override
   public CompletableFuture<Void> start() {
     var bucket = new Bucket(scope, environment.store(), clock, counters);
+    var leases = new LeaseStore(scope, bucket);
+    CompletableFuture<Void> compatible =
+        new ApplicationCheck(scope, leases, config.cellTypes()).checkFleet();
     // The root is created before any lease, so a missing root beside a lease is damage, not a new
     // fleet.
-    CompletableFuture<Boolean> initialized = new LeaseStore(scope, bucket).containsAnyLease();
+    CompletableFuture<Boolean> initialized = leases.containsAnyLease();
     return new BucketProbe(bucket, scope.generateId())
         .checkBucket()
         .thenAccept(probeKey -> scope.spawn(bucket.deleteKeys(List.of(probeKey))))
+        .thenCompose(_ -> compatible)
         .thenCompose(_ -> initialized)
         .thenCompose(exists ->
             exists ? completedFuture(null) : new OwnershipStore(scope, bucket).createRoot())

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 public interface Node {
   /**
    * Checks the bucket and joins the fleet. Completes when the lease is live; fails, with a message
-   * for the operator, if the bucket is unusable.
+   * for the operator, if the bucket is unusable or the fleet runs an unrelated application.
    */
   CompletableFuture<Void> start();
 

@@ -54,6 +54,7 @@ public class PeerRequestFuzzTest {
           /* cellUrl= */ "",
           "",
           "v1",
+          /* cellTypes= */ List.of(),
           "",
           64 << 20,
           Duration.ofMillis(4),

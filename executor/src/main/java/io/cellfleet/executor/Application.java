@@ -57,6 +57,10 @@ public final class Application {
     return new Application(types);
   }
 
+  public List<String> listTypeNames() {
+    return List.copyOf(types.keySet());
+  }
+
   /** Returns the commands and queries, ordered by type and then by name. */
   public List<CellMethod> listClientMethods() {
     return types.values().stream()

@@ -136,6 +136,7 @@ public final class Fleet {
             /* cellUrl= */ "",
             host.name(),
             getAppVersion(),
+            /* cellTypes= */ List.of(),
             "zone",
             scenario.memoryLimitBytes(),
             scenario.commitInterval(),

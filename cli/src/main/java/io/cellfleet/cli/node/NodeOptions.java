@@ -145,6 +145,7 @@ final class NodeOptions extends OptionGroup {
                 ports.formatCellUrl(cellHost),
                 machine,
                 version,
+                applicationJars.isEmpty() ? List.of() : application.listTypeNames(),
                 zone,
                 memoryLimit,
                 commitInterval,

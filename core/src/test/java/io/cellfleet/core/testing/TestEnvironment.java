@@ -4,10 +4,13 @@ import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.StoreClock;
+import io.cellfleet.core.config.NodeConfig;
+import io.cellfleet.core.config.Tuning;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerResult;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +41,22 @@ public final class TestEnvironment {
             (request, _) -> loop.compute(() -> storeArgument(request)),
             invariantViolations::add);
     scope = new TaskScope(services, invariantViolations::add);
+  }
+
+  public static NodeConfig createConfig(String... cellTypes) {
+    return new NodeConfig(
+        "node",
+        "localhost",
+        1,
+        "",
+        "",
+        "v1",
+        List.of(cellTypes),
+        "",
+        1L << 30,
+        Duration.ofMillis(2),
+        false,
+        Tuning.DEFAULT);
   }
 
   /** The only cell method: it stores its argument and returns it. */

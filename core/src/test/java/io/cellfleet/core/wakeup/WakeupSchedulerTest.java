@@ -20,6 +20,7 @@ import io.cellfleet.core.state.Outbox;
 import io.cellfleet.core.state.Transaction;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WakeupSchedulerTest {
@@ -37,6 +38,7 @@ class WakeupSchedulerTest {
                 "",
                 "",
                 "v1",
+                List.of(),
                 "",
                 1L << 30,
                 Duration.ofMillis(2),

@@ -19,6 +19,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -115,6 +116,7 @@ final class TemporaryFleet implements AutoCloseable {
                     ports.formatCellUrl(host),
                     /* machineId= */ nodeId,
                     /* appVersion= */ nodeId,
+                    /* cellTypes= */ List.of(),
                     /* zone= */ "warm-up",
                     /* memoryLimitBytes= */ 32 << 20,
                     /* commitInterval= */ Duration.ofMillis(4),

@@ -11,6 +11,7 @@ import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.http.BearerToken;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 
 /** Settings for servers on free loopback ports. */
 public final class TestConfigs {
@@ -31,6 +32,7 @@ public final class TestConfigs {
         ports.formatCellUrl("127.0.0.1"),
         /* machineId= */ "",
         appVersion,
+        /* cellTypes= */ List.of(),
         /* zone= */ "a",
         /* memoryLimitBytes= */ 64 << 20,
         /* commitInterval= */ Duration.ofMillis(4),

@@ -162,6 +162,7 @@ final class MeteredFleet {
             /* cellUrl= */ "",
             name,
             "v" + releaseNumber,
+            /* cellTypes= */ List.of(),
             "zone",
             /* memoryLimitBytes= */ 1L << 30,
             Duration.ofMillis(2),

@@ -1,0 +1,79 @@
+package io.cellfleet.core.membership;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import io.cellfleet.core.async.Futures;
+import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.bucket.CorruptObjectException;
+import io.cellfleet.core.bucket.Priority;
+import io.cellfleet.core.lease.LeaseKeeper;
+import io.cellfleet.core.lease.LeaseStore;
+import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LeaseState;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Refuses to start a node that shares no cell type with the running fleet, because it would take
+ * shards whose cells it cannot serve. It only reads, so a refused node does not affect the fleet.
+ *
+ * @param cellTypes the starting node's cell types
+ */
+public record ApplicationCheck(TaskScope scope, LeaseStore leases, List<String> cellTypes) {
+  /** Incarnation ids are random, so the first ones of a listing are a sample of the fleet. */
+  private static final int MAX_LEASE_COUNT = 8;
+
+  /** Fails with {@link IllegalStateException} if the node must not join. */
+  public CompletableFuture<Void> checkFleet() {
+    return leases
+        .listIncarnations(Priority.OWNERSHIP)
+        .thenCompose(
+            listed -> readApplicationLeases(listed.stream().limit(MAX_LEASE_COUNT).toList()))
+        .thenCompose(sample ->
+            sample.isEmpty() || sample.stream().anyMatch(this::sharesCellType)
+                ? completedFuture(null)
+                : failIfRenewed(sample));
+  }
+
+  /** The leases of a fleet that has crashed are live too, until a new node fences them. */
+  private CompletableFuture<Void> failIfRenewed(List<Lease> sample) {
+    return scope
+        .sleep(LeaseKeeper.TTL)
+        .thenCompose(_ -> readApplicationLeases(Lists.transform(sample, Lease::getIncarnation)))
+        .thenAccept(current -> {
+          for (Lease lease : current) {
+            if (!sample.contains(lease)) {
+              throw new IllegalStateException(
+                  "Cannot join the fleet: its node %s has the cell types %s, and this node has %s; set --app to JARs with at least one of the fleet's types"
+                      .formatted(
+                          lease.getNodeId(),
+                          lease.getCellTypesList(),
+                          cellTypes.isEmpty() ? "no application" : cellTypes));
+            }
+          }
+        });
+  }
+
+  /** Omits the leases that are damaged, have ended or name no cell type. */
+  private CompletableFuture<List<Lease>> readApplicationLeases(List<String> incarnations) {
+    return Futures.flatMapAll(
+            incarnations,
+            incarnation ->
+                CorruptObjectException.recoverWith(
+                    leases
+                        .readLease(incarnation, Priority.OWNERSHIP)
+                        .thenApply(lease -> List.of(lease.value())),
+                    _ -> completedFuture(List.of())))
+        .thenApply(readable ->
+            readable.stream()
+                .filter(
+                    lease -> lease.getState() == LeaseState.LIVE && lease.getCellTypesCount() > 0)
+                .toList());
+  }
+
+  private boolean sharesCellType(Lease lease) {
+    return !Collections.disjoint(lease.getCellTypesList(), cellTypes);
+  }
+}
