@@ -16,7 +16,6 @@ import io.cellfleet.core.proto.Delivery;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.routing.Router;
-import io.cellfleet.core.state.Alarms;
 import io.cellfleet.core.state.CellClock;
 import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
@@ -24,18 +23,14 @@ import io.cellfleet.core.state.Inbox;
 import io.cellfleet.core.state.Outbox;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * One wakeup of a cell: reads its confirmed state, and routes a command for each due alarm and each
- * outbox entry, as a client would. It keeps nothing between wakeups, so any later owner simply
+ * outbox entry, as a client would. Its progress is in the cell's state, so any later owner simply
  * starts over.
  */
 public final class WakeupRunner {
-  private static final int MAX_ALARMS = 1_024;
-  private static final int MAX_MESSAGES_PER_RECEIVER = 1_024;
-
   /** Bounds the commands in flight for all cells. Each counts as its argument plus an overhead. */
   private static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
 
@@ -50,17 +45,6 @@ public final class WakeupRunner {
               "cell_unreadable",
               "The cell's state cannot be read at the moment")
           .getError();
-
-  /**
-   * Whether any command of a wakeup succeeded, and the first error.
-   *
-   * @param nextAlarm where a retry starts, so that alarms that keep failing do not hide later ones
-   */
-  record Outcome(boolean progressed, Optional<CellError> failure, Alarm nextAlarm) {
-    boolean hasMoreAlarms() {
-      return nextAlarm.getDateSeconds() > 0;
-    }
-  }
 
   /** Routes a command under one wakeup's deadline and concurrency limit. */
   private interface CommandSender {
@@ -80,17 +64,21 @@ public final class WakeupRunner {
     this.counters = counters;
   }
 
-  CompletableFuture<Outcome> wakeCell(CellId cell, long generation, Alarm firstAlarm) {
+  /** Returns the errors that require a backoff. */
+  CompletableFuture<List<CellError>> wakeCell(CellId cell, long generation, WakeupRound round) {
     // The deadline precedes the read; Inbox says why.
     long deadline = router.computeDeadline();
     var cellLimiter = new ConcurrencyLimiter(MAX_COMMANDS_PER_CELL);
     CommandSender sender = command -> cellLimiter.submit(1, () -> routeCommand(command, deadline));
     return access
         .readConfirmedState(cell, generation, deadline)
-        .thenCompose(state ->
-            state.isEmpty()
-                ? completedFuture(new Outcome(false, Optional.of(UNREADABLE), firstAlarm))
-                : sendDueCommands(cell, state.get(), firstAlarm, sender));
+        .thenCompose(state -> {
+          if (state.isEmpty()) {
+            round.recordFailedRead();
+            return completedFuture(List.of(UNREADABLE));
+          }
+          return sendDueCommands(cell, state.get(), round, sender);
+        });
   }
 
   private CompletableFuture<CellResponse> routeCommand(CellRequest.Builder command, long deadline) {
@@ -99,59 +87,66 @@ public final class WakeupRunner {
         () -> router.routeRequest(command.build(), deadline));
   }
 
-  private CompletableFuture<Outcome> sendDueCommands(
-      CellId cell, CellState state, Alarm firstAlarm, CommandSender sender) {
-    List<Alarm> alarms =
-        Alarms.listDueAlarms(state.data(), clock.getDateSeconds(), firstAlarm, MAX_ALARMS);
-    Alarm nextAlarm = alarms.size() == MAX_ALARMS ? alarms.getLast() : Alarm.getDefaultInstance();
+  private CompletableFuture<List<CellError>> sendDueCommands(
+      CellId cell, CellState state, WakeupRound round, CommandSender sender) {
+    long dateSeconds = clock.getDateSeconds();
+    round.recordRead(state, dateSeconds);
+    CompletableFuture<List<CellResponse>> alarms =
+        Futures.mapAll(
+            round.selectAlarms(state, dateSeconds), alarm -> fireAlarm(cell, alarm, round, sender));
     return Futures.flatMapAll(
-            List.of(fireAlarms(cell, alarms, sender), advanceOutbox(cell, state, sender)),
-            part -> part)
-        .thenApply(responses -> summarizeResponses(responses, nextAlarm));
+            List.of(alarms, advanceOutbox(cell, state, round, sender)), part -> part)
+        .thenApply(responses ->
+            responses.stream().filter(CellResponse::hasError).map(CellResponse::getError).toList());
   }
 
-  private CompletableFuture<List<CellResponse>> fireAlarms(
-      CellId cell, List<Alarm> alarms, CommandSender sender) {
-    return Futures.mapAll(
-        alarms,
-        alarm ->
-            runOnSuccess(
-                sender.sendCommand(
-                    buildCommand(cell.type(), cell.id())
-                        .setAlarmName(alarm.getName())
-                        .setMethod(alarm.getMethod())
-                        .setArgument(alarm.getArgument())),
-                () -> counters.increment(Counters.Event.ALARMS_FIRED)));
+  private CompletableFuture<CellResponse> fireAlarm(
+      CellId cell, Alarm alarm, WakeupRound round, CommandSender sender) {
+    return sender
+        .sendCommand(
+            buildCommand(cell.type(), cell.id())
+                .setAlarmName(alarm.getName())
+                .setMethod(alarm.getMethod())
+                .setArgument(alarm.getArgument()))
+        .thenApply(response -> {
+          if (response.hasError()) {
+            round.recordFailedAlarm(alarm);
+          } else {
+            counters.increment(Counters.Event.ALARMS_FIRED);
+          }
+          return response;
+        });
   }
 
   /**
    * Takes the next step of the first entries for every receiver, and commits which of them
-   * succeeded.
+   * succeeded. Returns the responses of that commit and of the queues that made no progress.
    */
   private CompletableFuture<List<CellResponse>> advanceOutbox(
-      CellId cell, CellState state, CommandSender sender) {
+      CellId cell, CellState state, WakeupRound round, CommandSender sender) {
     Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder();
-    List<CompletableFuture<CellResponse>> steps = new ArrayList<>();
-    List<OutboxEntry> queue = Outbox.readNextQueue(state.data(), 0, MAX_MESSAGES_PER_RECEIVER);
-    while (!queue.isEmpty()) {
-      steps.addAll(advanceQueue(cell, queue, sender, acknowledgement));
-      queue =
-          Outbox.readNextQueue(
-              state.data(),
-              Outbox.getReceiverHash(queue.getFirst()) + 1,
-              MAX_MESSAGES_PER_RECEIVER);
-    }
-    return Futures.mapAll(steps, step -> step)
-        .thenCompose(responses ->
-            responses.stream().noneMatch(CellResponse::hasReply)
-                ? completedFuture(responses)
-                : commitAcknowledgement(cell, acknowledgement).thenApply(List::of));
+    List<CellResponse> results = new ArrayList<>();
+    return Futures.runAll(
+            round.selectQueues(state),
+            queue ->
+                advanceQueue(cell, queue, sender, acknowledgement)
+                    .thenAccept(responses -> {
+                      if (responses.stream().noneMatch(CellResponse::hasReply)) {
+                        round.recordFailedQueue(queue);
+                        results.addAll(responses);
+                      }
+                    }))
+        .thenCompose(_ ->
+            acknowledgement.getDeliveredKeysCount() + acknowledgement.getReleasedKeysCount() == 0
+                ? completedFuture(null)
+                : commitAcknowledgement(cell, acknowledgement).thenAccept(results::add))
+        .thenApply(_ -> results);
   }
 
   /**
    * Sends a command per entry of one receiver, and adds each success to {@code acknowledgement}.
    */
-  private List<CompletableFuture<CellResponse>> advanceQueue(
+  private CompletableFuture<List<CellResponse>> advanceQueue(
       CellId cell,
       List<OutboxEntry> queue,
       CommandSender sender,
@@ -182,7 +177,7 @@ public final class WakeupRunner {
         previousKey = command.getIdempotencyKey();
       }
     }
-    return steps;
+    return Futures.mapAll(steps, step -> step);
   }
 
   private CompletableFuture<CellResponse> commitAcknowledgement(
@@ -203,12 +198,5 @@ public final class WakeupRunner {
       }
       return response;
     });
-  }
-
-  private static Outcome summarizeResponses(List<CellResponse> responses, Alarm nextAlarm) {
-    return new Outcome(
-        responses.stream().anyMatch(CellResponse::hasReply),
-        responses.stream().filter(CellResponse::hasError).map(CellResponse::getError).findFirst(),
-        nextAlarm);
   }
 }

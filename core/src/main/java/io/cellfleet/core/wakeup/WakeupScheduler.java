@@ -1,19 +1,23 @@
 package io.cellfleet.core.wakeup;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.ownership.OwnedShards;
+import io.cellfleet.core.ownership.ResidentCell;
 import io.cellfleet.core.ownership.Shard;
-import io.cellfleet.core.proto.Alarm;
+import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.state.CellClock;
 import io.cellfleet.core.state.CellId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -21,8 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts one wakeup at a time for each owned cell that is due, and backs off from a cell that makes
- * no progress.
+ * Starts one wakeup at a time for each owned cell that is due, and retries what fails with backoff.
+ * During a backoff, a cell is woken only for new work.
  */
 public final class WakeupScheduler {
   private static final Logger logger = LoggerFactory.getLogger(WakeupScheduler.class);
@@ -34,6 +38,9 @@ public final class WakeupScheduler {
   /** Fewer consecutive failures are normal during a failover. */
   private static final int LOGGED_FAILURE_COUNT = 4;
 
+  /** A round that ends at {@code retryNanos}, the last of {@code failureCount} that failed. */
+  private record Backoff(WakeupRound round, int failureCount, long retryNanos) {}
+
   private final TaskScope scope;
   private final CellClock clock;
   private final OwnedShards shards;
@@ -43,6 +50,9 @@ public final class WakeupScheduler {
 
   /** The cells whose wakeup is running or backing off. */
   private final Set<CellId> activeCells = new HashSet<>();
+
+  /** The active cells whose wakeup is not running. */
+  private final Map<CellId, Backoff> backoffs = new LinkedHashMap<>();
 
   private int runningCount;
 
@@ -70,6 +80,7 @@ public final class WakeupScheduler {
     if (!enabled.getAsBoolean()) {
       return;
     }
+    List.copyOf(backoffs.keySet()).forEach(cell -> checkBackoff(cell, dateSeconds));
     List<Shard> dueShards = new ArrayList<>(shards.listShards());
     dueShards.removeIf(shard -> !shard.getCache().getWakeups().hasDueCell(dateSeconds));
     Collections.shuffle(dueShards, scope.getRandom());
@@ -84,8 +95,7 @@ public final class WakeupScheduler {
           .forEach(cell -> {
             activeCells.add(cell);
             runningCount++;
-            scope.spawn(
-                wakeCell(cell, 0, Alarm.getDefaultInstance()).thenRun(() -> runningCount--));
+            scope.spawn(startRound(cell, new WakeupRound(), 0).thenRun(() -> runningCount--));
           });
     }
   }
@@ -93,16 +103,26 @@ public final class WakeupScheduler {
   /**
    * Retries do not count as running, so cells whose handlers keep failing cannot starve the others.
    */
-  private CompletableFuture<Void> wakeCell(CellId cell, int failureCount, Alarm firstAlarm) {
-    Shard shard = shards.findShard(cell.hash());
-    if (shard == null || !enabled.getAsBoolean()) {
-      activeCells.remove(cell);
-      return completedFuture(null);
+  private void checkBackoff(CellId cell, long dateSeconds) {
+    Backoff backoff = requireNonNull(backoffs.get(cell));
+    if (scope.readNanos() - backoff.retryNanos() >= 0) {
+      scope.spawn(startRound(cell, backoff.round().createNextRound(), backoff.failureCount()));
+    } else if (backoff.round().hasNewWork(getResidentVersion(cell), dateSeconds)) {
+      scope.spawn(wakeCell(cell, backoff.round()).thenRun(() -> backoffs.put(cell, backoff)));
     }
-    return runner
-        .wakeCell(cell, shard.getGeneration(), firstAlarm)
-        .thenAccept(outcome -> {
-          if (outcome.failure().isEmpty() || (outcome.progressed() && !outcome.hasMoreAlarms())) {
+  }
+
+  /** Returns 0 if the cell is not resident. */
+  private long getResidentVersion(CellId cell) {
+    Shard shard = shards.findShard(cell.hash());
+    ResidentCell resident = shard == null ? null : shard.getCache().findCell(cell);
+    return resident == null ? 0 : resident.getAppliedState().version();
+  }
+
+  private CompletableFuture<Void> startRound(CellId cell, WakeupRound round, int failureCount) {
+    return wakeCell(cell, round)
+        .thenAccept(errors -> {
+          if (errors.isEmpty()) {
             activeCells.remove(cell);
             return;
           }
@@ -112,16 +132,25 @@ public final class WakeupScheduler {
                 .atWarn()
                 .addKeyValue("event", "wakeup_failure")
                 .addKeyValue("cell_id", cell.id())
-                .addKeyValue("reason", outcome.failure().get().getCode())
+                .addKeyValue("reason", errors.getFirst().getCode())
                 .log(
                     "Retrying an alarm or message of a cell of type {}: {}",
                     cell.type(),
-                    outcome.failure().get().getDetail());
+                    errors.getFirst().getDetail());
           }
-          scope.schedule(
+          Duration delay =
               scope.addJitter(
-                  MIN_BACKOFF.multipliedBy(1L << Math.min(failureCount, MAX_BACKOFF_DOUBLINGS))),
-              () -> scope.spawn(wakeCell(cell, failureCount + 1, outcome.nextAlarm())));
+                  MIN_BACKOFF.multipliedBy(1L << Math.min(failureCount, MAX_BACKOFF_DOUBLINGS)));
+          backoffs.put(
+              cell, new Backoff(round, failureCount + 1, scope.readNanos() + delay.toNanos()));
         });
+  }
+
+  private CompletableFuture<List<CellError>> wakeCell(CellId cell, WakeupRound round) {
+    backoffs.remove(cell);
+    Shard shard = shards.findShard(cell.hash());
+    return shard == null
+        ? completedFuture(List.of())
+        : runner.wakeCell(cell, shard.getGeneration(), round);
   }
 }

@@ -1,11 +1,12 @@
 package io.cellfleet.core.wakeup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.FleetNode;
-import io.cellfleet.core.config.NodeConfig;
-import io.cellfleet.core.config.Tuning;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
@@ -20,30 +21,25 @@ import io.cellfleet.core.state.Outbox;
 import io.cellfleet.core.state.Transaction;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
-import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WakeupSchedulerTest {
-  private final TestEnvironment environment = new TestEnvironment(1);
+  private static final Duration MAX_BACKOFF = Duration.ofSeconds(4);
 
-  @Test
-  void firesAlarmBehindFullPageOfFailingAlarmsWhileMessagesFlow() {
+  private final TestEnvironment environment = new TestEnvironment(1);
+  private final Multiset<String> calledMethods = HashMultiset.create();
+  private FleetNode node;
+
+  @BeforeEach
+  void startNode() {
     NodeEnvironment services = environment.services;
-    var node =
+    node =
         new FleetNode(
-            new NodeConfig(
-                "node",
-                "localhost",
-                1,
-                "",
-                "",
-                "v1",
-                List.of(),
-                "",
-                1L << 30,
-                Duration.ofMillis(2),
-                false,
-                Tuning.DEFAULT),
+            TestEnvironment.createConfig(),
             new NodeEnvironment(
                 services.clock(),
                 services.scheduler(),
@@ -54,44 +50,104 @@ class WakeupSchedulerTest {
                         .send(request, pool, timeout)
                         .thenApply(response ->
                             new StoreResponse(
-                                response.result(), 1_800_000_000L + response.dateSeconds())),
+                                response.result(),
+                                1_800_000_000L
+                                    + Duration.ofNanos(environment.loop.readNanos()).toSeconds())),
                 services.transport(),
                 (request, state) -> environment.loop.compute(() -> runMethod(request, state)),
                 services.invariantViolationHandler()));
-    var _ =
-        node.start()
-            .thenCompose(_ ->
-                node.handleClientRequest(
-                    CellRequest.newBuilder()
-                        .setType("type")
-                        .setId("id")
-                        .setMethod("setAlarms")
-                        .setCommand(true)
-                        .build()));
-    environment.loop.runFor(Duration.ofSeconds(20));
+    environment.scope.spawn(node.start());
+    environment.loop.runFor(Duration.ofSeconds(5));
+  }
 
-    assertThat(node.getReport().counters()).containsEntry("alarms_fired", 1L);
-    assertThat(node.getReport().counters().get("messages_delivered")).isGreaterThan(1);
+  @AfterEach
+  void checkInvariants() {
     assertThat(environment.invariantViolations).isEmpty();
   }
 
-  /** Every method that succeeds sends the cell a further message. */
-  private static ExecutionResult runMethod(CellRequest request, StateSnapshot state) {
-    if (request.getMethod().equals("fail")) {
-      return new ExecutionResult.Failed(
-          CellError.newBuilder().setKind(ErrorKind.CELL_FAILED).build());
+  @Test
+  void firesAlarmBehindFullPageOfFailingAlarmsWhileMessagesFlow() {
+    sendCommand("repeatMessage", Duration.ZERO);
+    sendCommand("setManyAlarms", Duration.ofSeconds(20));
+
+    assertThat(node.getReport().counters()).containsEntry("alarms_fired", 1L);
+    assertThat(node.getReport().counters().get("messages_delivered")).isGreaterThan(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "setFailingAlarm,sendMessage,1000",
+    "setFailingAlarm,setPastAlarm,1000",
+    "setFailingAlarm,setAlarmInTwoSeconds,3500",
+    "sendFailingMessages,sendMessage,1000",
+    "sendFailingMessages,setAlarmInTwoSeconds,3500"
+  })
+  void backsOffOnlyFromFailingWork(String failingCommand, String command, long maxDelayMillis) {
+    sendCommand(failingCommand, MAX_BACKOFF.multipliedBy(3));
+    calledMethods.clear();
+
+    int commandCount = 20;
+    for (int count = 1; count <= commandCount; count++) {
+      sendCommand(command, Duration.ofMillis(maxDelayMillis));
+      assertThat(calledMethods.count("succeed")).isEqualTo(count);
     }
+
+    long expectedRetryCount = commandCount * maxDelayMillis / MAX_BACKOFF.toMillis();
+    assertThat((long) calledMethods.count("fail"))
+        .isCloseTo(expectedRetryCount, withinPercentage(40));
+  }
+
+  private void sendCommand(String method, Duration simulatedDuration) {
+    environment.scope.spawn(
+        node.handleClientRequest(
+            CellRequest.newBuilder()
+                .setType("type")
+                .setId("id")
+                .setMethod(method)
+                .setCommand(true)
+                .build()));
+    environment.loop.runFor(simulatedDuration);
+  }
+
+  private ExecutionResult runMethod(CellRequest request, StateSnapshot state) {
+    calledMethods.add(request.getMethod());
     var transaction = new Transaction(state);
     transaction.allowWrites();
-    if (request.getMethod().equals("setAlarms")) {
-      for (int index = 0; index < 1_100; index++) {
-        Alarms.setAlarm(
-            transaction, Alarm.newBuilder().setName("a" + index).setMethod("fail").build());
+    switch (request.getMethod()) {
+      case "fail" -> {
+        return new ExecutionResult.Failed(
+            CellError.newBuilder().setKind(ErrorKind.CELL_FAILED).build());
       }
-      Alarms.setAlarm(transaction, Alarm.newBuilder().setName("last").setMethod("succeed").build());
+      case "setManyAlarms" -> {
+        for (int index = 0; index < 1_100; index++) {
+          setAlarm(transaction, "a" + index, "fail", 0);
+        }
+        setAlarm(transaction, "last", "succeed", 0);
+      }
+      case "setFailingAlarm" -> setAlarm(transaction, "failing", "fail", request.getDateSeconds());
+      case "setPastAlarm" -> setAlarm(transaction, "past", "succeed", 0);
+      case "setAlarmInTwoSeconds" ->
+          setAlarm(transaction, "future", "succeed", request.getDateSeconds() + 2);
+      case "repeatMessage" -> addMessage(transaction, "id", "repeatMessage");
+      case "sendMessage" -> addMessage(transaction, "receiver", "succeed");
+      case "sendFailingMessages" -> {
+        addMessage(transaction, "blocked", "fail");
+        addMessage(transaction, "blocked", "succeed");
+      }
+      default -> {}
     }
-    Outbox.addMessage(
-        transaction, OutboxEntry.newBuilder().setType("type").setId("id").setMethod("succeed"));
     return new ExecutionResult.Returned(ByteString.EMPTY, transaction.takeMutations());
+  }
+
+  private static void setAlarm(
+      Transaction transaction, String name, String method, long dateSeconds) {
+    Alarms.setAlarm(
+        transaction,
+        Alarm.newBuilder().setName(name).setMethod(method).setDateSeconds(dateSeconds).build());
+  }
+
+  private static void addMessage(Transaction transaction, String receiverId, String method) {
+    Outbox.addMessage(
+        transaction, OutboxEntry.newBuilder().setType("type").setId(receiverId).setMethod(method));
   }
 }
