@@ -37,7 +37,7 @@ label survives a rollback in the test kit. The first name, `@Key`, collided with
 | Finding | Change |
 | --- | --- |
 | Three nodes with three different applications showed as `3 on unversioned` | `--app-version` defaults to a hash of the JARs |
-| A node without `--app` joined with the example types and took a third of the shards, whose cells then got 503 | It shows as version `examples`, unless `--app-version` is set. It still joins |
+| A node without `--app` joined with the example types and took a third of the shards, whose cells then got 503 | A node refuses to start unless it shares a cell type with the running fleet. The default examples count as no type, because a shop has a `cart` too. A mandatory `--app` would not catch a wrong JAR |
 | The manual warned that overwriting a JAR breaks a running node, because classes load on first use | Class files are read at start-up |
 | The dashboard said "No shard has moved" just after a drain: only the source reports a handoff, and it had exited | The page retains the moves that it has seen for a minute |
 | A 404 did not say whether the type or the method was unknown | It says which, and lists the valid names |

@@ -18,3 +18,12 @@ pod always qualifies. The cost is that an update within a minute of a cold start
 The first version of `RollingUpdateIT` started each new process after the previous SIGTERM. A drain of so little state is over
 before a JVM has started, so its assertion did not depend on the gate. The test now has the next node join first.
 With the gate check removed from the probe, it fails: the terminating pod still owns 24 shards.
+
+## The manifests against Kubernetes' documented behavior
+
+| Subject | Finding | Change |
+| --- | --- | --- |
+| `emptyDir` | It stops the Cluster Autoscaler from removing the host, and `kubectl drain` needs a flag | An annotation, not tried on a cluster; the manual names the flag |
+| Disruption budget | The default `IfHealthyBudget` can evict the one pod that waits for the gate. `AlwaysAllow` would permit evicting all pods during an outage of the bucket | The manual speaks of ready pods only |
+| Termination | Terminating pods are outside `maxSurge`, as the manual assumes. The 10 s delay runs within the 40 s drain, and that within the 45 s grace period | None |
+| Probes | The readiness script's three requests of 4 s fit its timeout of 15 s | None |

@@ -58,6 +58,23 @@ The SDK's region and credential chains cost 130-150 ms of CPU at start-up, and s
 
 409 on a conditional write, errors with status 200 and partial batch deletes were already indeterminate.
 
+## A third reading
+
+The sources were S3's user guide of 2023, the SDKs' API reference and issue trackers, and the source of botocore and Netty.
+
+| Subject | Finding | Change |
+| --- | --- | --- |
+| Status 200 with an error document | S3 throttles batch deletes this way. They were retried without lowering the rate. A PUT's body was ignored if it had an `ETag` | Classified by its code, for all but GETs |
+| Errors of single keys in a batch delete | `SlowDown` did not lower the rate. `AccessDenied` counted as transient, which `doctor` reports as an outage | Throttled; refused |
+| 412 for a request without a condition, as from a proxy | It read as absence for a GET, and as success for a delete | Refused |
+| Versioned buckets | S3 throttles at millions of versions of one object. A lease has a million after 12 days | A lifecycle rule in `deploy/aws` |
+| No permission to delete | The start-up check does not notice | [Open](bugs.md#known-and-not-fixed) |
+| 409 `ConditionalRequestConflict`; 404 on `If-Match` | The same condition is retried, and a read decides after a 412 or 404. No `ETag` is taken for an MD5 | None |
+| 301 and 307 | Refused, with the region. The guide describes 307 for the global endpoint and for another region's | None |
+| Expired tokens, `RequestTimeTooSkewed` | Retried. Wrong guess: that the SDK never rereads a credentials file. It does since 2.41.5 | None |
+| 1,000 keys per page and per delete, URL-encoded keys, checksums | No mismatch | None |
+| A connection that closes within a body | Netty emits no last chunk, so the result is indeterminate | None |
+
 ## Limits
 
 The client has not run against AWS. MinIO verifies its signatures, and tests cover TLS host verification, virtual-hosted

@@ -16,6 +16,9 @@ spec:
     metadata:
       labels:
         app.kubernetes.io/name: cellfleet
+      annotations:
+        # The Cluster Autoscaler otherwise removes no host that runs a pod with an emptyDir volume.
+        cluster-autoscaler.kubernetes.io/safe-to-evict-local-volumes: tmp
     spec:
       serviceAccountName: cellfleet
       # After SIGTERM a node drains and exits within 40 s.
