@@ -51,7 +51,7 @@ public record CellState(long version, Table data, Table replies, long wakeupDate
     ByteString mutations = UnsafeByteOperations.unsafeWrap(SortedRun.encode(result.mutations()));
     ByteString records =
         IdempotencyRecords.encodeRecord(command, version + 1, result.body(), dateSeconds);
-    if (SortedRun.containsRangeTombstone(mutations)) {
+    if (result.mutations().containsKey(SystemKeys.RANGE_TOMBSTONE)) {
       // The purge must wait for every record, even one that was stamped with a date in the future.
       records = IdempotencyRecords.addLatestRecord(records, replies, dateSeconds);
     }

@@ -39,7 +39,7 @@ public final class IdempotencyRecords {
       if (entry.getKey().equals(key)) {
         return Optional.of(SystemKeys.parseValue(entry.getValue(), StoredReply.parser()));
       }
-      epoch = Math.max(epoch + 1, entry.getKey().asReadOnlyByteBuffer().getInt());
+      epoch = Math.max(epoch + 1, decodeEpoch(entry.getKey()));
     }
   }
 
@@ -71,7 +71,7 @@ public final class IdempotencyRecords {
   /** Returns the date of the latest record of {@code change}, or {@code minDateSeconds}. */
   public static long getLatestDateSeconds(CellChange change, long minDateSeconds) {
     return findLatestRecord(Table.EMPTY.applyRun(change.getReplies()), minDateSeconds)
-        .map(entry -> (long) entry.getKey().asReadOnlyByteBuffer().getInt() * EPOCH_SECONDS)
+        .map(entry -> (long) decodeEpoch(entry.getKey()) * EPOCH_SECONDS)
         .orElse(minDateSeconds);
   }
 
@@ -96,6 +96,10 @@ public final class IdempotencyRecords {
 
   static byte[] hashKey(String idempotencyKey) {
     return Hashing.sha256().hashString(idempotencyKey, StandardCharsets.UTF_8).asBytes();
+  }
+
+  private static int decodeEpoch(ByteString key) {
+    return key.asReadOnlyByteBuffer().getInt();
   }
 
   private static ByteString encodeKey(int epoch, byte[] keyHash) {
