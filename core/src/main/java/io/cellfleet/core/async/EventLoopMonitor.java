@@ -7,13 +7,14 @@ public final class EventLoopMonitor {
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(40);
   private static final Duration MAX_PROBE_DELAY = PROBE_INTERVAL.plusMillis(20);
 
-  /** One late probe is a pause, after which nothing needs to be refused. */
+  /** One late probe may be only a pause. */
   private static final int MAX_LATE_PROBES = 3;
 
   private static final Duration OVERLOAD_LIFETIME = Duration.ofSeconds(2);
 
   private final TaskScope scope;
   private long overloadNanos;
+  private long probeStartNanos;
   private int lateProbeCount;
 
   public EventLoopMonitor(TaskScope scope) {
@@ -25,12 +26,18 @@ public final class EventLoopMonitor {
     return !scope.hasElapsed(overloadNanos, OVERLOAD_LIFETIME);
   }
 
+  /** Returns whether the last probe was late, or the pending one already is. */
+  boolean isLagging() {
+    return lateProbeCount > 0 || scope.hasElapsed(probeStartNanos, MAX_PROBE_DELAY);
+  }
+
   private void scheduleProbe() {
-    long startNanos = scope.readNanos();
+    probeStartNanos = scope.readNanos();
     scope.schedule(
         PROBE_INTERVAL,
         () -> {
-          lateProbeCount = scope.hasElapsed(startNanos, MAX_PROBE_DELAY) ? lateProbeCount + 1 : 0;
+          lateProbeCount =
+              scope.hasElapsed(probeStartNanos, MAX_PROBE_DELAY) ? lateProbeCount + 1 : 0;
           if (lateProbeCount >= MAX_LATE_PROBES) {
             overloadNanos = scope.readNanos();
           }

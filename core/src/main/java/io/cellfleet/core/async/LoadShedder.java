@@ -1,7 +1,6 @@
 package io.cellfleet.core.async;
 
 import java.time.Duration;
-import java.util.Arrays;
 
 /**
  * Limits the requests in progress to what an overloaded node can finish soon.
@@ -17,6 +16,12 @@ public final class LoadShedder {
 
   /** Far above the requests in progress of a node that is merely cold. */
   private static final int MIN_LIMIT = 512;
+
+  /**
+   * Widens the limit until the lag proves to be overload. That takes three iterations of the event
+   * loop, in which a node without any limit admits many seconds of work.
+   */
+  private static final int UNCONFIRMED_OVERLOAD_FACTOR = 2;
 
   private final TaskScope scope;
   private final EventLoopMonitor eventLoop;
@@ -40,12 +45,17 @@ public final class LoadShedder {
   }
 
   public boolean isOverLimit() {
-    if (!isOverloaded()) {
+    boolean overloaded = isOverloaded();
+    if (!overloaded && !eventLoop.isLagging()) {
       return false;
     }
     advancePeriod(scope.readNanos());
-    return Arrays.stream(inProgressCounts).sum()
-        >= limitFactor * Math.max(MIN_LIMIT, previousCompletionCount);
+    int inProgressCount = 0;
+    for (int count : inProgressCounts) {
+      inProgressCount += count;
+    }
+    int limit = limitFactor * Math.max(MIN_LIMIT, previousCompletionCount);
+    return inProgressCount >= (overloaded ? limit : UNCONFIRMED_OVERLOAD_FACTOR * limit);
   }
 
   public void startRequest(long arrivalNanos) {
@@ -54,15 +64,20 @@ public final class LoadShedder {
   }
 
   public void finishRequest(long arrivalNanos) {
-    completionCount++;
-    addInProgress(arrivalNanos, -1);
+    // Old requests end together, as at a timeout, which is no evidence of capacity.
+    if (addInProgress(arrivalNanos, -1)) {
+      completionCount++;
+    }
   }
 
-  private void addInProgress(long arrivalNanos, int count) {
+  /** Returns false if a request from {@code arrivalNanos} is too old to be counted. */
+  private boolean addInProgress(long arrivalNanos, int count) {
     long period = arrivalNanos / PERIOD_NANOS;
-    if (period > currentPeriod - COUNTED_PERIODS) {
-      inProgressCounts[Math.floorMod(period, COUNTED_PERIODS)] += count;
+    if (period <= currentPeriod - COUNTED_PERIODS) {
+      return false;
     }
+    inProgressCounts[Math.floorMod(period, COUNTED_PERIODS)] += count;
+    return true;
   }
 
   private void advancePeriod(long nowNanos) {

@@ -9,6 +9,8 @@ import org.junit.jupiter.api.Test;
 
 class LoadShedderTest {
   private final TestEnvironment environment = new TestEnvironment(1);
+  private TaskScope scope;
+  private long stalledNanos;
 
   @Test
   void refusesNothingWhileTimersAreOnTime() {
@@ -25,13 +27,44 @@ class LoadShedderTest {
     assertThat(shedder.isOverLimit()).isFalse();
   }
 
+  @Test
+  void appliesWiderLimitFromFirstOverdueTimerUntilOneIsOnTime() {
+    LoadShedder shedder = startRequests(1);
+    stalledNanos = Duration.ofMillis(100).toNanos();
+    assertThat(shedder.isOverLimit()).isFalse();
+
+    startRequests(shedder, 24);
+    assertThat(shedder.isOverLimit()).isTrue();
+    environment.loop.runFor(Duration.ofMillis(40));
+    assertThat(shedder.isOverLimit()).isTrue();
+    assertThat(shedder.isOverloaded()).isFalse();
+
+    environment.loop.runFor(Duration.ofMillis(40));
+    assertThat(shedder.isOverLimit()).isFalse();
+  }
+
+  @Test
+  void keepsLimitWhenOldRequestsEndTogether() {
+    LoadShedder shedder = startRequests(2);
+    long arrivalNanos = scope.readNanos();
+    environment.loop.runFor(Duration.ofSeconds(1));
+    startRequests(shedder, 512);
+
+    for (int index = 0; index < 1_000; index++) {
+      shedder.finishRequest(arrivalNanos);
+    }
+    stalledNanos = Duration.ofMillis(300).toNanos();
+
+    assertThat(shedder.isOverLimit()).isTrue();
+  }
+
   /** Starts 1,000 requests on a node whose timers take {@code timerFactor} times their delay. */
   private LoadShedder startRequests(int timerFactor) {
     NodeEnvironment services = environment.services;
-    var scope =
+    scope =
         new TaskScope(
             new NodeEnvironment(
-                () -> timerFactor * services.clock().readNanos(),
+                () -> timerFactor * services.clock().readNanos() + stalledNanos,
                 services.scheduler(),
                 services.random(),
                 services.store(),
@@ -41,9 +74,13 @@ class LoadShedderTest {
             services.invariantViolationHandler());
     var shedder = new LoadShedder(scope, new EventLoopMonitor(scope), 1);
     environment.loop.runFor(Duration.ofSeconds(1));
-    for (int index = 0; index < 1_000; index++) {
+    startRequests(shedder, 1_000);
+    return shedder;
+  }
+
+  private void startRequests(LoadShedder shedder, int requestCount) {
+    for (int index = 0; index < requestCount; index++) {
       shedder.startRequest(scope.readNanos());
     }
-    return shedder;
   }
 }
