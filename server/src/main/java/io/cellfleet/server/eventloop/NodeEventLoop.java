@@ -7,12 +7,9 @@ import io.cellfleet.core.spi.Scheduler;
 import io.netty.channel.Channel;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -32,17 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeEventLoop implements Scheduler, Executor, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeEventLoop.class);
 
-  /** How long queued tasks may run before sockets are polled again. Netty's default is 1 s. */
-  private static final long TASK_QUANTUM_MILLIS = 25;
-
-  private final SingleThreadIoEventLoop nettyLoop =
-      new SingleThreadIoEventLoop(
-          /* parent= */ null,
-          new DefaultThreadFactory("event-loop", /* daemon= */ true),
-          Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
-          Integer.MAX_VALUE,
-          RejectedExecutionHandlers.reject(),
-          TASK_QUANTUM_MILLIS);
+  private final SingleThreadIoEventLoop nettyLoop = new FairIoEventLoop();
 
   private final ExecutorService computePool =
       Executors.newFixedThreadPool(
