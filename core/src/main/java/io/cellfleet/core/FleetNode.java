@@ -95,6 +95,13 @@ public final class FleetNode implements Node {
   }
 
   @Override
+  public boolean isSheddingLoad() {
+    return incarnation != null
+        && incarnation.isAcceptingRequests()
+        && incarnation.components.router.isSheddingLoad();
+  }
+
+  @Override
   public CompletableFuture<ByteString> handlePeerRequest(ByteString request) {
     return incarnation == null
         ? completedFuture(ByteString.EMPTY)

@@ -24,6 +24,9 @@ public interface Node {
   /** Serves a client's request for any cell. Completes normally within 10 seconds, in any state. */
   CompletableFuture<CellResponse> handleClientRequest(CellRequest request);
 
+  /** Returns whether {@link #handleClientRequest} would now refuse any request as overloaded. */
+  boolean isSheddingLoad();
+
   /** Serves an authenticated peer's request. Always completes normally. */
   CompletableFuture<ByteString> handlePeerRequest(ByteString request);
 

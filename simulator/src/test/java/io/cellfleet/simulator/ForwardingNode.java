@@ -33,6 +33,11 @@ class ForwardingNode implements Node {
   }
 
   @Override
+  public boolean isSheddingLoad() {
+    return delegate.isSheddingLoad();
+  }
+
+  @Override
   public CompletableFuture<ByteString> handlePeerRequest(ByteString request) {
     return delegate.handlePeerRequest(request);
   }

@@ -99,7 +99,7 @@ public final class Router {
   /** Routes a request that no owner may run after {@code deadlineDateSeconds}. */
   public CompletableFuture<CellResponse> routeRequest(
       CellRequest request, long deadlineDateSeconds) {
-    if (shedder.isOverLimit()) {
+    if (isSheddingLoad()) {
       return completedFuture(OVERLOADED);
     }
     CellRequest.Builder stamped = request.toBuilder().setDateSeconds(cellClock.getDateSeconds());
@@ -112,6 +112,10 @@ public final class Router {
     pendingRequests.add(pending);
     scope.runGuarded(() -> startAttempt(pending));
     return pending.response;
+  }
+
+  public boolean isSheddingLoad() {
+    return shedder.isOverLimit();
   }
 
   public int getPendingRequestCount() {

@@ -43,6 +43,13 @@ public final class CellApi implements HttpApi {
   private static final AsciiString CELL_OWNER = AsciiString.cached("Cell-Owner");
   private static final AsciiString CELL_HANDOFF = AsciiString.cached("Cell-Handoff");
 
+  private final ProblemResponse overloadResponse =
+      new Problem(
+              HttpResponseStatus.TOO_MANY_REQUESTS,
+              "overloaded",
+              "This node has too little CPU time for further requests")
+          .toResponse();
+
   private final Node node;
   private final Application application;
   private final Supplier<byte[]> openApiJson;
@@ -61,6 +68,10 @@ public final class CellApi implements HttpApi {
   public Route findRoute(HttpRequest request) {
     if (!token.isAuthorized(request)) {
       return BearerToken.UNAUTHORIZED;
+    }
+    // Before the path is parsed, because every refusal takes CPU time from the admitted requests.
+    if (node.isSheddingLoad() && request.uri().startsWith(PATH_PREFIX)) {
+      return overloadResponse;
     }
     var target = RequestTarget.parse(request.uri());
     if (target.path().equals("/v1/routes")) {

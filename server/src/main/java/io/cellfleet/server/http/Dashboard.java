@@ -74,6 +74,7 @@ public final class Dashboard {
             ? _ -> completedFuture(createResponse("text/plain", new byte[0]))
             : switch (route) {
               case Problem problem -> _ -> completedFuture(problem.toResponse());
+              case ProblemResponse shared -> _ -> completedFuture(shared.problem.toResponse());
               case Route.Endpoint served -> served;
             };
     return (Route.Endpoint)

@@ -7,20 +7,15 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.NotSslRecordException;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +25,7 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * One HTTP/1.1 connection.
+ * The requests of one HTTP/1.1 connection, from their arrival until their responses are queued.
  *
  * <p>Invariant: requests run one at a time and are answered in order of arrival, and none runs
  * after a response with {@code Connection: close}. The socket is always read, so that a request
@@ -50,6 +45,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   private final HttpServer server;
   private final DuplexChannel channel;
+  private final ResponseWriter writer;
   private final Queue<Exchange> unanswered = new ArrayDeque<>(2);
 
   /** The request whose body is incomplete. If it was refused, it may be answered already. */
@@ -57,14 +53,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   private boolean acceptsRequests = true;
   private boolean predatesClockStep;
-  private int unsentResponseCount;
-  private long lastProgressNanos = System.nanoTime();
-  private Instant lastProgressInstant = Instant.now();
 
   HttpConnection(HttpServer server, DuplexChannel channel) {
     super(HttpObject.class);
     this.server = server;
     this.channel = channel;
+    this.writer = new ResponseWriter(server, channel);
   }
 
   /** Returns whether further input can be dropped without decoding it. */
@@ -77,8 +71,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     predatesClockStep = true;
   }
 
+  /** Returns whether the connection only waits for its next request. */
+  boolean isIdle() {
+    return acceptsRequests
+        && receiving == null
+        && unanswered.isEmpty()
+        && !writer.hasUnsentResponses();
+  }
+
+  boolean isClosed() {
+    return !channel.isOpen();
+  }
+
   void closeIfIdle() {
-    if (acceptsRequests && receiving == null && unanswered.isEmpty() && unsentResponseCount == 0) {
+    if (isIdle()) {
       channel.close();
     }
   }
@@ -87,15 +93,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     expireRunningRequest(nowNanos);
     Duration transferTimeout = server.limits.transferTimeout();
     if (receiving != null && nowNanos - receiving.startNanos > transferTimeout.toNanos()) {
-      abortInput(
-          new Problem(
-              HttpResponseStatus.REQUEST_TIMEOUT,
-              "request_timeout",
-              "The body did not arrive within %d ms".formatted(transferTimeout.toMillis())));
-    } else if (unsentResponseCount > 0) {
-      closeIfStalled(nowNanos, transferTimeout);
+      abortInput(ConnectionProblems.describeTransferTimeout(transferTimeout));
+    } else if (writer.hasUnsentResponses()) {
+      writer.closeIfStalled(nowNanos, transferTimeout);
     } else if (receiving == null && unanswered.isEmpty()) {
-      closeIfStalled(nowNanos, acceptsRequests ? server.limits.idleTimeout() : LINGER_TIMEOUT);
+      writer.closeIfStalled(
+          nowNanos, acceptsRequests ? server.limits.idleTimeout() : LINGER_TIMEOUT);
     }
   }
 
@@ -105,19 +108,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       Route route =
           request.decoderResult().isSuccess()
               ? server.api.findRoute(request)
-              : describeMalformedInput(request);
+              : ConnectionProblems.describeMalformedInput(request);
       receiving = new Exchange(request, route, server.limits, server.budget);
       unanswered.add(receiving);
       acceptsRequests = HttpUtil.isKeepAlive(request) && unanswered.size() < MAX_PIPELINE_DEPTH;
     }
     if (message.decoderResult().isFailure()) {
-      abortInput(describeMalformedInput(message));
+      abortInput(ConnectionProblems.describeMalformedInput(message));
       return;
     }
     if (message instanceof HttpContent chunk && receiving != null) {
       receiving.appendBody(chunk.content());
       if (chunk instanceof LastHttpContent) {
-        receiving.receivedNanos = server.sweepLag.estimateArrivalNanos(channel);
+        if (receiving.getRoute() instanceof Route.Endpoint) {
+          receiving.receivedNanos = server.sweepLag.estimateArrivalNanos(channel);
+        }
         receiving.awaitsContinue = false;
         receiving = null;
       }
@@ -126,16 +131,22 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   }
 
   @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (!isIdle()) {
+      server.trackBusyConnection(this);
+    }
+  }
+
+  @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
-      abortInput(
-          new Problem(
-              HttpResponseStatus.BAD_REQUEST, "malformed_request", "The body is incomplete"));
-      closeIfFinished();
+      abortInput(ConnectionProblems.INCOMPLETE_BODY);
+      if (unanswered.isEmpty()) {
+        writer.finishOutput();
+      }
     } else if (event instanceof SslHandshakeCompletionEvent handshake
         && handshake.cause() instanceof NotSslRecordException) {
-      // Bypasses the TLS handler, which closes the connection next.
-      channel.pipeline().firstContext().writeAndFlush(Responses.encodeTlsRequired());
+      writer.sendTlsRequired();
     }
   }
 
@@ -160,13 +171,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     channel.close();
   }
 
-  private static Problem describeMalformedInput(HttpObject message) {
-    return new Problem(
-        HttpResponseStatus.BAD_REQUEST,
-        "malformed_request",
-        "Cannot parse the HTTP request: " + message.decoderResult().cause().getMessage());
-  }
-
   /** Reads no more, and refuses the incomplete request, if any, with {@code problem}. */
   private void abortInput(Problem problem) {
     acceptsRequests = false;
@@ -182,6 +186,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       Exchange exchange = unanswered.element();
       switch (exchange.getRoute()) {
         case Problem problem -> sendResponse(exchange, problem.toResponse());
+        case ProblemResponse response -> sendResponse(exchange, response.retain());
         case Route.Endpoint _ when exchange.equals(receiving) -> {
           sendContinueIfAwaited(exchange);
           return;
@@ -195,32 +200,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private void sendContinueIfAwaited(Exchange exchange) {
     if (exchange.awaitsContinue) {
       exchange.awaitsContinue = false;
-      channel.writeAndFlush(
-          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      writer.sendContinue();
     }
   }
 
   private void dispatch(Exchange exchange, Route.Endpoint endpoint) {
     if (predatesClockStep) {
       acceptsRequests = false;
-      exchange.refuse(
-          new Problem(
-              HttpResponseStatus.SERVICE_UNAVAILABLE,
-              "clock_step",
-              "The node's clock has jumped, so the age of requests on this connection is unknown"));
+      exchange.refuse(ConnectionProblems.CLOCK_STEP);
       return;
     }
-    // Positive only if the request arrived before the accept, or before an earlier response was
-    // sent.
-
-    long waitedNanos = lastProgressNanos - exchange.receivedNanos;
+    // Positive only if the request arrived before the accept, or before an earlier response left.
+    long waitedNanos = writer.getLastProgressNanos() - exchange.receivedNanos;
     if (waitedNanos > server.limits.pipelineTimeout().toNanos()) {
-      exchange.refuse(
-          new Problem(
-              HttpResponseStatus.SERVICE_UNAVAILABLE,
-              "pipeline_timeout",
-              "The request waited %d ms for its connection to be accepted or free"
-                  .formatted(waitedNanos / 1_000_000)));
+      exchange.refuse(ConnectionProblems.describePipelineTimeout(waitedNanos));
       return;
     }
     exchange.dispatched = true;
@@ -243,45 +236,25 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   /** The node's own deadline starts at the dispatch, so it omits every earlier wait. */
   private void expireRunningRequest(long nowNanos) {
     Exchange running = unanswered.peek();
-
     if (running == null || !running.dispatched) {
       return;
     }
     long ageNanos = nowNanos - running.receivedNanos;
     if (ageNanos + server.sweepLag.predictLagNanos() > server.limits.responseTimeout().toNanos()) {
-      sendResponse(
-          running,
-          new Problem(
-                  HttpResponseStatus.GATEWAY_TIMEOUT,
-                  "outcome_unknown",
-                  "The request was still running %d ms after its arrival; retry it with the same Idempotency-Key"
-                      .formatted(ageNanos / 1_000_000))
-              .toResponse());
+      sendResponse(running, ConnectionProblems.describeResponseTimeout(ageNanos).toResponse());
       advancePipeline();
     }
   }
 
-  /** Answers 504, because 500 would promise that nothing was applied. */
   private static FullHttpResponse reportInternalError(Throwable failure) {
     FatalErrors.escalateIfFatal(failure);
     LOG.error("A request handler failed", failure);
-    return new Problem(
-            HttpResponseStatus.GATEWAY_TIMEOUT,
-            "internal_error",
-            "The outcome is unknown after an internal error; the node's log has the cause")
-        .toResponse();
+    return ConnectionProblems.INTERNAL_ERROR.toResponse();
   }
 
   private void sendResponse(Exchange exchange, FullHttpResponse response) {
     unanswered.remove();
     exchange.releaseBudget();
-    recordProgress();
-    server.observer.recordResponse(
-        exchange.method, response.status().code(), lastProgressNanos - exchange.startNanos);
-    if (response instanceof ProblemResponse refusal && refusal.problem.isRetryable()) {
-      server.observer.recordRefusal(
-          response.status().code(), refusal.problem.code(), refusal.problem.detail());
-    }
     if (exchange.awaitsContinue) {
       // The client may or may not send the body now, so the next request's start is unknown.
       dropWaitingRequests();
@@ -289,26 +262,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     if (server.isStopping()) {
       acceptsRequests = false;
     }
-    if (!acceptsRequests && unanswered.isEmpty()) {
-      response.headers().set("Connection", "close");
-    } else if (!exchange.version.isKeepAliveDefault()) {
-      response.headers().set("Connection", "keep-alive");
-    }
-    int responseBytes = response.content().readableBytes();
-    server.budget.forceAcquire(responseBytes);
-    unsentResponseCount++;
-    channel
-        .writeAndFlush(response)
-        .addListener(write -> {
-          server.budget.release(0, responseBytes);
-          unsentResponseCount--;
-          recordProgress();
-          if (write.isSuccess()) {
-            closeIfFinished();
-          } else {
-            channel.close();
-          }
-        });
+    writer.sendResponse(exchange, response, /* isLast= */ !acceptsRequests && unanswered.isEmpty());
   }
 
   private void dropWaitingRequests() {
@@ -317,32 +271,5 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     // A dispatched request stays in the budget until the node has finished it.
     unanswered.stream().filter(exchange -> !exchange.dispatched).forEach(Exchange::releaseBudget);
     unanswered.removeIf(exchange -> !exchange.dispatched);
-  }
-
-  private void closeIfFinished() {
-    if (!acceptsRequests && unanswered.isEmpty() && unsentResponseCount == 0) {
-      if (channel.isInputShutdown()) {
-        channel.close();
-      } else if (channel.pipeline().first() instanceof SslHandler tls) {
-        tls.closeOutbound().addListener(_ -> channel.shutdownOutput());
-      } else {
-        channel.shutdownOutput();
-      }
-    }
-  }
-
-  private void recordProgress() {
-    lastProgressNanos = System.nanoTime();
-    lastProgressInstant = Instant.now();
-  }
-
-  /**
-   * Both clocks must agree, because closing early races with a client that reuses the connection.
-   */
-  private void closeIfStalled(long nowNanos, Duration timeout) {
-    if (nowNanos - lastProgressNanos > timeout.toNanos()
-        && Duration.between(lastProgressInstant, Instant.now()).abs().compareTo(timeout) > 0) {
-      channel.close();
-    }
   }
 }

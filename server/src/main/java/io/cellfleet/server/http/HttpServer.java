@@ -6,21 +6,24 @@ import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.eventloop.TlsChannels;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves one {@link HttpApi}. One periodic sweep enforces the timeouts of all connections.
+ * Serves one {@link HttpApi}. Periodic sweeps enforce the timeouts. The frequent one skips idle
+ * connections, of which an overload leaves thousands.
  *
  * <p>Constructed off the event loop, which then owns it.
  */
@@ -35,6 +38,8 @@ public final class HttpServer {
   }
 
   private static final Duration SWEEP_INTERVAL = Duration.ofMillis(250);
+
+  private static final int SWEEPS_PER_IDLE_TIMEOUT = 10;
 
   /** At shutdown, how long a request that is already in transit has to reach its connection. */
   private static final Duration IDLE_GRACE_PERIOD = Duration.ofMillis(100);
@@ -55,6 +60,7 @@ public final class HttpServer {
   private final NodeEventLoop loop;
   private final @Nullable ApiCertificate certificate;
   private final Listener listener;
+  private final Set<HttpConnection> busyConnections = new LinkedHashSet<>();
   private boolean stopping;
 
   /**
@@ -77,7 +83,9 @@ public final class HttpServer {
     this.budget = new RequestBudget(limits);
     this.observer = observer;
     this.listener = new Listener(loop, pauseDetector, address, this::installHandlers);
-    loop.scheduleRepeating(SWEEP_INTERVAL, this::checkTimeouts);
+    loop.scheduleRepeating(SWEEP_INTERVAL, this::sweepBusyConnections);
+    loop.scheduleRepeating(
+        limits.idleTimeout().dividedBy(SWEEPS_PER_IDLE_TIMEOUT), this::sweepAllConnections);
   }
 
   /** Returns the bound address. Thread-safe. */
@@ -103,6 +111,11 @@ public final class HttpServer {
     return stopping;
   }
 
+  /** Includes {@code connection} in the frequent sweep, until that finds it idle or closed. */
+  void trackBusyConnection(HttpConnection connection) {
+    busyConnections.add(connection);
+  }
+
   private void completeWhenDisconnected(CompletableFuture<Void> stopped) {
     if (listener.getConnectionCount() == 0) {
       stopped.complete(null);
@@ -116,29 +129,33 @@ public final class HttpServer {
         });
   }
 
-  private void checkTimeouts() {
+  private void sweepBusyConnections() {
     long nowNanos = System.nanoTime();
     sweepLag.recordSweep(nowNanos);
+    busyConnections.removeIf(connection -> connection.isIdle() || connection.isClosed());
+    List.copyOf(busyConnections).forEach(connection -> connection.checkTimeouts(nowNanos));
+  }
+
+  private void sweepAllConnections() {
+    long nowNanos = System.nanoTime();
     listener.forEachHandler(HttpConnection.class, connection -> connection.checkTimeouts(nowNanos));
   }
 
   private void installHandlers(Channel channel) {
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     var connection = new HttpConnection(this, (DuplexChannel) channel);
-    var inputFilter =
-        new ChannelInboundHandlerAdapter() {
+    var decoder =
+        new HttpRequestDecoder(DECODER_CONFIG) {
           @Override
-          public void channelRead(ChannelHandlerContext context, Object bytes) {
+          public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
             if (connection.isDiscardingInput()) {
               ReferenceCountUtil.release(bytes);
             } else {
-              context.fireChannelRead(bytes);
+              super.channelRead(context, bytes);
             }
           }
         };
-    // The connection bounds the pipeline depth. The codec's own bound would drop responses.
-    var codec = new HttpServerCodec(DECODER_CONFIG, Integer.MAX_VALUE);
-    channel.pipeline().addLast(inputFilter, codec, connection);
+    channel.pipeline().addLast(decoder, connection);
     if (certificate != null) {
       TlsChannels.installHandler(channel, certificate.createHandler(channel));
     }

@@ -2,7 +2,6 @@ package io.cellfleet.server.http;
 
 import io.cellfleet.core.proto.CellError;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayOutputStream;
@@ -48,12 +47,12 @@ record Problem(HttpResponseStatus status, String code, String detail, Map<String
     return status.code() == 429 || status.code() == 503 || status.code() == 504;
   }
 
-  FullHttpResponse toResponse() {
+  ProblemResponse toResponse() {
     return toResponse(_ -> {});
   }
 
   /** Returns the response, with the further JSON members that {@code extensionWriter} writes. */
-  FullHttpResponse toResponse(Consumer<JsonGenerator> extensionWriter) {
+  ProblemResponse toResponse(Consumer<JsonGenerator> extensionWriter) {
     boolean retryable = isRetryable();
     var body = new ByteArrayOutputStream();
     try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), body)) {
@@ -66,7 +65,7 @@ record Problem(HttpResponseStatus status, String code, String detail, Map<String
       extensionWriter.accept(json);
       json.writeEndObject();
     }
-    FullHttpResponse response =
+    ProblemResponse response =
         Responses.createProblem(this, Unpooled.wrappedBuffer(body.toByteArray()));
     headers.forEach(response.headers()::set);
     if (retryable) {

@@ -6,8 +6,9 @@ import io.netty.handler.codec.http.HttpVersion;
 
 /**
  * A response that keeps its {@link Problem}, so that the reason is known without parsing the body.
+ * As a {@link Route}, one instance refuses any number of requests.
  */
-final class ProblemResponse extends DefaultFullHttpResponse {
+final class ProblemResponse extends DefaultFullHttpResponse implements Route {
   final Problem problem;
 
   ProblemResponse(Problem problem, ByteBuf body) {

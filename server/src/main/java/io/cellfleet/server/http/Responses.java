@@ -1,16 +1,12 @@
 package io.cellfleet.server.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
-import java.util.Map;
 
 /** Creates responses with the headers that all of them carry. */
 final class Responses {
@@ -31,27 +27,11 @@ final class Responses {
     return addHeaders(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body), contentType);
   }
 
-  static FullHttpResponse createProblem(Problem problem, ByteBuf body) {
+  static ProblemResponse createProblem(Problem problem, ByteBuf body) {
     return addHeaders(new ProblemResponse(problem, body), PROBLEM_JSON);
   }
 
-  /** Returns the bytes that answer plain HTTP on a TLS port, where no codec sees the request. */
-  static ByteBuf encodeTlsRequired() {
-    FullHttpResponse response =
-        new Problem(
-                HttpResponseStatus.BAD_REQUEST,
-                "tls_required",
-                "This port requires https://",
-                Map.of("Connection", "close"))
-            .toResponse();
-    var head = new StringBuilder("HTTP/1.1 " + response.status() + "\r\n");
-    response
-        .headers()
-        .forEach(header -> head.append(header.getKey() + ": " + header.getValue() + "\r\n"));
-    return Unpooled.wrappedBuffer(Unpooled.copiedBuffer(head + "\r\n", UTF_8), response.content());
-  }
-
-  private static FullHttpResponse addHeaders(FullHttpResponse response, CharSequence contentType) {
+  private static <R extends FullHttpResponse> R addHeaders(R response, CharSequence contentType) {
     response
         .headers()
         .add(CONTENT_TYPE, contentType)

@@ -165,6 +165,41 @@ final class HttpConnectionTest extends HttpServerFixture {
   }
 
   @Test
+  void refusesOnlyCellRequestsWhileNodeShedsLoad() throws IOException {
+    node.sheddingLoad = true;
+    var closing = fetchResponse(COMMAND, "{}", "Connection: close");
+    RawHttpClient client = openConnection();
+    var persistent = client.sendRequest(COMMAND, "{}").readResponse();
+
+    assertProblem(closing, 429, "overloaded");
+    assertProblem(persistent, 429, "overloaded");
+    assertThat(closing.headers()).containsEntry("Connection", "close");
+    assertThat(persistent.headers()).doesNotContainKey("Connection");
+    assertThat(node.clientRequests).isEmpty();
+    assertThat(fetchResponse("GET /v1/routes", "").status()).isEqualTo(200);
+
+    node.sheddingLoad = false;
+    assertThat(client.sendRequest(COMMAND, "next").readResponse().body()).isEqualTo("next");
+  }
+
+  @Test
+  void omitsBodyOfResponseToHeadRequest() throws IOException {
+    var response = fetchResponse("HEAD /other", "", "Connection: close");
+
+    assertThat(response.headers().get("Content-Length")).asInt().isPositive();
+    assertThat(response.body()).isEmpty();
+  }
+
+  @Test
+  void endsConnectionAfterRequestWithTwoBodyLengths() throws IOException {
+    RawHttpClient client =
+        openConnection().sendRequest(COMMAND, "0\r\n\r\n", "Transfer-Encoding: chunked");
+
+    assertProblem(client.readResponse(), 400, "malformed_request");
+    assertThat(client.isClosedByServer()).isTrue();
+  }
+
+  @Test
   void timesOutIncompleteBodyAndFreesItsBudget() throws IOException {
     startServer(new HttpLimits(100, 1, 1000, SHORT, LONG, LONG, LONG), BearerToken.NONE);
     RawHttpClient client = openConnection().sendText(HEAD + "Content-Length: 2\r\n\r\n{");

@@ -39,6 +39,7 @@ public final class FakeNode implements Node {
       CompletableFuture::completedFuture;
   public volatile PeerAddress peerAddress;
   public volatile boolean mixedAppVersions;
+  public volatile boolean sheddingLoad;
   public volatile String state = "ready";
   public volatile List<String> gateReasons = List.of();
   public volatile List<NodeDescription> fleet = List.of();
@@ -78,6 +79,11 @@ public final class FakeNode implements Node {
     var handler = clientHandler;
     clientRequests.add(request);
     return handler.apply(request);
+  }
+
+  @Override
+  public boolean isSheddingLoad() {
+    return sheddingLoad;
   }
 
   @Override

@@ -1,0 +1,58 @@
+package io.cellfleet.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.util.AsciiString;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes a response into one buffer. Unlike Netty's encoder, it has no state per connection, which
+ * costs cache misses among thousands, and it leaves the response unchanged, so one can be reused.
+ */
+final class ResponseEncoder {
+  private static final AsciiString VERSION = AsciiString.cached("HTTP/1.1 ");
+  private static final int COLON_AND_SPACE = ':' << 8 | ' ';
+  private static final int CRLF = '\r' << 8 | '\n';
+
+  /** The buffer grows for longer headers. */
+  private static final int USUAL_HEAD_BYTES = 256;
+
+  private ResponseEncoder() {}
+
+  /**
+   * Encodes and releases {@code response}, whose headers were validated when they were added.
+   *
+   * @param connectionOption the value of the {@code Connection} header, if any
+   */
+  static ByteBuf encodeResponse(
+      ByteBufAllocator allocator,
+      FullHttpResponse response,
+      @Nullable String connectionOption,
+      boolean omitsBody) {
+    ByteBuf body = response.content();
+    int bodyBytes = omitsBody ? 0 : body.readableBytes();
+    ByteBuf output = allocator.ioBuffer(USUAL_HEAD_BYTES + bodyBytes);
+    ByteBufUtil.writeAscii(output, VERSION);
+    ByteBufUtil.writeAscii(output, response.status().codeAsText());
+    ByteBufUtil.writeAscii(output.writeByte(' '), response.status().reasonPhrase());
+    output.writeShort(CRLF);
+    for (var headers = response.headers().iteratorCharSequence(); headers.hasNext(); ) {
+      var header = headers.next();
+      writeHeader(output, header.getKey(), header.getValue());
+    }
+    if (connectionOption != null) {
+      writeHeader(output, "Connection", connectionOption);
+    }
+    output.writeShort(CRLF).writeBytes(body, body.readerIndex(), bodyBytes);
+    response.release();
+    return output;
+  }
+
+  private static void writeHeader(ByteBuf output, CharSequence name, CharSequence value) {
+    ByteBufUtil.writeAscii(output, name);
+    ByteBufUtil.writeAscii(output.writeShort(COLON_AND_SPACE), value);
+    output.writeShort(CRLF);
+  }
+}

@@ -1,0 +1,122 @@
+package io.cellfleet.server.http;
+
+import static io.cellfleet.server.http.ResponseEncoder.encodeResponse;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.ssl.SslHandler;
+import java.time.Duration;
+
+/**
+ * The output of one connection, and the time at which it last made progress.
+ *
+ * <p>Invariant: the body of every unsent response is counted in the {@link RequestBudget}.
+ *
+ * <p>Not thread-safe. The event loop owns each instance.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class ResponseWriter {
+  private final HttpServer server;
+  private final DuplexChannel channel;
+  private int unsentCount;
+  private boolean finishing;
+  private long lastProgressNanos = System.nanoTime();
+  private long lastProgressWallMillis = System.currentTimeMillis();
+
+  ResponseWriter(HttpServer server, DuplexChannel channel) {
+    this.server = server;
+    this.channel = channel;
+  }
+
+  boolean hasUnsentResponses() {
+    return unsentCount > 0;
+  }
+
+  /** Returns when the connection was accepted, or a response was last queued or sent. */
+  long getLastProgressNanos() {
+    return lastProgressNanos;
+  }
+
+  /** Sends {@code response}, and then ends the output if it {@code isLast}. */
+  void sendResponse(Exchange exchange, FullHttpResponse response, boolean isLast) {
+    recordProgress();
+    int status = response.status().code();
+    server.observer.recordResponse(
+        exchange.method, status, lastProgressNanos - exchange.startNanos);
+    if (response instanceof ProblemResponse refusal && refusal.problem.isRetryable()) {
+      server.observer.recordRefusal(status, refusal.problem.code(), refusal.problem.detail());
+    }
+    int bodyBytes = response.content().readableBytes();
+    String keepAlive = exchange.version.isKeepAliveDefault() ? null : "keep-alive";
+    boolean omitsBody = exchange.method.equals(HttpMethod.HEAD);
+    ByteBuf encoded;
+    try {
+      encoded = encodeResponse(channel.alloc(), response, isLast ? "close" : keepAlive, omitsBody);
+    } catch (OutOfMemoryError e) {
+      // The client would take the next response for this one.
+      channel.close();
+      throw e;
+    }
+    server.budget.forceAcquire(bodyBytes);
+    unsentCount++;
+    finishing |= isLast;
+    channel
+        .writeAndFlush(encoded)
+        .addListener(write -> {
+          server.budget.release(0, bodyBytes);
+          unsentCount--;
+          recordProgress();
+          if (!write.isSuccess()) {
+            channel.close();
+          } else if (finishing) {
+            finishOutput();
+          }
+        });
+  }
+
+  void sendContinue() {
+    channel.writeAndFlush(ByteBufUtil.writeAscii(channel.alloc(), "HTTP/1.1 100 Continue\r\n\r\n"));
+  }
+
+  /** Answers plain HTTP on a TLS port. Bypasses the TLS handler, which closes the channel next. */
+  void sendTlsRequired() {
+    FullHttpResponse response = ConnectionProblems.TLS_REQUIRED.toResponse();
+    channel
+        .pipeline()
+        .firstContext()
+        .writeAndFlush(encodeResponse(channel.alloc(), response, "close", /* omitsBody= */ false));
+  }
+
+  /** Ends the output once every response is sent, and the connection if the input has ended too. */
+  void finishOutput() {
+    finishing = true;
+    if (hasUnsentResponses()) {
+      return;
+    }
+    if (channel.isInputShutdown()) {
+      channel.close();
+    } else if (channel.pipeline().first() instanceof SslHandler tls) {
+      tls.closeOutbound().addListener(_ -> channel.shutdownOutput());
+    } else {
+      channel.shutdownOutput();
+    }
+  }
+
+  /**
+   * Both clocks must agree, because closing early races with a client that reuses the connection.
+   */
+  void closeIfStalled(long nowNanos, Duration timeout) {
+    if (nowNanos - lastProgressNanos > timeout.toNanos()
+        && Math.abs(System.currentTimeMillis() - lastProgressWallMillis) > timeout.toMillis()) {
+      channel.close();
+    }
+  }
+
+  private void recordProgress() {
+    lastProgressNanos = System.nanoTime();
+    lastProgressWallMillis = System.currentTimeMillis();
+  }
+}
