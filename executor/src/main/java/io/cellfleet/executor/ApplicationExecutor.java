@@ -110,7 +110,6 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
 
   private void finishInvocation(Invocation invocation, ExecutionResult result) {
     watchdog.removeInvocation(invocation);
-    workers.releaseInvocation(invocation);
     completeInvocation(invocation, result);
   }
 

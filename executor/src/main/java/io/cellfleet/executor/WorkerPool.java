@@ -1,18 +1,17 @@
 package io.cellfleet.executor;
 
-import static com.google.common.base.Preconditions.checkNotNull;
-
 import io.cellfleet.core.spi.ExecutionResult;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns invocations to worker threads. Owned by the event loop.
@@ -36,7 +35,12 @@ final class WorkerPool {
     int dispatchedCount;
   }
 
-  private final Map<Invocation.CellKey, CellQueries> queriesByCell = new HashMap<>();
+  /**
+   * Shared with the workers, so that a busy cell's next query does not wait for an iteration of the
+   * event loop. A value is accessed only within an atomic update of its entry.
+   */
+  private final Map<Invocation.CellKey, CellQueries> queriesByCell = new ConcurrentHashMap<>();
+
   private final Executor eventLoop;
   private final BiConsumer<Invocation, ExecutionResult> resultHandler;
 
@@ -62,37 +66,36 @@ final class WorkerPool {
   }
 
   void submitInvocation(Invocation invocation) {
-    if (!invocation.isCommand()) {
-      CellQueries queries =
-          queriesByCell.computeIfAbsent(invocation.getCell(), _ -> new CellQueries());
-      if (queries.dispatchedCount == MAX_QUERIES_PER_CELL) {
-        queries.waiting.add(invocation);
-        return;
-      }
-      queries.dispatchedCount++;
-    }
-    dispatchInvocation(invocation);
-  }
-
-  /** Records that {@code invocation} has left its worker, and dispatches the cell's next query. */
-  void releaseInvocation(Invocation invocation) {
     if (invocation.isCommand()) {
-      return;
+      runQueue.add(invocation);
+    } else {
+      queriesByCell.compute(invocation.getCell(), (_, queries) -> addQuery(queries, invocation));
     }
-    CellQueries queries = checkNotNull(queriesByCell.get(invocation.getCell()));
-    if (!queries.waiting.isEmpty()) {
-      dispatchInvocation(queries.waiting.remove());
-    } else if (--queries.dispatchedCount == 0) {
-      queriesByCell.remove(invocation.getCell());
-    }
-  }
-
-  private void dispatchInvocation(Invocation invocation) {
-    runQueue.add(invocation);
     if (!wakeupScheduled && !threads.isShutdown()) {
       wakeupScheduled = true;
       eventLoop.execute(this::wakeWorker);
     }
+  }
+
+  private CellQueries addQuery(@Nullable CellQueries existing, Invocation query) {
+    CellQueries queries = existing == null ? new CellQueries() : existing;
+    if (queries.dispatchedCount == MAX_QUERIES_PER_CELL) {
+      queries.waiting.add(query);
+    } else {
+      queries.dispatchedCount++;
+      runQueue.add(query);
+    }
+    return queries;
+  }
+
+  /** Replaces a finished query with the cell's next one. Returns null if the cell has none left. */
+  private @Nullable CellQueries dispatchNextQuery(CellQueries queries) {
+    if (queries.waiting.isEmpty()) {
+      queries.dispatchedCount--;
+    } else {
+      runQueue.add(queries.waiting.remove());
+    }
+    return queries.dispatchedCount == 0 ? null : queries;
   }
 
   private void wakeWorker() {
@@ -104,6 +107,10 @@ final class WorkerPool {
     Invocation invocation;
     while (!threads.isShutdown() && (invocation = runQueue.poll()) != null) {
       resultHandler.accept(invocation, invocation.runOnWorker());
+      if (!invocation.isCommand()) {
+        queriesByCell.computeIfPresent(
+            invocation.getCell(), (_, queries) -> dispatchNextQuery(queries));
+      }
     }
   }
 

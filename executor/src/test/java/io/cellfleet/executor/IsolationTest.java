@@ -10,9 +10,11 @@ import io.cellfleet.core.spi.ExecutionResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -94,6 +96,27 @@ class IsolationTest {
       for (int count = 0; count < 10; count++) {
         assertThat(host.callMethod("faulty/2/addEntry", "")).isEqualTo("{}");
       }
+    }
+  }
+
+  @Test
+  void runsWaitingQueriesOfOneCellWhileEventLoopIsBusy() {
+    var eventLoopTasks = new ArrayDeque<Runnable>();
+    var results = new ConcurrentLinkedQueue<ExecutionResult>();
+    var workers = new WorkerPool(eventLoopTasks::add, (_, result) -> results.add(result));
+    var runner = new TransactionRunner(application, (_, _) -> {});
+    CellRequest query =
+        CellRequest.newBuilder().setType("faulty").setId("1").setMethod("countEntries").build();
+    try {
+      for (int count = 0; count < 100; count++) {
+        workers.submitInvocation(new Invocation(runner, query, MemoryState.EMPTY, _ -> {}));
+      }
+      eventLoopTasks.remove().run();
+
+      await().until(() -> results.size() == 100);
+      assertThat(results).map(TestHost::formatResult).containsOnly("{'count':0}");
+    } finally {
+      workers.stopWorkers();
     }
   }
 
