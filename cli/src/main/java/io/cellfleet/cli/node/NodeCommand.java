@@ -6,6 +6,7 @@ import io.cellfleet.executor.Application;
 import io.cellfleet.server.FleetNodeFactory;
 import io.cellfleet.server.NodeServer;
 import io.cellfleet.server.http.ApiCertificate;
+import io.cellfleet.server.warmup.HeapPreallocator;
 import io.cellfleet.server.warmup.WarmUp;
 import io.cellfleet.store.FaultSettings;
 import io.cellfleet.store.LocalStore;
@@ -62,6 +63,7 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Termination.haltOnFatalError();
     Logging.setFormat(logFormat);
+    HeapPreallocator.startThread();
     runNode(Termination.interceptSignals(), () -> {});
     return ExitCode.OK;
   }
