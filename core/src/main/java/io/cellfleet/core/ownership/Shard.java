@@ -162,6 +162,8 @@ public final class Shard {
         .filter(logged -> child.id.containsHash(logged.change().getHash()))
         .forEach(child.loggedChanges::add);
     child.adoptCheckpoint(childRecord);
+    // No block handle has the wakeup of a cell that changed during the split and was then evicted.
+    child.loggedChanges.forEach(logged -> child.cache.replayChange(logged.change()));
     return child;
   }
 

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
+import io.cellfleet.core.bucket.Versioned;
+import io.cellfleet.core.proto.CellChange;
+import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
 import java.util.List;
@@ -76,6 +79,26 @@ class CellCacheTest {
     assertThat(cache.isEvictable(cell)).isFalse();
     cache.addLoadedRange(SHARD.getHashRange(), Map.of(cell.getId(), CellState.EMPTY));
     assertThat(cache.findCell(cell.getId())).isSameAs(cell);
+  }
+
+  @Test
+  void splitRetainsWakeupOfCellThatWasChangedAndEvictedMeanwhile() {
+    var parent = new Shard(createRecord(SHARD), new CellCache(SHARD, List.of()));
+    var id = new CellId(SHARD.getStartHash(), "cart", "a");
+    ResidentCell cell = parent.getCache().findCell(id);
+    CellChange change =
+        CellState.EMPTY.toChange(id).toBuilder().setVersion(1).setWakeupDateSeconds(100).build();
+    parent.applyChange(cell, CellState.EMPTY.applyChange(change), change, 1);
+    cell.advanceCommittedState(1);
+    parent.getCache().evictCell(cell);
+
+    Shard child = parent.extractChild(createRecord(SHARD.getChildContaining(id.hash())));
+
+    assertThat(child.getCache().getWakeups().streamDueCells(100)).containsExactly(id);
+  }
+
+  private static Versioned<OwnershipRecord> createRecord(ShardId shard) {
+    return new Versioned<>(OwnershipRecord.newBuilder().setShard(shard.bits()).build(), "etag");
   }
 
   /** Builds the cache of a handoff target that has memory for only some of the cells. */
