@@ -40,7 +40,10 @@ public final class ExpiryHorizon {
   /** The maximum of {@code horizonDateSeconds} and the dates of {@code samples}. */
   private long minStampSeconds;
 
-  /** The maximum of {@code horizonDateSeconds} so far. Older records may already be deleted. */
+  /**
+   * The maximum of {@code horizonDateSeconds} so far. Older records may already be deleted. It
+   * decreases only once the store's date has been lower for a whole {@code RETENTION}.
+   */
   private long highestHorizonSeconds;
 
   public ExpiryHorizon(TaskScope scope, StoreClock clock) {
@@ -87,9 +90,12 @@ public final class ExpiryHorizon {
       horizonDateSeconds = computeHorizonSeconds();
       samples.remove();
     }
-    highestHorizonSeconds = Math.max(highestHorizonSeconds, horizonDateSeconds);
     minStampSeconds =
         samples.stream().mapToLong(Sample::dateSeconds).reduce(horizonDateSeconds, Math::max);
+    highestHorizonSeconds =
+        Math.min(
+            Math.max(highestHorizonSeconds, horizonDateSeconds),
+            minStampSeconds - RETENTION.toSeconds());
   }
 
   private long computeHorizonSeconds() {

@@ -40,6 +40,16 @@ class StoreClockTest {
     assertThat(horizon.getDateSeconds()).isLessThanOrEqualTo(stampSeconds);
   }
 
+  @Test
+  void acceptsDeadlinesThreeMinutesAfterFutureDateIsCorrected() {
+    observeHeaders(300, 86_400);
+    observeHeaders(150, 0);
+    assertThat(horizon.isDeadlineInvalid(trueDateSeconds + 15)).isTrue();
+    observeHeaders(60, 0);
+
+    assertThat(horizon.isDeadlineInvalid(trueDateSeconds + 15)).isFalse();
+  }
+
   private void observeHeaders(int seconds, long errorSeconds) {
     for (int second = 0; second < seconds; second++) {
       environment.storeClock.observeHeader(++trueDateSeconds + errorSeconds);
