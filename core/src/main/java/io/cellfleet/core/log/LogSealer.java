@@ -14,6 +14,7 @@ import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.Segment;
+import io.cellfleet.core.proto.WrittenLog;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -160,18 +161,22 @@ public final class LogSealer {
         });
   }
 
-  private CompletableFuture<Void> publishFloor(long floorSlot) {
+  private CompletableFuture<Void> publishFloor(long lastSlot) {
     return leases
         .readLease(log.getWriter(), priority)
         .thenCompose(lease -> {
-          if (WrittenLogs.get(lease.value(), log).getFloorSlot() >= floorSlot) {
+          WrittenLog written = WrittenLogs.get(lease.value(), log);
+          // A closed log has no seals, so a delayed segment can still land in any slot of the
+          // window.
+          long floorSlot = lastSlot + (written.getClosed() ? log.getWindow() : 0);
+          if (written.getFloorSlot() >= floorSlot) {
             return completedFuture(null);
           }
           Lease.Builder raised = lease.value().toBuilder();
           WrittenLogs.getBuilder(raised, log).setFloorSlot(floorSlot);
           return leases
               .writeLease(raised, lease.etag(), priority)
-              .thenCompose(_ -> publishFloor(floorSlot));
+              .thenCompose(_ -> publishFloor(lastSlot));
         });
   }
 }

@@ -95,6 +95,28 @@ class LogSealerTest {
         .hasMessageContaining(LogKeys.getLogPrefix(LOG));
   }
 
+  @Test
+  void raisesFloorOfClosedLogAboveEveryDelayedSegment() {
+    var log = new LiveLog(1);
+    TestEnvironment environment = log.environment;
+    environment.loop.runFor(Duration.ofSeconds(2));
+    log.sealed = true;
+    log.closed = true;
+    log.writer.stop();
+    environment.loop.awaitResult(log.publishFloor());
+    environment.loop.runFor(Duration.ofSeconds(10));
+    String delayedKey = LogKeys.getSlotKey(LOG, log.writer.getLatestSlot());
+    assertThat(environment.store.objects.remove(delayedKey)).isNotNull();
+    var leases = new LeaseStore(environment.scope, log.bucket);
+
+    environment.loop.awaitResult(
+        new LogSealer(log.bucket, leases, LOG, Priority.OWNERSHIP).sealAndDelete());
+
+    Lease lease =
+        environment.loop.awaitResult(leases.readLease(WRITER, Priority.OWNERSHIP)).value();
+    assertThat(LogKeys.isAtOrBelowFloor(delayedKey, lease.getWrittenLogs(0))).isTrue();
+  }
+
   private static void assertSealed(LiveLog log, List<Recovery> recoveries) {
     log.environment.loop.runFor(Duration.ofSeconds(10));
 
@@ -115,6 +137,7 @@ class LogSealerTest {
     ObjectStore sealerStore;
     long confirmedSequence;
     boolean sealed;
+    boolean closed;
 
     private final Bucket bucket;
     private final LogWriter writer;
@@ -194,7 +217,8 @@ class LogSealerTest {
       Lease.Builder lease =
           Lease.newBuilder()
               .setIncarnation(WRITER)
-              .addWrittenLogs(WrittenLog.newBuilder().setLog(LOG).setFloorSlot(floorSlot));
+              .addWrittenLogs(
+                  WrittenLog.newBuilder().setLog(LOG).setFloorSlot(floorSlot).setClosed(closed));
       return new LeaseStore(environment.scope, bucket)
           .writeLease(lease, leaseEtag, Priority.LEASE)
           .thenAccept(result -> leaseEtag = result.current().etag());
