@@ -170,10 +170,14 @@ public final class OwnerRouter implements AutoCloseable {
       refreshIfOlderThan(MAX_TABLE_AGE);
       Routes current = routes;
       expectedOwner = current.table().findOwner(cellHash);
-      Endpoint owner = expectedOwner == null ? null : current.endpoints().get(expectedOwner);
+      // A table omits draining nodes, whereas the seeds may include them.
+      Endpoint preferred =
+          expectedOwner == null
+              ? selectReachable(current.endpoints().values().stream()).orElse(null)
+              : current.endpoints().get(expectedOwner);
       selected =
-          owner != null && !owner.equals(selected) && owner.checkReachable()
-              ? owner
+          preferred != null && !preferred.equals(selected) && preferred.checkReachable()
+              ? preferred
               : selectEntry(selected);
       return selected.address;
     }

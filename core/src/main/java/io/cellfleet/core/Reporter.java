@@ -106,6 +106,7 @@ final class Reporter {
     return fleet;
   }
 
+  /** Omits the nodes that are not ready, so that clients leave a draining one before it stops. */
   List<OwnerRoutes> listRoutes() {
     Map<String, List<String>> shardsByOwner =
         components.routes.getRoutes().stream()
@@ -115,8 +116,10 @@ final class Reporter {
                     Collectors.mapping(
                         route -> ShardId.of(route).toString(), Collectors.toList())));
     return Stream.concat(
-            Stream.of(components.lease.getPublishedLease()),
-            components.membership.listMembers(Member::isReachable).stream().map(Member::getLease))
+            Stream.of(components.lease.getPublishedLease())
+                .filter(_ -> state.get() == NodeState.READY),
+            components.membership.listMembers(Member::isAcceptingShards).stream()
+                .map(Member::getLease))
         .filter(lease -> !lease.getCellUrl().isEmpty())
         .map(lease ->
             new OwnerRoutes(

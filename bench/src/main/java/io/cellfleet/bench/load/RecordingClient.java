@@ -83,7 +83,9 @@ public final class RecordingClient implements AutoCloseable {
             .getMaxFileDescriptorCount();
     int nodeCount = fleet.getNodes().size();
     long connectionLimit = Math.min(MAX_CONNECTIONS, fileLimit * 85 / 100 - nodeCount);
-    int connectionsPerNode = Math.clamp(connectionLimit / nodeCount, 0, 8_192);
+    // A node's advertised address has a connection pool of its own.
+    int poolCount = routeToOwner ? 2 * nodeCount : nodeCount;
+    int connectionsPerNode = Math.clamp(connectionLimit / poolCount, 0, 8_192);
     checkArgument(
         connectionsPerNode >= MIN_CONNECTIONS_PER_NODE,
         "The limit of %s open files is too low for %s nodes; raise ulimit -n",
