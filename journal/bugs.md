@@ -64,7 +64,6 @@ they were written after the code.
 | --- | --- |
 | A shared log's segment is damaged while the writer and its clients have all crashed | All cells of those clients fail with an error that names the object. No command accepts the loss. |
 | A lease is damaged | The logs of retired log writers are no longer deleted. |
-| The store's date is far ahead for over 170 s | Nodes refuse requests until it is reached or they restart. |
 | A shared log is sealed | Its writer's lease keeps one small entry for it until the node restarts. |
 | A fast node gets twice its capacity | It [serves 41% of that capacity](overload.md), and `OverloadScenarios` fails. |
 | A cold node has half a core and 7,000 connections | The slowest answers take 10.6-11.9 s. |

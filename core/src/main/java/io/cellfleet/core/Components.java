@@ -298,7 +298,11 @@ final class Components {
             () -> isReady() && orphans.countOrphans() == 0)
         .startBalancing();
     new HotShardOffloader(
-            scope, shards, mover, () -> isReady() && Member.isCold(initialLease, clock))
+            scope,
+            config.tuning(),
+            shards,
+            mover,
+            () -> isReady() && (Member.isCold(initialLease, clock) || statuses.isLagging()))
         .startOffloading();
     new LayerSweeper(bucket, shards, deletions).startSweeping(scope, membership);
     new WakeupScheduler(

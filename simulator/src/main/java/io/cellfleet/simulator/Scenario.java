@@ -117,16 +117,19 @@ public record Scenario(
   }
 
   private static Tuning drawTuning(SeededRandom random, long maxCellBytes) {
+    int shardsPerNode = (int) random.nextLogUniform(1, 4);
+    int maxShardCells = (int) random.nextLogUniform(2, 64);
     return new Tuning(
-        (int) random.nextLogUniform(1, 4),
-        (int) random.nextLogUniform(2, 64),
+        shardsPerNode,
+        maxShardCells,
         random.nextLogUniform(1 << 10, 256 << 10),
         maxCellBytes,
         (int) random.nextLogUniform(64, 8 << 10),
         (int) random.nextLogUniform(128, 8 << 10),
         random.nextLogUniform(256, 64 << 10),
         Duration.ofMillis(random.nextLogUniform(200, 30_000)),
-        random.nextLogUniform(256, 64 << 10));
+        random.nextLogUniform(256, 64 << 10),
+        /* hotShardRequestRate= */ maxShardCells);
   }
 
   private static Set<FaultKind> drawFaultKinds(Mode mode, SeededRandom random) {

@@ -205,7 +205,8 @@ final class NodeOptions extends OptionGroup {
         defaults.largeRecordBytes(),
         defaults.checkpointBytes(),
         defaults.checkpointInterval(),
-        defaults.sharedLogBytesPerSecond());
+        defaults.sharedLogBytesPerSecond(),
+        defaults.hotShardRequestRate());
   }
 
   private Path findExamplesJar() {

@@ -17,6 +17,8 @@ import java.time.Duration;
  *     checkpointed
  * @param sharedLogBytesPerSecond the fleet has one shared log for each such rate of record bytes;
  *     overlap writes each byte about a dozen times
+ * @param hotShardRequestRate the requests per second from which a cold or lagging node gives a
+ *     shard away
  */
 public record Tuning(
     int shardsPerNode,
@@ -27,7 +29,8 @@ public record Tuning(
     int largeRecordBytes,
     long checkpointBytes,
     Duration checkpointInterval,
-    long sharedLogBytesPerSecond) {
+    long sharedLogBytesPerSecond,
+    long hotShardRequestRate) {
   public static final Tuning DEFAULT =
       new Tuning(
           16,
@@ -38,5 +41,6 @@ public record Tuning(
           32 << 10,
           1 << 20,
           Duration.ofSeconds(30),
-          2 << 20);
+          2 << 20,
+          800);
 }

@@ -73,6 +73,11 @@ public final class StatusExchange {
     return slowness.isSlow();
   }
 
+  /** Returns whether this node's latest round trips took several times as long as its peers'. */
+  public boolean isLagging() {
+    return slowness.isLagging();
+  }
+
   public void announceChange() {
     broadcastTask.requestRun();
   }

@@ -1,6 +1,7 @@
 package io.cellfleet.core.placement;
 
 import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.config.Tuning;
 import io.cellfleet.core.memory.MemoryBudget;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.Shard;
@@ -10,36 +11,44 @@ import java.util.Comparator;
 import java.util.function.BooleanSupplier;
 
 /**
- * Gives a shard that dominates this node's traffic to a warm peer while this node is still
- * compiling its code, when it serves only a fraction of its later rate.
+ * Gives a shard that dominates this node's traffic to a warm peer, while this node is still
+ * compiling its code or lags behind its peers.
  *
- * <p>Such a move goes only from a cold node to a warm one, so it cannot repeat.
+ * <p>The shard itself may be what makes each owner lag. So it never returns to a recent owner, and
+ * stays where it is after {@code MAX_RECENT_MOVES}.
  */
 public final class HotShardOffloader {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
-  private static final long MIN_REQUEST_RATE = 800;
+  private static final int MAX_RECENT_MOVES = 3;
   private static final Duration STATE_TRANSFER_TIMEOUT = Duration.ofSeconds(5);
 
   private final TaskScope scope;
   private final OwnedShards shards;
   private final ShardMover mover;
-  private final BooleanSupplier isReadyAndCold;
+  private final long minRequestRate;
+  private final BooleanSupplier enabled;
 
   public HotShardOffloader(
-      TaskScope scope, OwnedShards shards, ShardMover mover, BooleanSupplier isReadyAndCold) {
+      TaskScope scope,
+      Tuning tuning,
+      OwnedShards shards,
+      ShardMover mover,
+      BooleanSupplier enabled) {
     this.scope = scope;
     this.shards = shards;
     this.mover = mover;
-    this.isReadyAndCold = isReadyAndCold;
+    this.minRequestRate = tuning.hotShardRequestRate();
+    this.enabled = enabled;
   }
 
   public void startOffloading() {
     scope.repeat(
         CHECK_INTERVAL,
         () -> {
-          if (isReadyAndCold.getAsBoolean()) {
+          if (enabled.getAsBoolean()) {
             shards.listShards().stream()
                 .filter(this::isDominant)
+                .filter(shard -> mover.countRecentMoves(shard) < MAX_RECENT_MOVES)
                 .findFirst()
                 .ifPresent(this::startMove);
           }
@@ -49,7 +58,7 @@ public final class HotShardOffloader {
   private boolean isDominant(Shard shard) {
     long rate = shard.getRequestRate().getLatestRate();
     return !shard.isBusy()
-        && rate >= MIN_REQUEST_RATE
+        && rate >= minRequestRate
         && 2 * rate > shards.sumOverShards(owned -> owned.getRequestRate().getLatestRate());
   }
 

@@ -127,6 +127,10 @@ public final class ShardMover {
         && Collections.frequency(targetsInFlight.values(), target) >= MAX_MOVES_TO_COLD_TARGET;
   }
 
+  long countRecentMoves(Shard shard) {
+    return listMovesWithin(shard, RETURN_INTERVAL).count();
+  }
+
   boolean hasMovedWithin(Shard shard, Duration duration) {
     return listMovesWithin(shard, duration).findAny().isPresent();
   }

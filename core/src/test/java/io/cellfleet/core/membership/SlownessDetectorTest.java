@@ -29,6 +29,17 @@ class SlownessDetectorTest {
     assertThat(detector.isSlow()).isFalse();
   }
 
+  @Test
+  void lagsOnlyWhileConsecutiveRoundTripsAreLong() {
+    recordHeartbeats(30, 3_000, 3_000);
+    detector.recordHeartbeat(500_000_000, 3_000_000);
+    assertThat(detector.isLagging()).isFalse();
+    recordHeartbeats(1, 20_000, 3_000);
+    assertThat(detector.isLagging()).isTrue();
+    recordHeartbeats(1, 9_000, 3_000);
+    assertThat(detector.isLagging()).isFalse();
+  }
+
   private void recordHeartbeats(int seconds, long ownMicros, long peerMicros) {
     for (int index = 0; index < 4 * seconds; index++) {
       environment.loop.runFor(Duration.ofMillis(250));

@@ -52,7 +52,8 @@ final class TemporaryFleet implements AutoCloseable {
           Tuning.DEFAULT.largeRecordBytes(),
           /* checkpointBytes= */ 64 << 10,
           /* checkpointInterval= */ Duration.ofMillis(200),
-          Tuning.DEFAULT.sharedLogBytesPerSecond());
+          Tuning.DEFAULT.sharedLogBytesPerSecond(),
+          Tuning.DEFAULT.hotShardRequestRate());
 
   private final Deque<NodeServer> servers = new ArrayDeque<>();
   private final Application application;

@@ -40,7 +40,8 @@ final class FixtureGenerator {
           /* largeRecordBytes= */ 2 << 10,
           /* checkpointBytes= */ 32 << 10,
           /* checkpointInterval= */ Duration.ofHours(1),
-          Tuning.DEFAULT.sharedLogBytesPerSecond());
+          Tuning.DEFAULT.sharedLogBytesPerSecond(),
+          Tuning.DEFAULT.hotShardRequestRate());
 
   /** Long enough for balancing, a roll-up and the truncation of the logs. */
   private static final Duration BACKGROUND_WORK_DELAY = Duration.ofSeconds(8);

@@ -52,6 +52,7 @@ final class ScaleOptions {
         defaults.largeRecordBytes(),
         defaults.checkpointBytes(),
         defaults.checkpointInterval(),
-        defaults.sharedLogBytesPerSecond() * requestRate / FULL_REQUEST_RATE);
+        defaults.sharedLogBytesPerSecond() * requestRate / FULL_REQUEST_RATE,
+        defaults.hotShardRequestRate());
   }
 }
