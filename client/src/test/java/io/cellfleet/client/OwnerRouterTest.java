@@ -31,6 +31,13 @@ class OwnerRouterTest {
   }
 
   @Test
+  void sendsRequestsOfUnlistedShardToListedNode() {
+    Stream.of(seed, nodeA).forEach(node -> node.setRoutes(nodeA.formatRoute("a", "s0000000000")));
+
+    sendQueriesUntil(() -> !nodeA.requests.isEmpty());
+  }
+
+  @Test
   void returnsToSeedWhenOwnerStops() {
     setOwner("a", nodeA);
     sendQueriesUntil(() -> !nodeA.requests.isEmpty());

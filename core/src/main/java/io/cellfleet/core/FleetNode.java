@@ -74,9 +74,12 @@ public final class FleetNode implements Node {
     // The root is created before any lease, so a missing root beside a lease is damage, not a new
     // fleet.
     CompletableFuture<Boolean> initialized = leases.containsAnyLease();
-    return new BucketProbe(bucket, scope.generateId())
+    var probe = new BucketProbe(bucket, scope.generateId());
+    CompletableFuture<?> deletionPermitted = probe.checkDeletion();
+    return probe
         .checkBucket()
         .thenAccept(probeKey -> scope.spawn(bucket.deleteKeys(List.of(probeKey))))
+        .thenCompose(_ -> deletionPermitted)
         .thenCompose(_ -> compatible)
         .thenCompose(_ -> initialized)
         .thenCompose(exists ->

@@ -41,6 +41,11 @@ public final class BucketProbe {
         .thenApply(_ -> key);
   }
 
+  /** Fails with {@link UnusableBucketException} if the store refuses to delete objects. */
+  public CompletableFuture<?> checkDeletion() {
+    return sendRequest(new StoreRequest.Delete(List.of(key + "-absent")), "batch delete");
+  }
+
   /** Returns the ETag of the winning write. */
   private CompletableFuture<String> raceWrites(
       String header, Function<ByteString, StoreRequest> createRequest) {

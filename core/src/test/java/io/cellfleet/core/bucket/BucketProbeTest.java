@@ -53,6 +53,16 @@ class BucketProbeTest {
     assertProbeFails("If-Match");
   }
 
+  @Test
+  void rejectsStoreThatRefusesDeletes() {
+    store.handler = _ -> new StoreResult.Refused("AccessDenied");
+    var probe = new BucketProbe(environment.createBucket(), "a");
+
+    assertThatThrownBy(() -> environment.loop.awaitResult(probe.checkDeletion()))
+        .cause()
+        .hasMessageContaining("a batch delete was refused: AccessDenied");
+  }
+
   static List<StoreResult> listRefusals() {
     return List.of(new StoreResult.Refused("501"), new StoreResult.PreconditionFailed());
   }
