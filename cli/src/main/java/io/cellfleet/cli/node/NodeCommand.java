@@ -63,7 +63,7 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Termination.haltOnFatalError();
     Logging.setFormat(logFormat);
-    HeapPreallocator.startThread();
+
     runNode(Termination.interceptSignals(), () -> {});
     return ExitCode.OK;
   }
@@ -71,6 +71,7 @@ final class NodeCommand implements Callable<Integer> {
   /** Runs the node until {@code signal}, and calls {@code joinHandler} when joining has ended. */
   public void runNode(CompletableFuture<Void> signal, Runnable joinHandler) throws IOException {
     Logger log = LoggerFactory.getLogger(NodeCommand.class);
+    CompletableFuture<Void> heapPreallocated = HeapPreallocator.preallocateHeap();
     FleetNodeFactory factory = node.createNodeFactory(listeners);
     CompletableFuture<Void> joinTimer =
         new CompletableFuture<Void>()
@@ -79,6 +80,7 @@ final class NodeCommand implements Callable<Integer> {
         WarmUp warmUp = startWarmUp(factory.application());
         NodeServer server = NodeServer.bind(listeners.createServerConfig(certificate), factory)) {
       CompletableFuture.anyOf(joinTimer, warmUp.getCompletion(), signal).join();
+      heapPreallocated.join();
       if (signal.isDone()) {
         return;
       }
