@@ -50,6 +50,7 @@ date, or lose data in a codec; the rest cost time, memory or availability. "Read
 | Thousands of closed pooled connections overflowed the client's stack, and a request never completed | Real processes | No recursion |
 | A forward step of the wall clock closed every connection: 776 requests got no answer | Real machines. The scenario had excused it | They get 503, and the excuse is gone |
 | A deleted cell's reply that had been stamped with a future date was never erased | [Independent check of a changed invariant](simulator.md) | A second purge date, from the cell's latest reply |
+| A cold node with half a core and 7,000 connections answered after up to 11.9 s | Real processes | [Earlier shedding, and a fair share of time for tasks](response-deadline.md) |
 | Among 600 nodes, those that missed an announcement kept the rollout gate closed | Real machines | [A suspect counts once](real-machines.md) |
 | A node without `--app` took shards of a fleet that had an application, whose cells then got 503 | Real processes | [It refuses to start](new-user-trial.md) |
 | One failing alarm or message delayed its cell's others by up to 4 s | Not recorded | The backoff applies only to the alarms and receivers that failed |
@@ -65,8 +66,8 @@ they were written after the code.
 | A shared log's segment is damaged while the writer and its clients have all crashed | All cells of those clients fail with an error that names the object. No command accepts the loss. |
 | A lease is damaged | The logs of retired log writers are no longer deleted. |
 | A shared log is sealed | Its writer's lease keeps one small entry for it until the node restarts. |
-| A fast node gets twice its capacity | It [serves 41% of that capacity](overload.md), and `OverloadScenarios` fails. |
-| A cold node has half a core and 7,000 connections | The slowest answers take 10.6-11.9 s. |
+| A fast node gets twice its capacity | It [served 41% of that capacity](overload.md), and `OverloadScenarios` failed. Refusals are cheaper now, but that machine has not been measured again. |
+| A cold node has half a core and 7,000 connections | If its clients retry without a delay, it [serves almost none of them](response-deadline.md). |
 | A message waits for a receiver that has no reachable owner | Its sender's later alarms and messages wait too, for up to the request timeout of 7.5 s. |
 | A node without the application starts before the first node that has it, or at the same moment | It looks like the old version of a deploy, and takes shards, whose cells get 503 until it is stopped. |
 | The nodes lack `s3:DeleteObject` | They start and log warnings, and their queues of keys to delete grow without bound. `doctor` names the permission. |

@@ -1,7 +1,8 @@
 # Useful work under overload
 
 `OverloadScenarios` measures what two nodes on one core sustain, sends twice that, and expects refusals within 1 s at p99 and at
-least half of the sustainable rate served. **It fails on the fastest VM tried**, and is unchanged.
+least half of the sustainable rate served. **It failed on the fastest VM tried, and has not run there since the changes below.**
+The test is unchanged.
 
 | Machine and commit | Sustainable writes/s | Served under overload | Refusal p99, ms |
 | --- | --- | --- | --- |
@@ -16,7 +17,65 @@ least half of the sustainable rate served. **It fails on the fastest VM tried**,
 Neither experiment helped, and neither is kept. In every run, no write was lost and service returned within 1 s.
 
 If a refusal costs a fraction `c` of a served write, twice the load leaves `(1 - 2c) / (1 - c)` of the rate, so half needs
-`c` below 1/3. The fast VM serves a write in 63 us, and its 41% implies 23 us per refusal, or 0.37. In the profile, the system call
-that writes a response to its socket has more samples than all Java code together, so little of that cost is ours to remove.
-Reading fewer sockets would raise the served rate and give up quick refusals. Not tried: refusing on a second thread, which needs a
-second core, and io_uring.
+`c` below 1/3. The fast VM serves a write in 63 us, and its 41% implies 23 us per refusal, or 0.37, if no work is wasted.
+
+## Where the time goes
+
+The rest was measured on a shared VM that sustains 3,200-7,300 writes/s, depending on its other load, and passes the test. A fixed
+12,000-16,000 writes/s from the test's client gives it the fast VM's symptoms: 18,000 connections, 504s and a refusal p99 above 1 s.
+
+Percent of the core at 12,000 writes/s, from async-profiler with kernel stacks. Both runs served about 2,100/s and refused 9,900/s,
+so one percent is about 1 us per refusal.
+
+| Work | Before | After |
+| --- | --- | --- |
+| Kernel: send a refusal, which on loopback includes the client's receive path | 13.3 | 11.9 |
+| Kernel: wake the client's thread | 8.8 | 10.2 |
+| Kernel: `recv` and `epoll_wait` | 5.8 | 6.4 |
+| Netty: event dispatch and request decoding | 10.4 | 9.5 |
+| **Parse the path** | 2.3 | 0.8 |
+| **Dispatch to the core** | 2.6 | 1.3 |
+| **Build the refusal** | 2.2 | 0.1 |
+| **Encode**, count and flush it | 5.8 | 3.9 |
+| **Timeout sweep**, over 5,500 and 7,200 connections. It took 5.1 with 14,000 | 2.5 | 0.8 |
+| Collector and compiler threads | 13.4 | 16.7 |
+| Served writes | 29.6 | 33.5 |
+| Other, mostly ZGC's barriers | 3.4 | 4.9 |
+
+So a refusal cost about 48 us and now costs 41, of which 27 are the kernel's. Work was also wasted. Overload was detected only
+after three late timers, and until then there was no limit. In one run 6,900 admitted requests ended in 504, and requests that time
+out together counted as completions, which raised the next limit. The collapse sustains itself: each delayed answer makes the
+client open a connection, and with 18,000 of them the collector's share rose from 8% to 21%.
+
+## Options
+
+| Option | Gain by itself | Kept |
+| --- | --- | --- |
+| Refuse before parsing the path, with one prepared response | 5 us per refusal | Yes |
+| Encode into one buffer, without Netty's per-connection encoder | 2 us per refusal | Yes |
+| Sweep idle connections only every 7.5 s | 2-4% of the core | Yes |
+| Twice the limit from the first overdue timer; old requests are not completions | Measured alone only on [cold nodes](response-deadline.md) | Yes |
+| Tasks get as much time as the sockets took | The same | Yes |
+| Flush refusals together, after 0, 9 or 39 ms | Up to 2 us less in wake-ups, and 4 us more in Netty's flush | No |
+| Refuse on the raw bytes, without decoding HTTP | 1,585-2,795 served of 16,000/s, against 1,402-3,154 | No |
+| A task quantum of 3 ms | 1,707-2,601 served of 16,000/s, against 3,360-4,709 | No |
+
+Three guesses were wrong. The overload state did not oscillate at 14,000 writes/s. The onset deoptimized only 10 compiled methods,
+so the warm-up still sends no refusals. `TCP_INFO` took under 1%. Not tried: io_uring, because 96% of the sending system call is
+the socket's work, which it does too.
+
+## Result
+
+Old and new ran at the same time on a core each, twice, for 10 s per row and in this order.
+
+| Offered writes/s | Served, old | Served, new | Refusal p99 in ms, old | Refusal p99 in ms, new |
+| --- | --- | --- | --- | --- |
+| The test's closed loop | 5,717, 7,320 | 5,693, 6,738 | 105, 160 | 168, 277 |
+| 12,000 | 4,344, 4,474 | 5,957, 8,419 | 353, 497 | 427, 615 |
+| 12,000 | 5,928, 4,211 | 4,739, 4,911 | 173, 401 | 325, 327 |
+| 16,000 | 2,598, 1,462 | 3,705, 3,692 | 1,455, 7,327 | 381, 967 |
+
+The noise is as large as the gain: in six more intervals at 16,000, the new code served 1,402-4,709 with a p99 of 295-1,319 ms.
+It gave no 504 in any interval, whereas the old gave 5,600 in one. The scenario served 113%, 67% and 138% with a p99 of 230-273 ms,
+against 96% and 92% before, both with a profiler. More than 100% is possible because capacity varies between the phases, and because
+the closed loop is itself partly refused on a machine this slow.

@@ -19,11 +19,21 @@ core also changed between the rows.
 | **Date the input by `TCP_INFO`; expire early by the sweep's lag** | 6.7, 7.4 | 11.9, 10.6 |
 | Not kept: start at most 512 requests while the sweep is overdue | | 16.9, 16.2 |
 
+The guess that only the overflow of the kernel's backlog (4,096) was left was wrong: with 4,000 connections each, the second setup's
+slowest answer took 11.7 s. Two causes were left. A node admitted a whole backlog before it detected overload. And one pass over
+thousands of sockets left only 25 ms for tasks, among which are the timeout sweeps.
+
+The second setup again, for 25 s, with the slowest answer of each node in seconds:
+
+| Change, cumulative | Runs |
+| --- | --- |
+| None | 9.8 and 10.3; 11.0 and 9.0 |
+| [Cheaper refusals](overload.md) | 9.7 and 9.8 |
+| An admission limit from the first overdue timer | 8.4 and 9.1; 10.2 and 9.5 |
+| **Tasks get as much time as the sockets took** | 8.3 and 8.2; 8.7 and 9.0; 7.5 and 7.8; 8.5 and 8.0 |
+
 ## What remains
 
-The second setup still misses the deadline. The guess that only the overflow of the kernel's backlog (4,096) was left was wrong: with
-4,000 connections each, the slowest answer took 11.7 s. With half a core, those nodes answer no request with 200, whereas they
-answered up to 1,000 while most connections starved in the backlog.
-
-Accepting everything also admits more requests before the core detects overload. In the first setup, 504s rose from 0-1,000 per run
-to 3,200-6,300, and 200s fell from about 26,000 to 21,600-24,300.
+Those nodes keep the deadline, but serve almost nothing: 0-2,800 answers of 200 each, beside 3,500-9,100 of 504. Clients that repeat
+a refused request at once take most of the core. A request stops counting against the admission limit after 1.2 s, so a node admits
+about 400 a second even if it finishes none.
