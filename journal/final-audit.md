@@ -1,61 +1,83 @@
 # Final audit
 
-A language model that wrote none of the product checked its promises at 87ecc4b, on one shared machine with the local store.
-It used its own cell types, HTTPS client and checker, which are not in this repository.
+Language models that wrote none of the product checked its promises with real node processes, on one shared machine with the local
+store. Their cell types, client, TCP proxies and checker are not in this repository.
 
-One fleet of five node processes got 300 operations/s on 132 cells through a deploy of two nodes at a time, a rollback of three
-at a time, SIGKILL of one node, pauses of 1.5, 4, 8 and 23 s, 20% lost store responses during a pause and a crash, a store outage
-of 12 s, and SIGKILL of all nodes. Two runs recorded 43,390 and 43,961 attempts. A second fleet ran the other checks. Each
-cell appends every effect to one list, with which the checker compares every response. It has 20 rules, and each reported a
-violation that was inserted into the real history, such as a lost write, a stale read or two swapped messages.
+Each cell appends every effect to one list, with which the checker compares every response. Each of its 20 rules reported a
+violation that was inserted into the real history, such as a lost write or a stale read, and so did the second round's other rules.
+
+| Round | Commit | Checks | Failed |
+| --- | --- | --- | --- |
+| 1 | 87ecc4b; repeated at f498619, 10e62b1 and 3546bc3 | 62 | 1, and none in the repeats |
+| 2 | 636bc23, with 246,302 attempts in checked histories | 250 | 5, of which one was the audit's error |
+| 2 | 80b609f, with 233,444 | 251 | 4, from three causes |
+
+Round 2 includes round 1. Up to six fleets shared six cores, and its new fleets ran without warm-up or optimizing compiler.
+
+## Faults
+
+Reads and writes also went straight to each paused or partitioned node. Promises 1 to 3 held under all of these faults.
+
+| Fault | Result |
+| --- | --- |
+| A deploy, a rollback, SIGKILL of one and of all nodes, pauses of 1.5-23 s, 20% lost store responses, a store outage of 12 s | Service within 10 s after each |
+| Cut from peers: both ways, each direction of bytes and of connections, two nodes from three | Takeover in 8.6-11.4 s; the node rejoins, and no other loses its lease |
+| One blocked link; connection resets every 300 ms | No other node loses its lease |
+| Cut from the store: both ways, responses only, or requests delayed until after the takeover | Takeover in 7.0-8.8 s, and **once 10.6 s** |
+| Cut from both, alone or together with the witness | Takeover within 11 s |
+| A monotonic clock that stops, jumps 1 h, or runs at 0.6, 0.85 or 10 times | Answers within 10 s at 0.85, but **12.7 s at 0.6** |
+| A `Date` that is a day ahead, a day behind or stopped for 23 s, with a partition | Keys deduplicate; alarms are up to 37 s early, as documented |
+| A `Date` that is 1 h ahead for 200 s | **Requests stayed refused after the correction**; see below |
+| Deleted, truncated and bit-flipped ownership records, layers, leases, roll-ups, large records and segments of a crashed fleet | The latest state or `data_corrupt` with the key; `doctor` names it; restoring it restores the cells |
+| A deleted lease, and damaged records and layers, of a running fleet | Drains end; every cell returns once the objects are restored |
+| Deploys and crashes with state at 0.9 and 2 times the memory limit | Balancing returns no shard, and ends within 7 s of the last join |
+| Five back-to-back drains at 50 and at 25 store writes/s | Each under 5 s, with no range load and no lost lease |
+| A bucket of d154ebd; a fleet mixed with it, under crashes and partitions; a rollback to it | Every write and idempotency record is kept |
 
 ## Promises
 
-| Promise | Check | Verdict |
-| --- | --- | --- |
-| 1. An acknowledged write survives any crash | Read back after SIGKILL of all nodes; none acknowledged during the outage | Holds |
-| 2. One order of writes, and fresh reads | Each response against the final list and all earlier responses | Holds |
-| 3. A former owner cannot write; no zombie | Requests to paused nodes; one owner per generation; generations never decrease | Holds |
-| 4. An answer within 10 s, never stale | Every attempt whose entry node ran | Holds; at most 8.3 s |
-| 5. A drain takes under 40 s | Exit code and time after SIGTERM; `inspect --owner` after a drain | Holds; about 3 s |
-| 5. Ready only with a live lease | `/readyz` during the outage, and of a new node that is cut from the store | Holds |
-| Service within 10 s of a fault | A write to each of 120 cells after each crash, pause and outage | Holds |
-| 409, 429, 500 and 503 are never applied | Half of the writes have no key and no retry | Holds |
-| A repeat within 2 minutes is not applied; another body gets 422 | Repeats after 0-6 s and 100-118 s, across the faults | Holds |
-| An alarm fires once and not early; a replaced or cancelled one does not | Replay of each cell's list; about 6,000 alarms per run | Holds |
-| A message takes effect once, in order | Each pair's sent and received sequences; about 4,500 per run | Holds |
-| A rejecting handler rolls back, reply included, and is consumed | No trace in any list; `inspect --pending` ends empty | Holds |
-| A handler that loops or overflows the stack blocks no other request | 42 s of commands, queries, alarms and messages on such cells | Holds; a loop delays them by 3-4 s |
-| Failing alarms block no later one | 1,100 and 3,000 failing alarms in an idle cell | Holds |
-| | 1,100 in a cell that sends 10 messages/s | **Failed**; holds since f498619 |
-| Stored fields survive an upgrade and a rollback | The old version overwrites a record, a nested one, a map and a reordered list | Holds |
-| A deleted cell reads as new, and its bytes leave within about 10 minutes | 30 deletions, SIGKILL of all nodes, then searches of every object | Holds; 315 s, in one run |
-| A wall clock step gets answers | Steps of +1 h, +30 s and back, on busy and idle connections | Holds; after a forward step, each gets a 503 with `Connection: close` |
-| The gate is open while fewer than K nodes are unavailable | K = 1, 2, 3 with 0, 1, 2 draining nodes; K = 1 with a paused one | Holds; a drained node does not count |
-| TLS, tokens, and no token in a log | 36 requests with missing or wrong tokens; plain HTTP; the peer port's certificate; logs at `info` | Holds |
-| 400, 404 and 405 for invalid calls | A long id, an unknown member, a handler, a wrong method | Holds |
-| `inspect` shows every acknowledged write of a crashed fleet | Eight cells per run: two busy ones and those written last | Holds |
-| `doctor` passes on an intact bucket | After all faults | Holds |
-| No restore storm or ping-pong at scale | Only by reading the placement changes | Not run |
-| Latency and cost figures; wrong monotonic clock or store `Date`; network partitions; damaged objects; other size, rate and memory limits; eviction; `method_unavailable`; certificate renewal; peer authentication; `rollout`, `dev`, the Java client, the test kit, metrics, the dashboard, deployment files and format compatibility | Left to the project's own tests | Not audited |
+| Promise | Verdict |
+| --- | --- |
+| 1-3: durable writes, one order, fresh reads, no write by a former owner | Hold |
+| 4: an answer within 10 s | Holds, at most 9.3 s, unless the entry node is paused or its clock is slow |
+| 5: a drain takes under 40 s; ready only with a live lease | Holds; without the store, the exit takes 39 s |
+| 409, 429, 500 and 503 are never applied; a repeat within 2 minutes is not applied; another body gets 422 | Holds |
+| Alarms and messages take effect once, in order and not early; a rejecting handler rolls back | Holds |
+| A handler that loops or overflows the stack, and 3,000 failing alarms, block nothing else | Holds since f498619; a loop delays requests by 3-4 s, and **once 5.3 s** |
+| A deleted cell reads as new, and its bytes leave within about 10 minutes | Holds; 514-521 s at the worst phase, with a crash and a deploy |
+| Stored fields survive an upgrade and a rollback; `method_unavailable` during a deploy | Holds |
+| The limits on ids, keys, headers, bodies, cells, results, alarms, writes, call time, queue time, pipelining, requests and bytes in progress, idempotency records and connection times | Hold |
+| Resident state stays within `--memory-limit` | **104% in 1 of 3,909 samples** |
+| The gate for K = 1, 2, 3; `rollout`'s order, concurrency, rollback and four stop conditions | Holds |
+| TLS, tokens, no token in a log; answers after a wall clock step; `inspect` of a crashed fleet; `doctor` | Hold |
+| Latency and cost; over five nodes; the limits on waiting command count, load wait, workers, allocation and the accept backlog; `--gate-timeout`; certificate renewal; peer authentication; `dev`, the Java client, the test kit, metrics, the dashboard and deployment files | Not audited |
+
+Two documented exceptions were reproduced, which also shows that the audit detects real violations:
+
+- With the clocks of an owner and its witness both stopped and the pair cut off, 264 and 287 reads were stale. None was with
+  `--read-check bucket`.
+- After deletion of a crashed fleet's 60 newest segments, 46 and 58 of 120 cells lost acknowledged state, and `doctor` passed.
 
 ## Findings
 
+- **A `Date` that moved back made owners refuse every request until it had caught up**, while `/readyz` answered 200. A step back
+  of 60 s was enough. With e30b6c5, service returned after 177 s. Only that check was repeated, at c01945c.
+- The manual required only that the entry node's clock advances, and said that a node which reaches half of its peers keeps its
+  shards, although it releases them if they cannot reach it. Both sentences are corrected.
+- The takeover of 10.6 s and the delay of 5.3 s missed the audit's bounds of 10 and 5 s at 636bc23. Nodes logged a shortage of CPU
+  during the first. The next run had fewer fleets at once and met both; the product was not changed for them.
+- Four checks of round 2 were wrong and were replaced: two ended a partition before any takeover, one counted the records of split
+  shards as owned, and one used a throttle of 150 writes/s that the fleet never reached.
 - **Alarms starved behind 1,024 failing ones in a cell that keeps sending messages.** In 30 s, 0 and 7 of 300 fired; the rest did once
   the messages stopped. `WakeupScheduler` dropped its position in the due alarms after any progress, and an outbox step is progress.
   With f498619, 281 fired within the 30 s. Every check that was run, except deletion, was repeated there and at 10e62b1, and passed.
 - The manual omitted four behaviors, and now states them: the close after `clock_step`, that the gate ignores drained nodes, 429
-  behind a command that waited 3 s, and balancing of an overloaded node during a deploy. The audit's first checks of the
+  behind a command that waited 3 s, and balancing of an overloaded node during a deploy. Round 1's first checks of the
   first two assumed otherwise and failed. They were replaced with the checks above.
 
 Reading the changes since 25c59c1 in `membership`, `placement`, `witness`, `recovery` and `StoreClock` found no safety bug. Leases
 from peers lack logs or roll-ups, but every recovery reads the lease from the bucket. A late witness answer releases only requests
 that preceded its check. `LateObjectSweeper` deletes no segment above a log's floor, so it keeps the seals.
-
-## After the erasure fix
-
-A model that had not written the fix repeated the audit once at 3546bc3: 62 checks passed, with no finding in 47,953 attempts.
-That run has no erasure check, so only the simulator has verified the fix itself.
 
 ## Changed tests
 
