@@ -76,6 +76,6 @@ Old and new ran at the same time on a core each, twice, for 10 s per row and in 
 | 16,000 | 2,598, 1,462 | 3,705, 3,692 | 1,455, 7,327 | 381, 967 |
 
 The noise is as large as the gain: in six more intervals at 16,000, the new code served 1,402-4,709 with a p99 of 295-1,319 ms.
-It gave no 504 in any interval, whereas the old gave 5,600 in one. The scenario served 113%, 67% and 138% with a p99 of 230-273 ms,
-against 96% and 92% before, both with a profiler. More than 100% is possible because capacity varies between the phases, and because
-the closed loop is itself partly refused on a machine this slow.
+It gave no 504 in any interval, whereas the old gave 5,600 in one. The scenario served 113%, 67%, 138%, 91%, 110% and 67%
+with a p99 of 201-467 ms, against 96% and 92% before, both with a profiler. More than 100% is possible because capacity varies
+between the phases, and because the closed loop is itself partly refused on a machine this slow.
