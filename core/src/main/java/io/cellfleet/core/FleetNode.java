@@ -118,7 +118,7 @@ public final class FleetNode implements Node {
 
   @Override
   public boolean isReady() {
-    return incarnation != null && incarnation.getState() == NodeState.READY;
+    return incarnation != null && incarnation.getReportedState() == NodeState.READY;
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.bucket.StoreClock;
 import io.cellfleet.core.config.NodeConfig;
+import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.NodeStatus;
 import io.cellfleet.core.spi.NodeEnvironment;
@@ -28,6 +29,8 @@ final class Incarnation implements Components.Lifecycle {
   private static final Duration ROLE_IDLE_PERIOD = Duration.ofMillis(250);
   private static final Duration ROLE_HANDOVER_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final Duration COLD_START_TIMEOUT = Duration.ofSeconds(8);
+  private static final double COLD_START_SHARE = 0.25;
   private static final int MAX_REPORTED_SUSPECTS = 16;
 
   final Components components;
@@ -37,6 +40,7 @@ final class Incarnation implements Components.Lifecycle {
   private final TaskScope scope;
   private final Runnable endHandler;
   private boolean joined;
+  private boolean restoring;
   private boolean draining;
   private boolean retiring;
   private boolean ended;
@@ -61,7 +65,7 @@ final class Incarnation implements Components.Lifecycle {
               endIncarnation("of an unexpected " + failure);
             });
     this.components = new Components(config, environment, scope, clock, cellClock, counters, this);
-    this.reporter = new Reporter(scope, config, components, counters, this::getState);
+    this.reporter = new Reporter(scope, config, components, counters, this::getReportedState);
     this.dispatcher = new PeerRequestDispatcher(scope, components, reporter);
   }
 
@@ -107,7 +111,47 @@ final class Incarnation implements Components.Lifecycle {
           joined = true;
           components.startBackgroundWork();
           components.statuses.announceChange();
-        });
+        })
+        .thenCompose(_ -> restoreAfterColdStart());
+  }
+
+  /**
+   * Returns the state for load balancers and operators. To its peers, a restoring node is ready.
+   */
+  NodeState getReportedState() {
+    NodeState state = getState();
+    return restoring && state == NodeState.READY ? NodeState.STARTING : state;
+  }
+
+  /**
+   * Claims and loads shards before the node attracts traffic, if many of them have no owner.
+   * Otherwise every request would be retried until then, and the retries would take the CPU time
+   * that the restore needs.
+   */
+  private CompletableFuture<Void> restoreAfterColdStart() {
+    if (computeUnservedShare() < COLD_START_SHARE) {
+      return completedFuture(null);
+    }
+    restoring = true;
+    long startNanos = scope.readNanos();
+    return scope
+        .waitUntil(() ->
+            draining
+                || scope.hasElapsed(startNanos, COLD_START_TIMEOUT)
+                || (!components.loader.prefetchAllShards() && computeUnservedShare() == 0))
+        .thenRun(() -> restoring = false);
+  }
+
+  private double computeUnservedShare() {
+    return components.routes.getOwners().stream()
+        .filter(owner -> {
+          Member member = components.membership.findMember(owner);
+          return member == null
+              ? !owner.equals(components.address.incarnation())
+              : !member.isReachable();
+        })
+        .mapToDouble(components.routes::getShare)
+        .sum();
   }
 
   CompletableFuture<Void> drainShards() {

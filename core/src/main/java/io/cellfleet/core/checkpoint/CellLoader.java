@@ -63,7 +63,7 @@ public final class CellLoader {
     this.horizon = horizon;
     this.memory = memory;
     this.counters = counters;
-    scope.repeatSequentially(PREFETCH_INTERVAL, this::prefetchRange);
+    scope.repeatSequentially(PREFETCH_INTERVAL, this::prefetchOneShard);
   }
 
   public int getPendingLoadCount() {
@@ -79,18 +79,34 @@ public final class CellLoader {
     return loadAround(shard, hash, Priority.RESTORE);
   }
 
-  private CompletableFuture<Void> prefetchRange() {
+  /**
+   * Loads the next range of every shard that fits in memory. Returns whether any load is pending.
+   */
+  public boolean prefetchAllShards() {
     for (Shard shard : shards.listShards()) {
-      Optional<Long> hash = shard.getCache().findFirstUnloadedHash();
-      if (hash.isPresent()
-          && !shard.isDamaged()
-          && !shard.isBusy()
-          && memory.getSpareBytes() > countBytes(shard, shard.getId())) {
-        return CorruptObjectException.handleWith(
-            Futures.discardResult(loadAround(shard, hash.get(), Priority.PREFETCH)), _ -> {});
-      }
+      prefetchRange(shard, Priority.RESTORE).ifPresent(scope::spawn);
     }
-    return completedFuture(null);
+    return pendingLoadCount > 0;
+  }
+
+  private CompletableFuture<Void> prefetchOneShard() {
+    return shards.listShards().stream()
+        .flatMap(shard -> prefetchRange(shard, Priority.PREFETCH).stream())
+        .findFirst()
+        .orElse(completedFuture(null));
+  }
+
+  private Optional<CompletableFuture<Void>> prefetchRange(Shard shard, Priority priority) {
+    return shard
+        .getCache()
+        .findFirstUnloadedHash()
+        .filter(_ ->
+            !shard.isDamaged()
+                && !shard.isBusy()
+                && memory.getSpareBytes() > countBytes(shard, shard.getId()))
+        .map(hash ->
+            CorruptObjectException.handleWith(
+                Futures.discardResult(loadAround(shard, hash, priority)), _ -> {}));
   }
 
   private CompletableFuture<Boolean> loadAround(Shard shard, long hash, Priority priority) {
