@@ -20,6 +20,9 @@ public final class CellClock {
   private long sampleNanos;
   private int leadingSampleCount;
 
+  /** The samples that supported {@code dateSeconds}, less those that were earlier. */
+  private int supportingSampleCount;
+
   public CellClock(TaskScope scope, StoreClock storeClock) {
     this.scope = scope;
     this.storeClock = storeClock;
@@ -28,7 +31,9 @@ public final class CellClock {
 
   public long getDateSeconds() {
     if (storeClock.getDateSeconds() != sampledDateSeconds) {
-      dateSeconds = Math.max(dateSeconds, storeClock.getFirstDateSeconds());
+      if (dateSeconds == 0) {
+        dateSeconds = storeClock.getFirstDateSeconds();
+      }
       long nowNanos = scope.readNanos();
       // The date has a resolution of one second, and is seen with a varying delay.
       long maxStepSeconds = Duration.ofNanos(nowNanos - sampleNanos).toSeconds() + 2;
@@ -36,9 +41,14 @@ public final class CellClock {
       sampleNanos = nowNanos;
       long limitSeconds = dateSeconds + maxStepSeconds;
       leadingSampleCount = sampledDateSeconds > limitSeconds ? leadingSampleCount + 1 : 0;
-      // dateSeconds never decreases, so the end of a date that was behind is no jump.
+      supportingSampleCount =
+          Math.clamp(
+              supportingSampleCount + (sampledDateSeconds < dateSeconds ? -1L : 1L),
+              0,
+              MAX_LEADING_SAMPLES);
+      // dateSeconds outlasts a date that is behind for a while, so the end of that is no jump.
       dateSeconds =
-          leadingSampleCount > MAX_LEADING_SAMPLES
+          leadingSampleCount > MAX_LEADING_SAMPLES || supportingSampleCount == 0
               ? sampledDateSeconds
               : Math.clamp(sampledDateSeconds, dateSeconds, limitSeconds);
     }
