@@ -207,7 +207,7 @@ final class Components {
     commitLog = new CommitLog(scope, bucket, lease, logSelector, logClient, rollUps, counters);
 
     // Loading and checkpointing cells.
-    horizon = new ExpiryHorizon(scope, clock);
+    horizon = new ExpiryHorizon(scope, clock, lifecycle::endIncarnation);
     memory = new MemoryBudget(config.memoryLimitBytes(), shards);
     loader = new CellLoader(scope, layers, shards, horizon, memory, counters);
     checkpointer =

@@ -5,6 +5,7 @@ import io.cellfleet.core.bucket.StoreClock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Consumer;
 
 /**
  * Decides which idempotency records have expired: those that are old both by this node's monotonic
@@ -28,10 +29,14 @@ public final class ExpiryHorizon {
   /** The least difference between the store dates of consecutive samples. */
   private static final long MIN_SAMPLE_SECONDS = 4;
 
+  /** After a smaller step back of the date, fresh deadlines are still valid. */
+  private static final long MAX_DATE_DECREASE_SECONDS = 10;
+
   private record Sample(long nanos, long dateSeconds) {}
 
   private final TaskScope scope;
   private final StoreClock clock;
+  private final Consumer<String> endIncarnation;
   private final Deque<Sample> samples = new ArrayDeque<>();
 
   /** Decreases if the store's date moves back. */
@@ -40,15 +45,13 @@ public final class ExpiryHorizon {
   /** The maximum of {@code horizonDateSeconds} and the dates of {@code samples}. */
   private long minStampSeconds;
 
-  /**
-   * The maximum of {@code horizonDateSeconds} so far. Older records may already be deleted. It
-   * decreases only once the store's date has been lower for a whole {@code RETENTION}.
-   */
+  /** The maximum of {@code horizonDateSeconds} so far. Older records may already be deleted. */
   private long highestHorizonSeconds;
 
-  public ExpiryHorizon(TaskScope scope, StoreClock clock) {
+  public ExpiryHorizon(TaskScope scope, StoreClock clock, Consumer<String> endIncarnation) {
     this.scope = scope;
     this.clock = clock;
+    this.endIncarnation = endIncarnation;
     scope.repeat(SAMPLE_INTERVAL, this::advanceHorizon);
   }
 
@@ -92,10 +95,14 @@ public final class ExpiryHorizon {
     }
     minStampSeconds =
         samples.stream().mapToLong(Sample::dateSeconds).reduce(horizonDateSeconds, Math::max);
-    highestHorizonSeconds =
-        Math.min(
-            Math.max(highestHorizonSeconds, horizonDateSeconds),
-            minStampSeconds - RETENTION.toSeconds());
+    highestHorizonSeconds = Math.max(highestHorizonSeconds, horizonDateSeconds);
+    // Every deadline would stay invalid until the date caught up. Lowering the bound would admit
+    // delayed attempts, whereas none of them can run under a successor's generation.
+    if (highestHorizonSeconds > 0
+        && minStampSeconds + MAX_DATE_DECREASE_SECONDS
+            < highestHorizonSeconds + RETENTION.toSeconds()) {
+      endIncarnation.accept("the store's date has moved back");
+    }
   }
 
   private long computeHorizonSeconds() {

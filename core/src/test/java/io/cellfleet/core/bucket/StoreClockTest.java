@@ -2,6 +2,7 @@ package io.cellfleet.core.bucket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellfleet.core.state.CellClock;
 import io.cellfleet.core.state.ExpiryHorizon;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
@@ -9,8 +10,10 @@ import org.junit.jupiter.api.Test;
 
 class StoreClockTest {
   private final TestEnvironment environment = new TestEnvironment(1);
+  private boolean incarnationEnded;
   private final ExpiryHorizon horizon =
-      new ExpiryHorizon(environment.scope, environment.storeClock);
+      new ExpiryHorizon(environment.scope, environment.storeClock, _ -> incarnationEnded = true);
+  private final CellClock cellClock = new CellClock(environment.scope, environment.storeClock);
   private long trueDateSeconds = 1_800_000_000;
 
   @Test
@@ -41,18 +44,28 @@ class StoreClockTest {
   }
 
   @Test
-  void acceptsDeadlinesThreeMinutesAfterFutureDateIsCorrected() {
+  void endsIncarnationThreeMinutesAfterFutureDateIsCorrected() {
     observeHeaders(300, 86_400);
     observeHeaders(150, 0);
-    assertThat(horizon.isDeadlineInvalid(trueDateSeconds + 15)).isTrue();
+    assertThat(incarnationEnded).isFalse();
     observeHeaders(60, 0);
 
-    assertThat(horizon.isDeadlineInvalid(trueDateSeconds + 15)).isFalse();
+    assertThat(incarnationEnded).isTrue();
+  }
+
+  @Test
+  void cellClockForgetsWrongInitialDate() {
+    observeHeaders(2, 3_600);
+    observeHeaders(30, 0);
+    observeHeaders(2, 600);
+
+    assertThat(cellClock.getDateSeconds() - trueDateSeconds).isBetween(0L, 10L);
   }
 
   private void observeHeaders(int seconds, long errorSeconds) {
     for (int second = 0; second < seconds; second++) {
       environment.storeClock.observeHeader(++trueDateSeconds + errorSeconds);
+      cellClock.getDateSeconds();
       environment.loop.runFor(Duration.ofSeconds(1));
     }
   }

@@ -16,7 +16,7 @@ class ExpiryHorizonTest {
   void expiresRecordOnlyWhenItIsOldByBothClocks(double clockRateRatio) {
     var environment = new TestEnvironment(1);
     environment.storeClock.advanceTo(START_DATE_SECONDS);
-    var horizon = new ExpiryHorizon(environment.scope, environment.storeClock);
+    var horizon = new ExpiryHorizon(environment.scope, environment.storeClock, _ -> {});
 
     int seconds = 0;
     while (horizon.getDateSeconds() <= START_DATE_SECONDS && seconds < 10_000) {
