@@ -7,7 +7,7 @@ import java.time.Duration;
  *
  * <p>A fixed limit is either too low for a node that waits for the store, or many seconds of work
  * for one that is out of CPU. So this limit applies only in the second case, and is then the number
- * of requests that completed in the last period. Old requests do not count against it: they wait
+ * of requests that completed in a recent period. Old requests do not count against it: they wait
  * for a load or a failed owner, and use no CPU.
  */
 public final class LoadShedder {
@@ -32,7 +32,7 @@ public final class LoadShedder {
 
   private long currentPeriod;
   private int completionCount;
-  private int previousCompletionCount;
+  private int recentCompletionCount;
 
   public LoadShedder(TaskScope scope, EventLoopMonitor eventLoop, int limitFactor) {
     this.scope = scope;
@@ -54,7 +54,7 @@ public final class LoadShedder {
     for (int count : inProgressCounts) {
       inProgressCount += count;
     }
-    int limit = limitFactor * Math.max(MIN_LIMIT, previousCompletionCount);
+    int limit = limitFactor * Math.max(MIN_LIMIT, recentCompletionCount);
     return inProgressCount >= (overloaded ? limit : UNCONFIRMED_OVERLOAD_FACTOR * limit);
   }
 
@@ -85,7 +85,8 @@ public final class LoadShedder {
     currentPeriod = Math.max(currentPeriod, period - COUNTED_PERIODS);
     while (currentPeriod < period) {
       inProgressCounts[Math.floorMod(++currentPeriod, COUNTED_PERIODS)] = 0;
-      previousCompletionCount = completionCount;
+      // One slow period must not lower the limit just when it has caused a backlog.
+recentCompletionCount = Math.max(completionCount, recentCompletionCount * 9 / 10);
       completionCount = 0;
     }
   }
