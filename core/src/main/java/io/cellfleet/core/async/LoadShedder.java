@@ -11,7 +11,7 @@ import java.time.Duration;
  * for a load or a failed owner, and use no CPU.
  */
 public final class LoadShedder {
-  private static final long PERIOD_NANOS = Duration.ofMillis(300).toNanos();
+  private static final long PERIOD_NANOS = Duration.ofMillis(200).toNanos();
   private static final int COUNTED_PERIODS = 4;
 
   /** Far above the requests in progress of a node that is merely cold. */
@@ -86,7 +86,7 @@ public final class LoadShedder {
     while (currentPeriod < period) {
       inProgressCounts[Math.floorMod(++currentPeriod, COUNTED_PERIODS)] = 0;
       // One slow period must not lower the limit just when it has caused a backlog.
-recentCompletionCount = Math.max(completionCount, recentCompletionCount * 9 / 10);
+      recentCompletionCount = Math.max(completionCount, recentCompletionCount * 9 / 10);
       completionCount = 0;
     }
   }
