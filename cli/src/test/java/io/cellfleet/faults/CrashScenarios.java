@@ -90,10 +90,11 @@ class CrashScenarios extends FleetScenario {
             List.of(findNode(status -> status.nodeId().equals(expected.owner()))),
             fleet.getNodes())) {
       fleet.getProcesses().killNodes(nodes);
+      long startUs = history.getTimeUs();
       if (nodes.size() > 1) {
         ScenarioRunner.restartNodes(fleet, nodes);
+        startUs = findLastJoinTimeUs();
       }
-      long startUs = history.getTimeUs();
       Response actual = sendRequest(query, "");
       results.expectAtMost(
           "ms to recover from the loss of %d node(s)".formatted(nodes.size()),

@@ -33,9 +33,11 @@ import io.cellfleet.faults.ProbeClient.Response;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.net.http.HttpClient;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -234,12 +236,27 @@ abstract class FleetScenario {
                 candidates, Comparator.comparingDouble(node -> node.getStatus().getOwnedShare()))));
   }
 
-  /** Starts all nodes, which must have stopped, and expects service within 10 s of readiness. */
+  /** Starts all nodes, which must have stopped, and expects service within 10 s of joining. */
   void restartFleet() throws Exception {
     long startUs = history.getTimeUs();
     ScenarioRunner.restartNodes(fleet, fleet.getNodes());
     results.recordValue("ms from start to readiness", getElapsedMs(startUs));
-    expectService("readiness", history.getTimeUs(), fleet.getNodes());
+    expectService("joining", findLastJoinTimeUs(), fleet.getNodes());
+  }
+
+  /** Readiness would be too late a start for a deadline, because it waits for the restore. */
+  long findLastJoinTimeUs() throws IOException {
+    var lines = new ArrayList<String>();
+    for (NodeMonitor node : fleet.getNodes()) {
+      lines.addAll(Files.readAllLines(directory.resolve("logs/" + node.getNodeId() + ".log")));
+    }
+    Instant joinTime =
+        lines.stream()
+            .filter(line -> line.contains("Joined as"))
+            .map(line -> Instant.parse(line.substring(0, line.indexOf(' '))))
+            .max(Comparator.naturalOrder())
+            .orElseThrow();
+    return history.getTimeUs() - TimeUnit.MICROSECONDS.convert(joinTime.until(Instant.now()));
   }
 
   /** Adds checks of the finished run. */
