@@ -207,8 +207,9 @@ public final class FleetNode implements Node {
                   if (predecessor != null) {
                     next.components.detector.fencePredecessor(predecessor);
                   }
-                  started.complete(null);
-                }));
+                })
+                .thenCompose(_ -> next.restoreAfterColdStart())
+                .thenRun(() -> started.complete(null)));
   }
 
   private void handleIncarnationEnd() {

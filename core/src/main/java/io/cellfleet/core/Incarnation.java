@@ -111,8 +111,7 @@ final class Incarnation implements Components.Lifecycle {
           joined = true;
           components.startBackgroundWork();
           components.statuses.announceChange();
-        })
-        .thenCompose(_ -> restoreAfterColdStart());
+        });
   }
 
   /**
@@ -128,7 +127,7 @@ final class Incarnation implements Components.Lifecycle {
    * Otherwise every request would be retried until then, and the retries would take the CPU time
    * that the restore needs.
    */
-  private CompletableFuture<Void> restoreAfterColdStart() {
+  CompletableFuture<Void> restoreAfterColdStart() {
     if (computeUnservedShare() < COLD_START_SHARE) {
       return completedFuture(null);
     }

@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface Node {
   /**
-   * Checks the bucket and joins the fleet. Completes when the lease is live; fails, with a message
+   * Checks the bucket and joins the fleet. Completes when the node is ready; fails, with a message
    * for the operator, if the bucket is unusable or the fleet runs an unrelated application.
    */
   CompletableFuture<Void> start();
@@ -33,7 +33,10 @@ public interface Node {
   /** Returns the current incarnation's address and secret. They change when the node rejoins. */
   Optional<PeerAddress> getPeerAddress();
 
-  /** Returns whether the lease is live and the node is not draining. */
+  /**
+   * Returns whether the lease is live, and the node is neither draining nor restoring after a cold
+   * start.
+   */
   boolean isReady();
 
   /** Returns whether a live peer runs another version of the application. */
