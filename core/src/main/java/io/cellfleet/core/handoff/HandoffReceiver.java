@@ -131,7 +131,10 @@ public final class HandoffReceiver {
       return;
     }
     // An attempt must expire here no later than the idempotency record that the source dropped.
-    clock.advanceTo(completion.getDateSeconds());
+    // The date of an outdated notice is not needed, and the store may have corrected it since.
+    if (!shards.hasActivated(completion.getRecord())) {
+      clock.advanceTo(completion.getDateSeconds());
+    }
     var record = new Versioned<>(completion.getRecord(), completion.getEtag());
     if (reservation == null) {
       shards.activateUnloaded(record);

@@ -115,6 +115,18 @@ public final class OwnedShards {
             id, record.value().getLayersCount() == 0 ? List.of() : List.of(id.getHashRange())));
   }
 
+  /**
+   * Returns whether this incarnation has served the generation of {@code record}, or a later one.
+   */
+  public boolean hasActivated(OwnershipRecord record) {
+    return activatedGenerations
+        .subRangeMap(ShardId.of(record).getHashRange())
+        .asMapOfRanges()
+        .values()
+        .stream()
+        .anyMatch(generation -> generation >= record.getGeneration());
+  }
+
   /** Serves a shard. {@code cache} must be at least as recent as the record's layers. */
   public void activateShard(Versioned<OwnershipRecord> record, CellCache cache) {
     OwnershipRecord value = record.value();
@@ -125,9 +137,7 @@ public final class OwnedShards {
         value.getOwner(),
         incarnation);
     Range<Long> hashes = ShardId.of(value).getHashRange();
-    boolean repeated =
-        activatedGenerations.subRangeMap(hashes).asMapOfRanges().values().stream()
-            .anyMatch(generation -> generation >= value.getGeneration());
+    boolean repeated = hasActivated(value);
     if (closed || repeated) {
       return;
     }
