@@ -170,7 +170,7 @@ final class Components {
 
     // The view of the fleet.
     membership = new Membership(scope, leases, incarnation);
-    deletions = new DeletionQueue(scope, bucket, membership::scaleInterval);
+    deletions = new DeletionQueue(scope, clock, bucket, membership::scaleInterval);
     peers = new PeerClient(scope, environment.transport(), membership);
     discovery = new FleetDiscovery(scope, membership, peers);
     routes = new RouteTable();

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /** Collects keys that nothing references or can come to reference, and deletes them in batches. */
 public final class DeletionQueue {
@@ -15,13 +14,18 @@ public final class DeletionQueue {
   /** A delayed write can create an object again, so each key is deleted once more after this. */
   private static final Duration REPEAT_DELAY = Duration.ofMinutes(5);
 
+  private record Repeat(DualClockTimer timer, List<String> keys) {}
+
   private final TaskScope scope;
+  private final StoreClock clock;
   private final Bucket bucket;
-  private final List<String> repeatedKeys = new ArrayList<>();
+  private final List<Repeat> repeats = new ArrayList<>();
   private final List<String> keys = new ArrayList<>();
 
-  public DeletionQueue(TaskScope scope, Bucket bucket, UnaryOperator<Duration> scaleInterval) {
+  public DeletionQueue(
+      TaskScope scope, StoreClock clock, Bucket bucket, UnaryOperator<Duration> scaleInterval) {
     this.scope = scope;
+    this.clock = clock;
     this.bucket = bucket;
     scope.repeatSequentially(() -> scaleInterval.apply(FLUSH_INTERVAL), this::flush);
   }
@@ -31,11 +35,13 @@ public final class DeletionQueue {
   }
 
   public CompletableFuture<Void> flush() {
-    List<String> newKeys = List.copyOf(keys);
-    scope.schedule(REPEAT_DELAY, () -> repeatedKeys.addAll(newKeys));
-    List<String> batch = Stream.concat(newKeys.stream(), repeatedKeys.stream()).toList();
+    List<String> batch = new ArrayList<>(keys);
+    List<Repeat> dueRepeats =
+        repeats.stream().filter(repeat -> repeat.timer().hasElapsed(REPEAT_DELAY)).toList();
+    dueRepeats.forEach(repeat -> batch.addAll(repeat.keys()));
+    repeats.removeAll(dueRepeats);
+    repeats.add(new Repeat(new DualClockTimer(scope, clock), List.copyOf(keys)));
     keys.clear();
-    repeatedKeys.clear();
     return bucket.deleteKeys(batch);
   }
 }
