@@ -90,3 +90,28 @@ Each was compared with its predecessor by reading.
 | `bench`'s checker (0e07b99) | Stricter in both rules. As before, a remote node whose probe times out is excused from the 10 s deadline |
 | The simulator's `Date` excuses (0a10a4c) | Stricter for every fault that it draws. The new excuse for a `Date` that is ahead for over 90 s is wider, but no such fault lasts over 60 s |
 | `EventLoopStallTest` (978d9f8) | As strict: the second request still must not run, and a clock step must now get 503 |
+
+## Round 3
+
+One run of round 2's checks at 2c549bf, on 12 cores of the shared machine: **249 of 250 passed**, with 215,246 recorded attempts.
+The failure was the audit's own. An inserted violation delayed a cell's last write, which breaks no order; on a cell with later
+writes, the checker reports it. The deadline at a clock rate of 0.6 is no longer checked, because the manual now excludes that rate.
+Reading the changes since d154ebd found nothing that loses data or gives a wrong answer. No later commit was run.
+
+| Finding at 2c549bf | State at a78c979, by reading |
+| --- | --- |
+| **The simulator missed `expire-key-without-clock` in 3,000 seeds**, and had not detected `expire-key-without-date` after 130 s. `ExpiryHorizon` now ends the incarnation, which masks both. With that disabled too, seeds 24 and 11 detect them | Open |
+| `simulator/mutate` aborted, because the text of `read-without-sealing` matched twice. Ten other mutations were run, and detected | Fixed |
+| **Readiness waits up to 8 s for the restore, so each deadline of 10 s from readiness allowed 18 s from the join**: seven callers of `restartFleet`, and the recovery of the two large cells from the loss of all nodes | They count from the last join. The simulator's `Convergence` still counts from readiness |
+| The cold start scenario sends no request while no node is ready, so its restore begins without load. Clients that ignore `/readyz` are not tested | Open |
+| A rejoining node fenced its predecessor only after the restore. Alone, it served after 5.2-5.4 s of virtual time instead of 1.6-2.0 s | Fixed |
+| The manual gave load shedding a period of 300 ms instead of 200 ms | Fixed |
+
+No assertion or invariant was loosened in its text. Restarts of a whole fleet, one run each, met the 10 s from the join too:
+
+| Seconds to service | From process start | From the last `Joined as` | From readiness |
+| --- | --- | --- | --- |
+| The audit: SIGKILL to five nodes | 12.8 | 4.1 | 0.3 |
+| `DrainScenarios`: cold start with 28,000 cells | 11.4 | 6.6 | 0.9 |
+| `CrashScenarios`: SIGKILL to six nodes | 8.3 | 3.8 | 0.4 |
+| `CrashScenarios`: the cell with 100,000 writes | 7.7 | 3.8 | 0.1 |
