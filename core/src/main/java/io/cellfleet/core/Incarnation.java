@@ -41,6 +41,7 @@ final class Incarnation implements Components.Lifecycle {
   private final Runnable endHandler;
   private boolean joined;
   private boolean restoring;
+  private boolean inColdStart;
   private boolean draining;
   private boolean retiring;
   private boolean ended;
@@ -119,26 +120,40 @@ final class Incarnation implements Components.Lifecycle {
    */
   NodeState getReportedState() {
     NodeState state = getState();
-    return restoring && state == NodeState.READY ? NodeState.STARTING : state;
+    return inColdStart && state == NodeState.READY ? NodeState.STARTING : state;
   }
 
   /**
    * Claims and loads shards before the node attracts traffic, if many of them have no owner.
    * Otherwise every request would be retried until then, and the retries would take the CPU time
-   * that the restore needs.
+   * that the restore needs. It waits for its peers too, because it would forward that traffic to
+   * them.
    */
   CompletableFuture<Void> restoreAfterColdStart() {
-    if (computeUnservedShare() < COLD_START_SHARE) {
+    if (computeUnservedShare() < COLD_START_SHARE && !hasRestoringPeer()) {
       return completedFuture(null);
     }
-    restoring = true;
+    inColdStart = true;
     long startNanos = scope.readNanos();
-    return scope
-        .waitUntil(() ->
-            draining
-                || scope.hasElapsed(startNanos, COLD_START_TIMEOUT)
-                || (!components.loader.prefetchAllShards() && computeUnservedShare() == 0))
-        .thenRun(() -> restoring = false);
+    return scope.waitUntil(() -> {
+      boolean mayWait = !draining && !scope.hasElapsed(startNanos, COLD_START_TIMEOUT);
+      setRestoring(
+          mayWait && (components.loader.prefetchAllShards() || computeUnservedShare() > 0));
+      inColdStart = restoring || (mayWait && hasRestoringPeer());
+      return !inColdStart;
+    });
+  }
+
+  private void setRestoring(boolean value) {
+    if (restoring != value) {
+      restoring = value;
+      components.statuses.announceChange();
+    }
+  }
+
+  private boolean hasRestoringPeer() {
+    return components.membership.listMembers(Member::isReachable).stream()
+        .anyMatch(member -> member.getStatus().getRestoring());
   }
 
   private double computeUnservedShare() {
@@ -236,6 +251,7 @@ final class Incarnation implements Components.Lifecycle {
         NodeStatus.newBuilder()
             .setAcceptingShards(state == NodeState.READY)
             .setDraining(draining)
+            .setRestoring(restoring)
             .addAllSuspects(
                 Iterables.limit(components.detector.listSuspects(), MAX_REPORTED_SUSPECTS))
             .setIsolationDateSeconds(components.isolation.getIsolationDateSeconds())
