@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -200,7 +201,7 @@ public final class OrphanScanner implements RouteRepair {
     }
     // Nobody will claim the shard of an unrecoverable owner, so a request gets its error at once.
     boolean awaitsError = orphan.requested && detector.findFailure(route.getOwner()).isPresent();
-    if (!isOwnedButNotServed(route) && !awaitsError && !hasReachedTurn(shard, orphan)) {
+    if (!isOwnedButNotServed(route) && !awaitsError && !hasReachedTurn(route, orphan)) {
       return;
     }
     resolvingShards.add(shard);
@@ -218,14 +219,20 @@ public final class OrphanScanner implements RouteRepair {
             }));
   }
 
-  private boolean hasReachedTurn(ShardId shard, Orphan orphan) {
+  private boolean hasReachedTurn(Route route, Orphan orphan) {
     long turnNanos = CLAIM_TURN.toNanos() * Math.max(1, orphanCount / ORPHANS_PER_TURN);
     int turn =
         resolvingShards.size() >= MAX_CONCURRENT_FALLBACKS
             ? 0
             : (int) ((scope.readNanos() - orphan.sinceNanos) / turnNanos);
+    // Peers that are still joining count too, or the first node of a cold start would claim
+    // everything.
+    Predicate<Member> isCandidate =
+        route.getOwner().isEmpty()
+            ? member -> member.isReachable() && !member.getStatus().getDraining()
+            : Member::isAcceptingShards;
     return (orphan.requested && turn >= MAX_REQUESTED_TURNS)
-        || membership.computeRank(shard.bits(), Member::isAcceptingShards, turn + 1) <= turn;
+        || membership.computeRank(route.getShard(), isCandidate, turn + 1) <= turn;
   }
 
   /**
