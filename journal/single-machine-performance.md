@@ -8,7 +8,7 @@ p50 / p99 / p99.9. Every `bench` run kept all five promises unless its section s
 
 ## Requests per core
 
-These runs missed the target of 10,000. `first-seconds.md` has later ones.
+These runs missed the target of 10,000. `first-seconds.md` and the last section have later ones.
 
 ### Roofline
 
@@ -172,3 +172,66 @@ the size at 128 KiB, so that a hot 20 MB cell stays resident. It is the chosen d
 - Two of nine throughput windows on three nodes were below 10,000. One run's first window on one node was not kept.
 - The hot cell acknowledged 7,600-10,070 writes/s; cell code rejected the other commands.
 - The time limit ended a further `heavy` run in its preload, and left no time for a third throttled run.
+
+## The peak of six nodes
+
+Unless stated, these are runs of `tenth` on an idle 32-core VM, in stages of 8 s.
+
+### Profile
+
+At 62,000 requests/s (d154ebd), the generator used 3.8 cores, the store 0.4 and the nodes 7.4: event loops 5.8, workers 1.0,
+collectors 0.3 and compilers 0.1. Every event loop was 93-99% busy, so neither the hottest cell's owner nor a log writer is the
+limit alone. They are already about 80% busy at 24,000, where batches are smaller.
+
+The event loops' samples, at 21,000 requests/s on 10 shared cores:
+
+| Part | Share |
+| --- | --- |
+| Kernel: responses 11%, reads and polling 7%, peer writes 5%, waking workers 2% | 27% |
+| Netty's own dispatch, and decrypting peer input | 12% |
+| Encoding and decoding HTTP | 8% |
+| Copying and encrypting peer output | 5% |
+| Creating and applying changes, and the idempotency lookup | 6% |
+| Finding the cell in its shard's `TreeMap` | 3% |
+| Signing store requests; up to 7% on a log writer | 2% |
+| The sweep for HTTP timeouts, which now skips idle connections | 2% |
+| Routing, futures, Protobuf and the rest, with no method above 1.5% | 35% |
+
+### What limited the search
+
+Old and new alternated three times in each row.
+
+| Cause | Change | Figure | Old | New |
+| --- | --- | --- | --- | --- |
+| Only the event loop released a cell's eight query slots, so the hottest cell's reads queued | The worker dispatches the next query (1749748) | Read p99 at 68,000 requests/s | 943, 2,812, 942 | 145, 127, 186 |
+| A step in load opens connections, and each doubling of the file descriptor table blocks its thread for 12-32 ms | The launcher grows the table, for the generator too (c13d9e5) | Write p99 in the 4 s after a step from 9,000 to 18,000, with 3 nodes on 10 shared cores | 184, 192, 267 | 105, 116, 140 |
+| After such a step, the admission limit reflects the earlier load | It falls by at most a tenth per period, and overload is confirmed only after 600 ms | Refusals after a step from 24,000 to 48,000 | 32,353, 1,193, 191 | 0, 3,555, 0 |
+
+Only the first half of the last change was adopted (cd4f818); its own gain was not measured. In a deploy of `tenth` on 10 shared
+cores, write p99.9 was 142, 153 and 143 without the first two changes, and 210, 147 and 145 with them. The 210 is unexplained.
+
+### What did not help
+
+- Generational Shenandoah with huge pages seemed to double the peak, from 31,000 to 62,000. But it ran second on a new VM, whose host
+  supplies each page at its first use. Once the memory had been touched, ZGC also reached 62,000.
+- `-Xms2g -XX:+AlwaysPreTouch` removed up to 39,000 page faults a second from the event loops. Its one search reached at least
+  68,000, within the 62,000-74,000 of three searches without it at 9d7df9f. `-XX:+UseTransparentHugePages` with ZGC reached 44,000 in one search.
+- Stages that failed with no refusal and a low write p99 were first blamed on the harness. They were the hottest cell's reads.
+- Netty's pooled allocator without leak sampling left the generator at 3.5-3.7 cores for 48,000 requests/s, against 3.4-4.0.
+
+`bench/throughput` with three nodes, five fleets at once, nine windows each. No difference exceeds the noise:
+
+| Variant | Requests/s per core | Median |
+| --- | --- | --- |
+| 80b609f | 9,230-11,620 | 10,380 |
+| 1749748 | 9,820-11,330 | 10,190 |
+| That with a `HashMap` beside the shard's `TreeMap` | 9,050-11,380 | 10,430 |
+| That without signing, as the bound on a faster signer | 9,060-11,430 | 10,440 |
+| That without Netty's recycler and buffer access checks | 9,440-11,890 | 10,340 |
+
+### What remains
+
+At 2c549bf the search ends at 57,000-62,000 because admission control refuses, with a write p99 of only 299-686 in the failed stage.
+Its tighter limit serves real overload. Beyond that, a node has one event loop, which needs about 90 µs per request, and 20 of the
+32 cores are idle. Moving HTTP sockets to their own threads would take about a third of that off the loop, but adds wakeups at
+low load; it was not tried. The rate per core with forwarding meets 10,000 on an idle VM, and misses it with steal or busy neighbours.

@@ -2,7 +2,7 @@
 
 A comparison means something only if workerd does the same work and is not slowed by its settings. The settings come from single trial runs of
 workerd 1.20270101.1, with 6 nodes, the store and the generator on 6 cores of a busy machine. The comparison
-is in the last two sections. Latencies are in milliseconds. No run broke a checked rule.
+is in the last three sections. Latencies are in milliseconds. No run broke a checked rule.
 
 ## The worker
 
@@ -94,3 +94,25 @@ options, three threads per node and new seeds. `docs/performance.md` has the lat
 
 Only round 2 was free of steal, and its ratio of 7.4 misses the target of 10. workerd reached the store's throttle there. cellfleet
 was never throttled; its failed stage had refusals and a schedule lag p99 of 318, which suggests that the 18 cores were the limit.
+
+## Three alternating rounds on 32 cores
+
+Each command had an idle 32-core EPYC VM to itself, and ran three times with `ROUND_COUNT=1`; the first at c13d9e5, the second at
+2c549bf. Beforehand, 80 GB were written to `/dev/shm` and deleted, so that neither system paid for the host's first-touch page
+faults. No run broke a checked rule. `single-machine-performance.md` has cellfleet's profile and the changes.
+
+```sh
+EXPERIMENTS=latency LATENCY_SCENARIO=warmup:25s,steady:15s,deploy,kill:1:25s bench/compare-workerd latency --rate 1500
+EXPERIMENTS=peak PEAK_SCENARIO=warmup:20s,find-peak:2:8s bench/compare-workerd peak --rate 1500
+```
+
+| Round | cellfleet sustained; write p99 | Next stage; refusals | workerd sustained; write p99 | A failed stage; write p99 | Ratio |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 62,215; 165 | 67,909; 549 | 6,092; 828 | 5,485; 1,894 | 10.2 |
+| 2 | 62,114; 292 | 67,751; 48,982 | 5,979; 758 | 5,465; 1,176 | 10.4 |
+| 3 | 56,972; 133 | 62,373; 287 | 5,485; 823 | 5,957; 1,014 | 10.4 |
+
+The search is stricter than the table: it fails a stage in which 0.5% of the requests take over 1 s. It therefore failed workerd at
+6,000 in every round and tried no higher rate, while the table credits that stage in two. The ratio is about 10, not reliably above it.
+
+workerd's deploys reached the store's throttle even at 1,500 requests/s, with 27,000-30,000 throttled requests each.
