@@ -115,3 +115,29 @@ No assertion or invariant was loosened in its text. Restarts of a whole fleet, o
 | `DrainScenarios`: cold start with 28,000 cells | 11.4 | 6.6 | 0.9 |
 | `CrashScenarios`: SIGKILL to six nodes | 8.3 | 3.8 | 0.4 |
 | `CrashScenarios`: the cell with 100,000 writes | 7.7 | 3.8 | 0.1 |
+
+## Round 4
+
+One run at d533e15, on 12 cores of the shared machine: **247 of 250 checks passed**. No history violated a rule, in 216,148 attempts.
+The audit had one change: the inserted write-order violation now delays a write that has a successor in its cell.
+
+| Failed check | Diagnosis |
+| --- | --- |
+| Requests beside a looping handler are served: **1 of 252 got 429** | The manual. The preceding command had waited 3 s, a limit in `http-api.md`, but `writing-cells.md` mentions only a delay |
+| That cell runs 84 alarms: it ran 83 | The same 429. Each of the 83 accepted writes had its alarm |
+| Resident state stays within `--memory-limit`: **100.3% in 1 of 1,726 samples** | The check. The manual allows a brief excess |
+
+At a fill of 0.9, the last shard moved 26.7 s after the last join, against the audit's bound of 30 s and round 2's 7 s.
+
+Reading the changes since 2c549bf found nothing that loses data, gives a wrong answer or delays readiness by more than the documented
+8 s. These findings are open at d533e15, and none was reproduced:
+
+- `OrphanScanner` leaves ownerless shards to stalled, lapsed and isolated peers too. Each can delay a claim by a turn of 1.2 s or more.
+- `HandoffReceiver` also ignores the date of a current notice if the shard was activated from the bucket first, as after a lost notice.
+- While the store's `Date` is stopped, `DeletionQueue` repeats no delete and keeps one more entry per flush, without a bound.
+
+| Changed test | Compared with d154ebd |
+| --- | --- |
+| Four definitions in `simulator/mutations.txt` | As strict. All four were run and detected, by seed 75 at the latest, which closes round 3's first finding |
+| The deadlines in `FleetScenario` and `CrashScenarios`, by reading | As strict. A rejoin would restart the 10 s, but a healthy node's lost lease fails the scenario |
+| The cold start under load, by reading | **A lighter workload**: no request is sent until a node is ready, and readiness now waits for the peers' restores too |
