@@ -52,6 +52,13 @@ date, or lose data in a codec; the rest cost time, memory or availability. "Read
 | A deleted cell's reply that had been stamped with a future date was never erased | [Independent check of a changed invariant](simulator.md) | A second purge date, from the cell's latest reply |
 | A cold node with half a core and 7,000 connections answered after up to 11.9 s | Real processes | [Earlier shedding, and a fair share of time for tasks](response-deadline.md) |
 | Among 600 nodes, those that missed an announcement kept the rollout gate closed | Real machines | [A suspect counts once](real-machines.md) |
+| An alarm of a cell that was evicted during a split did not fire; a delayed segment of a closed log was never erased; a step back of the store's date made nodes refuse everything | [Reading](design-review.md) | One small change each |
+| A client that routes to the owner lost requests when that node stopped | Real machines | Route tables omit draining nodes |
+| Growing the heap in the background stopped nodes for 4 s | Real machines | [It grows only during the warm-up](tail-latency.md) |
+| A cold start under load took up to 16 s | Real processes | [Readiness waits for the restore](cold-start.md) |
+| That fix made a rejoining node fence its predecessor 3 s late, and loosened eight checks | Independent audit | The fence comes first, and the checks count from the join |
+| Alarms were early after a process had started under a wrong date, and after a delayed handoff notice had brought one back | Simulator, 1 seed in 2,700 and 1 in 39,600 | `CellClock` forgets an unsupported date; such a notice's date is ignored |
+| A wrong monotonic clock ran the repeated delete before a delayed PUT revived the layer | Simulator, 1 seed in 39,600 | Both clocks time it |
 | A node without `--app` took shards of a fleet that had an application, whose cells then got 503 | Real processes | [It refuses to start](new-user-trial.md) |
 | One failing alarm or message delayed its cell's others by up to 4 s | Not recorded | The backoff applies only to the alarms and receivers that failed |
 | The local store leaked the buffers of a request that was in flight when it stopped | Not recorded | A cancelled timer ends the request's injected latency |
@@ -66,8 +73,13 @@ they were written after the code.
 | A shared log's segment is damaged while the writer and its clients have all crashed | All cells of those clients fail with an error that names the object. No command accepts the loss. |
 | A lease is damaged | The logs of retired log writers are no longer deleted. |
 | A shared log is sealed | Its writer's lease keeps one small entry for it until the node restarts. |
-| A fast node gets twice its capacity | It [served 41% of that capacity](overload.md), and `OverloadScenarios` failed. Refusals are cheaper now, but that machine has not been measured again. |
+| A fleet starts cold under load, on two cores per node | Service takes [up to 11.4 s](cold-start.md), and its scenario failed in 2 of 13 runs. |
+| Two nodes on one core get twice their capacity | They can [serve only 39% of it](overload.md), and `OverloadScenarios` failed in 2 of 12 runs. |
+| A request is in transit for over 100 ms when its entry node stops | Its connection is lost. The client must retry with its idempotency key. |
+| A layer's PUT lands over 5 minutes after the layer's deletion | Its bytes stay until the shard next moves. |
+| Clients query many ids that were never written | Each is resident, and counts towards a split of its shard. |
+| A stalled or isolated peer ranks first for a released shard | The claim is 1.2 s later. |
+| The store's `Date` stops | `DeletionQueue` keeps its repeats until the date advances. |
 | A cold node has half a core and 7,000 connections | If its clients retry without a delay, it [serves almost none of them](response-deadline.md). |
 | A message waits for a receiver that has no reachable owner | Its sender's later alarms and messages wait too, for up to the request timeout of 7.5 s. |
 | A node without the application starts before the first node that has it, or at the same moment | It looks like the old version of a deploy, and takes shards, whose cells get 503 until it is stopped. |
-| The nodes lack `s3:DeleteObject` | They start and log warnings, and their queues of keys to delete grow without bound. `doctor` names the permission. |

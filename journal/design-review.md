@@ -22,7 +22,8 @@ It found no violation of promises 1 to 3. The first two findings were reproduced
 | Queries of unwritten ids can split shards for good | Each becomes an empty resident cell, and counts towards the limit of 20,000 |
 | A delayed segment of a closed log can outlive the purge of a deleted cell | Such a log has no seals, and `LateObjectSweeper` deletes only up to the floor |
 
-`a715e36` fixed the first and `a19ed1a` the last. `e30b6c5` limits the second to about 3 minutes.
+`a715e36` fixed the first and `a19ed1a` the last. `e30b6c5` limited the second to about 3 minutes by lowering the horizon,
+which could admit a long-delayed attempt twice. Since `a175046` the incarnation ends instead.
 
 ## Changes
 

@@ -87,3 +87,13 @@ The scenarios ran on 8-core VMs, except deletion, which ran on the development m
 - The step to 60,000 cells kept every assertion and adds pressure, but no scenario now starts with only some nodes full.
 - The log writer can change until all nodes are 20 s old, so the idle-log scenario first passed, probably on a former writer's
   lease. Both writer scenarios now wait that long.
+
+## A fourth round
+
+| Test | Commit | Result |
+| --- | --- | --- |
+| 66 scenarios, on VMs of 8 cores | 2c549bf | 65 pass. The [cold start](cold-start.md) fails |
+| Soak | 2c549bf | Passes: heap 38.1 MB (limit 43.6), bucket 52.2 MB (55.6) |
+| 39,625 simulator seeds | 2c549bf | 2 fail; both causes are fixed |
+| 12 scenarios that restart a fleet or send messages, with deadlines from the join | a78c979 | All pass |
+| The cold start and [overload](overload.md), on 12 VMs each | d533e15 | 10 pass each |

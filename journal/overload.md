@@ -1,7 +1,7 @@
 # Useful work under overload
 
 `OverloadScenarios` measures what two nodes on one core sustain, sends twice that, and expects refusals within 1 s at p99 and at
-least half of the sustainable rate served. **It failed on the fastest VM tried, and has not run there since the changes below.**
+least half of the sustainable rate served. It failed on the fastest VM tried; [the last section](#the-admission-period) has its results since.
 The test is unchanged.
 
 | Machine and commit | Sustainable writes/s | Served under overload | Refusal p99, ms |
@@ -79,3 +79,19 @@ The noise is as large as the gain: in six more intervals at 16,000, the new code
 It gave no 504 in any interval, whereas the old gave 5,600 in one. The scenario served 113%, 67%, 138%, 91%, 110% and 67%
 with a p99 of 201-467 ms, against 96% and 92% before, both with a profiler. More than 100% is possible because capacity varies
 between the phases, and because the closed loop is itself partly refused on a machine this slow.
+
+## The admission period
+
+An overloaded node admits what it completed in one period. Each figure is one run of the scenario on a VM of 8 cores, whose capacity
+ranged from 3,100 to 15,800 writes/s.
+
+| Period, ms | Build | Runs that passed | Lowest share served | Highest refusal p99, ms |
+| --- | --- | --- | --- | --- |
+| 300 | 9e187aa | 6 of 8 | 46% | 1,103 |
+| 500 | cd4f818 | 14 of 21 | 35% | 1,503 |
+| 300 | cd4f818, the same VMs | 18 of 21 | 38% | 1,239 |
+| 200 | cd4f818, the same VMs and one more | 21 of 22 | 54% | 1,431 |
+| 200, kept | d533e15, other VMs | **10 of 12** | 39% | 815 |
+
+I expected a longer period to serve more, through larger batches. It keeps more connections busy instead. At 200 ms the fastest VM
+served 64% of its 15,600 writes/s. **The scenario still fails on some VMs**, now by serving 39% and 42%.

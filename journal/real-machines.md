@@ -69,10 +69,32 @@ The power loss figures are the client's 12 s timeout on connections that are nev
 6. **Batches.** At 600 nodes a log starts a segment every 11 ms, so owners now send a batch every 5 ms instead of every 1 ms. Not
    measured by itself.
 
+## A third fault run
+
+At a78c979 all ten faults ran again, with an on-disk store, followed by SIGKILL to every node and a read-back. **No promise was
+broken in 12.7 million operations**; promise 5 had nothing to check. The slowest writes, in the order of the table above, took 7.8,
+17.3, 7.8, 14.4, 1.1, 1.6, 0.9, 12.7, 12.8 and 12.2 s.
+
+## A third run of 600 nodes
+
+Since the second, a node whose heartbeats lag gives a dominant shard away, at most three times per shard in 6 minutes, and a worker
+starts a hot cell's next query itself. Before, a cell ran at most eight queries per event loop iteration.
+
+| Nodes, 3 per VM of 6 cores | Commit | Nodes at once | Write p50 / p99 / p99.9 | Read p50 | Overload refusals |
+| --- | --- | --- | --- | --- | --- |
+| 60 | 2c549bf | 3 | 60 / 112 / 203 | 11 | 0 |
+| 600, all 47 generators | d533e15 | 50 | 117 / 461 / 3,240 | 27 | 55,969 |
+
+**The ratio is 4.1, against a target of 1.5.** The run was too short. Write p99 was 12.6 s in its 30 s of warm-up and 3.3 s in the
+10 s after them, when the generators' schedule lag p99 was still 1.8 s. The deploy began late, and its step timed out after 379
+drains. Promises 1, 2, 3 and 5 held in 72.7 million operations. Promise 4 had 12 violations. The 11 that the report lists are
+connections lost after 0.1-1.7 s, probably to stopping nodes, which give a request in transit 100 ms.
+
 ## Next
 
-- **A warm node on a slow machine keeps a hot shard.** Three such nodes held 84% of the slowest 0.1% of writes during the 600-node
-  deploy, which had 205,231 refusals for overload at the 28 generators. Placement ignores traffic, which is what rules out
-  ping-pong; a move on sustained overload needs its own proof of termination.
-- **The throttle.** 600 nodes made 3,290-3,380 of the 3,500 permitted writes/s, where the simulation gave 2,645 before
+- **The network.** A read uses no store, and its median still rises from 11 to 27 ms at equal load per VM. That alone takes a
+  write's four round trips over the target, so the target needs a network without user-space tunnels, or fewer hops.
+- **Hot cells on slow machines.** Three nodes still had 53% of the slowest 0.1% of writes.
+- **A stopping node's grace period** should follow its clients' delay.
+- **The throttle.** 600 nodes made 3,200-3,380 of the 3,500 permitted writes/s, where the simulation gave 2,645 before
   checkpoints and the 4 s roll-ups. Batches repeated in own logs are the probable rest.

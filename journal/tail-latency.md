@@ -34,9 +34,46 @@ but made nodes join 3-5 s later, which a deploy of 8 minutes cannot afford.
 | A delay instead of a margin before a log is dropped | Meant to remove a third log. It did not: steady store writes fell only from 1,317 to 1,267 a second. |
 | 2 MiB/s per log instead of 1.5 | The workload had been on the boundary. 899 writes a second, and a steady median of 64 ms instead of 58. |
 
+## The heap still grew on the event loop
+
+At d154ebd a watchdog also logged the loop's system call. All seven stalls above 50 ms on 60 VMs, and one of 31 ms, were ZGC
+committing memory (`fallocate`) or the first touch of a large frame's buffer. A first touch costs 18 us per page on these VMs, and
+2 us once the kernel has used the page before. Two of the stalls hit a log writer, and so half of the fleet's writes.
+
+| Design | Result |
+| --- | --- |
+| None, on 30 restarted nodes | 27 stalls above 30 ms; 2,592 ms in stalls above 15 ms; ready after 4.55 s |
+| A thread allocates 512 MiB at the start and whenever little is free (1e78136), on the other 30 | 5 stalls; 579 ms; ready after 4.95 s |
+| The same on 201 nodes | **Write p99 1,894 ms and 770,000 refusals** in a deploy |
+| One array of 640 MiB, during the warm-up | No refusal on 36 nodes with equally hot cells. Kept |
+
+The second row misled: the watchdog is a Java thread, so it cannot see a stall at a safepoint. On 201 nodes, each owner of a newly
+hot cell stopped for about 4 s. A commit is not interrupted for a safepoint, so presumably the next collection waited for it; I
+inferred that from the timing and the page faults, and have no safepoint log of that run.
+
+With the last design and the other changes up to 2c549bf, write p99.9 in three deploys fell from 194-209 to 148-192 ms, and the
+slowest request from 594-1,261 to 476-640. A deploy takes 30-50 s longer, which puts two of the three over 480 s.
+
+## The network's share
+
+A UDP relay ran on the same 60 VMs under the full load, for 54,000 samples:
+
+| Path | p50 / p99 / p99.9, ms |
+| --- | --- |
+| One round trip | 2.6 / 9.0 / 17 |
+| Two, nested | 5.3 / 15.5 / 29 |
+| Three, nested | 8.2 / 21.0 / 37 |
+| A read in the same minute | 9.7 / 34.1 / 78 |
+| A read with `--route-to-owner`, which makes two; at 23,000 requests/s | 6.4 / 24.5 / 131 |
+
+No design with two round trips can reach a read p99 of 10 ms on these machines. Having the entry node ask the witness in parallel
+with the owner would gain what routing in the client does, at the price of a second check in the read path, and was not built.
+
 ## What is left
 
 | Cause | Evidence |
 | --- | --- |
-| The network | A round trip between these VMs takes 2-4 ms. A read makes three, so its median alone is 9-10 ms. |
-| A new node's first 2 s | 0.5% of the writes enter there, and 47% of the slowest 0.1%. |
+| Slow machines | One or two of 60 own 22-27% of the slowest 1% of writes. They keep their share of the cells. |
+| A hot shard's move from a lagging node | Its requests are already late, and then count as having met a handoff. That p99 went from 297-303 to 270-562 ms. The move's gain was not measured by itself. |
+| A new node's first 2 s | It owns 0.2% of the writes, and 4-9% of the slowest 0.1%. |
+| The throttle of 500 writes/s | Steady write p99 is 170-180 ms. With two or three drains at once it is 244-260; one at a time was not rerun. |
