@@ -75,6 +75,7 @@ they were written after the code.
 | A shared log is sealed | Its writer's lease keeps one small entry for it until the node restarts. |
 | A fleet starts cold under load, on two cores per node | Service takes [up to 11.4 s](cold-start.md), and its scenario failed in 2 of 13 runs. |
 | Two nodes on one core get twice their capacity | They can [serve only 39% of it](overload.md), and `OverloadScenarios` failed in 2 of 12 runs. |
+| A process starts under a `Date` that is ahead, and is paused before it has seen the correction for 8 s | It fires alarms early when it resumes. `simulator/run --mode messaging --seeds 2774` fails. |
 | A request is in transit for over 100 ms when its entry node stops | Its connection is lost. The client must retry with its idempotency key. |
 | A layer's PUT lands over 5 minutes after the layer's deletion | Its bytes stay until the shard next moves. |
 | Clients query many ids that were never written | Each is resident, and counts towards a split of its shard. |

@@ -97,3 +97,4 @@ The scenarios ran on 8-core VMs, except deletion, which ran on the development m
 | 39,625 simulator seeds | 2c549bf | 2 fail; both causes are fixed |
 | 12 scenarios that restart a fleet or send messages, with deadlines from the join | a78c979 | All pass |
 | The cold start and [overload](overload.md), on 12 VMs each | d533e15 | 10 pass each |
+| 13,500 simulator seeds | d533e15 | One fails: [an early alarm](bugs.md#known-and-not-fixed) |
