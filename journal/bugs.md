@@ -53,7 +53,7 @@ date, or lose data in a codec; the rest cost time, memory or availability. "Read
 | A cold node with half a core and 7,000 connections answered after up to 11.9 s | Real processes | [Earlier shedding, and a fair share of time for tasks](response-deadline.md) |
 | Among 600 nodes, those that missed an announcement kept the rollout gate closed | Real machines | [A suspect counts once](real-machines.md) |
 | An alarm of a cell that was evicted during a split did not fire; a delayed segment of a closed log was never erased; a step back of the store's date made nodes refuse everything | [Reading](design-review.md) | One small change each |
-| A client that routes to the owner lost requests when that node stopped | Real machines | Route tables omit draining nodes |
+| A client that routes to the owner lost requests when that node stopped | Real machines | Route tables omit draining nodes. Not repeated on real machines |
 | Growing the heap in the background stopped nodes for 4 s | Real machines | [It grows only during the warm-up](tail-latency.md) |
 | A cold start under load took up to 16 s | Real processes | [Readiness waits for the restore](cold-start.md) |
 | That fix made a rejoining node fence its predecessor 3 s late, and loosened eight checks | Independent audit | The fence comes first, and the checks count from the join |
@@ -76,6 +76,8 @@ they were written after the code.
 | A fleet starts cold under load, on two cores per node | Service takes [up to 11.4 s](cold-start.md), and its scenario failed in 2 of 13 runs. |
 | Two nodes on one core get twice their capacity | They can [serve only 39% of it](overload.md), and `OverloadScenarios` failed in 2 of 12 runs. |
 | A process starts under a `Date` that is ahead, and is paused before it has seen the correction for 8 s | It fires alarms early when it resumes. `simulator/run --mode messaging --seeds 2774` fails. |
+| A node is cut only from the store, in a fleet that is short of CPU | Its takeover took 10.6 s in [one audit run](final-audit.md), against a bound of 10 s; otherwise 7.8-8.8 s. |
+| A handler loops, in such a fleet | Its cell's requests waited 5.3 s in that run, against a bound of 5 s. |
 | A request is in transit for over 100 ms when its entry node stops | Its connection is lost. The client must retry with its idempotency key. |
 | A layer's PUT lands over 5 minutes after the layer's deletion | Its bytes stay until the shard next moves. |
 | Clients query many ids that were never written | Each is resident, and counts towards a split of its shard. |

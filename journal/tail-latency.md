@@ -38,7 +38,7 @@ but made nodes join 3-5 s later, which a deploy of 8 minutes cannot afford.
 
 At d154ebd a watchdog also logged the loop's system call. All seven stalls above 50 ms on 60 VMs, and one of 31 ms, were ZGC
 committing memory (`fallocate`) or the first touch of a large frame's buffer. A first touch costs 18 us per page on these VMs, and
-2 us once the kernel has used the page before. Two of the stalls hit a log writer, and so half of the fleet's writes.
+2 us once the kernel has used the page before. Two of the stalls hit a node whose traffic suggests a log writer, and so about half of the fleet's writes.
 
 | Design | Result |
 | --- | --- |
