@@ -7,6 +7,7 @@ import io.cellfleet.client.Outcome.FailureKind;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelOutputShutdownException;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -46,7 +47,8 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpRespon
     channel
         .writeAndFlush(request)
         .addListener(write -> {
-          if (!write.isSuccess()) {
+          // After a reset, the input may still hold a refusal. Reading it ends the exchange.
+          if (!write.isSuccess() && !(write.cause() instanceof ChannelOutputShutdownException)) {
             handleException(write.cause());
           }
         });

@@ -129,6 +129,8 @@ final class ConnectionPools {
             .group(eventLoop)
             .channel(NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+            // A failed write then shuts down only the output.
+            .option(ChannelOption.AUTO_CLOSE, false)
             .resolver(RandomAddressResolvers.INSTANCE)
             .remoteAddress(endpoint);
     var initializer =

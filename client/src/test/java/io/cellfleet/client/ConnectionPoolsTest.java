@@ -29,6 +29,9 @@ class ConnectionPoolsTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final byte[] RESPONSE =
       "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}".getBytes(US_ASCII);
+  private static final byte[] REFUSAL =
+      "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Length: 2\r\n\r\n{}"
+          .getBytes(US_ASCII);
 
   private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(
@@ -57,6 +60,33 @@ class ConnectionPoolsTest {
         socket.getInputStream().readAllBytes();
       }
       completeConcurrentAttempts(server, 1);
+    }
+  }
+
+  @Test
+  void readsRefusalThatPrecedesResetAlthoughWriteFails() throws IOException {
+    try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      completeConcurrentAttempts(server, 1);
+      var command = CellRequest.createCommand("cart", "c1", "addItem", " ".repeat(2 << 20));
+      var attempt = new CompletableFuture<Attempt>();
+
+      // On the event loop, so that the client cannot read the refusal before it writes.
+      var _ =
+          pools.eventLoop.submit(() -> {
+            // The first request is unread, so closing sends a reset.
+            try (Socket socket = sockets.getFirst()) {
+              socket.setTcpNoDelay(true);
+              socket.getOutputStream().write(REFUSAL);
+            }
+            pools.sendAttempt(
+                (InetSocketAddress) server.getLocalSocketAddress(), command, attempt::complete);
+            return null;
+          });
+
+      assertThat(attempt)
+          .succeedsWithin(TIMEOUT)
+          .extracting(Attempt::outcome)
+          .isEqualTo(new Outcome.Response(503, -1, -1, "", false, "{}"));
     }
   }
 

@@ -175,6 +175,7 @@ final class NodeServerTest {
       await().until(() -> node.clientRequests.size() == 2);
 
       loop.execute(() -> node.drained.complete(null));
+      assertThat(idle.readResponse().status()).isEqualTo(503);
       assertThat(idle.isClosedByServer()).isTrue();
       assertThatThrownBy(() -> fetchStatus(address, COMMAND)).isInstanceOf(ConnectException.class);
       assertThat(node.state).isEqualTo("draining");

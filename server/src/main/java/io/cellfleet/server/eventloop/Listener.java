@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +56,9 @@ public final class Listener {
 
   private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
   private static final int BACKLOG_TICKS = 3;
+  private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(20);
 
+  private final NodeEventLoop loop;
   private final Set<Channel> connections = new HashSet<>();
   private final ServerChannel serverChannel =
       Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioListenerChannel();
@@ -72,6 +75,7 @@ public final class Listener {
       InetSocketAddress bindAddress,
       Consumer<Channel> initializer)
       throws IOException {
+    this.loop = loop;
     ChannelFactory<ServerChannel> channelFactory = () -> serverChannel;
     ChannelFuture bound =
         new ServerBootstrap()
@@ -131,9 +135,29 @@ public final class Listener {
     }
   }
 
-  /** Closes the listening socket. Accepted connections stay open. */
-  public void stopAccepting() {
-    serverChannel.close();
+  /**
+   * Refuses new connections, and completes once the listening socket is closed. Closing resets the
+   * connections in the backlog or in their handshake, whose clients may have sent a request, so on
+   * Linux those are accepted first, for at most {@code timeout}. Accepted connections stay open.
+   */
+  public CompletableFuture<Void> stopAccepting(Duration timeout) {
+    CompletableFuture<Void> backlogAccepted =
+        LinuxSockets.refuseNewHandshakes(serverChannel)
+            ? awaitEmptyBacklog(System.nanoTime() + timeout.toNanos())
+            : CompletableFuture.completedFuture(null);
+    return backlogAccepted.thenRun(serverChannel::close);
+  }
+
+  private CompletableFuture<Void> awaitEmptyBacklog(long deadlineNanos) {
+    return loop.compute(() -> LinuxSockets.hasUnacceptedConnection(address.getPort()))
+        .thenCompose(hasBacklog -> {
+          if (!hasBacklog || System.nanoTime() - deadlineNanos > 0) {
+            return CompletableFuture.completedFuture(null);
+          }
+          var delayElapsed = new CompletableFuture<Void>();
+          loop.schedule(BACKLOG_POLL_INTERVAL, () -> delayElapsed.complete(null));
+          return delayElapsed.thenCompose(_ -> awaitEmptyBacklog(deadlineNanos));
+        });
   }
 
   private void addConnection(Channel connection, Consumer<Channel> initializer) {

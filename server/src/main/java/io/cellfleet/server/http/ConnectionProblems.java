@@ -22,6 +22,12 @@ final class ConnectionProblems {
           "clock_step",
           "The node's clock has jumped, so the age of requests on this connection is unknown");
 
+  static final Problem NODE_STOPPING =
+      new Problem(
+          SERVICE_UNAVAILABLE,
+          "node_stopping",
+          "The node is stopping, and runs no further request from this connection");
+
   /** Has status 504, because 500 would promise that nothing was applied. */
   static final Problem INTERNAL_ERROR =
       new Problem(

@@ -43,6 +43,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   /** Closing a socket with unread input resets it, which can destroy the last response. */
   private static final Duration LINGER_TIMEOUT = Duration.ofSeconds(1);
 
+  /** Many connection pools do not read their idle connections, and so never close them. */
+  private static final Duration IDLE_LINGER_TIMEOUT = Duration.ofMillis(50);
+
   private final HttpServer server;
   private final DuplexChannel channel;
   private final ResponseWriter writer;
@@ -53,6 +56,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   private boolean acceptsRequests = true;
   private boolean predatesClockStep;
+  private Duration lingerTimeout = LINGER_TIMEOUT;
 
   HttpConnection(HttpServer server, DuplexChannel channel) {
     super(HttpObject.class);
@@ -64,6 +68,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   /** Returns whether further input can be dropped without decoding it. */
   boolean isDiscardingInput() {
     return !acceptsRequests && receiving == null;
+  }
+
+  /** Notes that the client is still sending, so it has not read the last response yet. */
+  void recordDiscardedInput() {
+    if (server.isStopping()) {
+      lingerTimeout = HttpServer.ROUND_TRIP_TIMEOUT;
+    }
   }
 
   @Override
@@ -83,9 +94,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     return !channel.isOpen();
   }
 
-  void closeIfIdle() {
+  /**
+   * Refuses the next request of an idle connection in advance. A request that is in transit, for
+   * however long, takes that response for its own. A client without one discards the connection.
+   */
+  void advanceStop(long nowNanos) {
     if (isIdle()) {
-      channel.close();
+      acceptsRequests = false;
+      lingerTimeout = IDLE_LINGER_TIMEOUT;
+      writer.sendUnsolicitedResponse(ConnectionProblems.NODE_STOPPING.toResponse());
+    } else if (isDiscardingInput() && unanswered.isEmpty()) {
+      writer.closeAfterLinger(nowNanos, lingerTimeout);
     }
   }
 
@@ -96,9 +115,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       abortInput(ConnectionProblems.describeTransferTimeout(transferTimeout));
     } else if (writer.hasUnsentResponses()) {
       writer.closeIfStalled(nowNanos, transferTimeout);
+    } else if (isIdle()) {
+      writer.closeIfStalled(nowNanos, server.limits.idleTimeout());
     } else if (receiving == null && unanswered.isEmpty()) {
-      writer.closeIfStalled(
-          nowNanos, acceptsRequests ? server.limits.idleTimeout() : LINGER_TIMEOUT);
+      writer.closeAfterLinger(nowNanos, lingerTimeout);
     }
   }
 

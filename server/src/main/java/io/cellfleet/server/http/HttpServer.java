@@ -41,8 +41,10 @@ public final class HttpServer {
 
   private static final int SWEEPS_PER_IDLE_TIMEOUT = 10;
 
-  /** At shutdown, how long a request that is already in transit has to reach its connection. */
-  private static final Duration IDLE_GRACE_PERIOD = Duration.ofMillis(100);
+  /** How long a stop waits for a client that is in a handshake, or has packets in transit. */
+  static final Duration ROUND_TRIP_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration STOP_SWEEP_INTERVAL = Duration.ofMillis(10);
 
   private static final HttpDecoderConfig DECODER_CONFIG =
       new HttpDecoderConfig()
@@ -98,12 +100,14 @@ public final class HttpServer {
     stopping = true;
   }
 
-  /** Stops accepting, and completes once every request is answered and every connection closed. */
+  /**
+   * Stops accepting, and completes once every connection is closed. Each ends with a response that
+   * has {@code Connection: close}, so that no request in transit is left with an unknown outcome.
+   */
   public CompletableFuture<Void> stop() {
     disableKeepAlive();
-    listener.stopAccepting();
     var stopped = new CompletableFuture<Void>();
-    completeWhenDisconnected(stopped);
+    sweepUntilDisconnected(listener.stopAccepting(ROUND_TRIP_TIMEOUT), stopped);
     return stopped;
   }
 
@@ -116,17 +120,15 @@ public final class HttpServer {
     busyConnections.add(connection);
   }
 
-  private void completeWhenDisconnected(CompletableFuture<Void> stopped) {
-    if (listener.getConnectionCount() == 0) {
+  private void sweepUntilDisconnected(
+      CompletableFuture<Void> listenerClosed, CompletableFuture<Void> stopped) {
+    long nowNanos = System.nanoTime();
+    listener.forEachHandler(HttpConnection.class, connection -> connection.advanceStop(nowNanos));
+    if (listenerClosed.isDone() && listener.getConnectionCount() == 0) {
       stopped.complete(null);
-      return;
+    } else {
+      loop.schedule(STOP_SWEEP_INTERVAL, () -> sweepUntilDisconnected(listenerClosed, stopped));
     }
-    loop.schedule(
-        IDLE_GRACE_PERIOD,
-        () -> {
-          listener.forEachHandler(HttpConnection.class, HttpConnection::closeIfIdle);
-          completeWhenDisconnected(stopped);
-        });
   }
 
   private void sweepBusyConnections() {
@@ -150,6 +152,7 @@ public final class HttpServer {
           public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
             if (connection.isDiscardingInput()) {
               ReferenceCountUtil.release(bytes);
+              connection.recordDiscardedInput();
             } else {
               super.channelRead(context, bytes);
             }

@@ -2,6 +2,7 @@ package io.cellfleet.server.http;
 
 import static io.cellfleet.server.http.ResponseEncoder.encodeResponse;
 
+import io.cellfleet.server.eventloop.LinuxSockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.socket.DuplexChannel;
@@ -60,6 +61,18 @@ final class ResponseWriter {
       channel.close();
       throw e;
     }
+    writeResponse(encoded, bodyBytes, isLast);
+  }
+
+  /** Sends {@code response} although no request has arrived, and then ends the output. */
+  void sendUnsolicitedResponse(FullHttpResponse response) {
+    recordProgress();
+    int bodyBytes = response.content().readableBytes();
+    ByteBuf encoded = encodeResponse(channel.alloc(), response, "close", /* omitsBody= */ false);
+    writeResponse(encoded, bodyBytes, /* isLast= */ true);
+  }
+
+  private void writeResponse(ByteBuf encoded, int bodyBytes, boolean isLast) {
     server.budget.forceAcquire(bodyBytes);
     unsentCount++;
     finishing |= isLast;
@@ -112,6 +125,20 @@ final class ResponseWriter {
     if (nowNanos - lastProgressNanos > timeout.toNanos()
         && Math.abs(System.currentTimeMillis() - lastProgressWallMillis) > timeout.toMillis()) {
       channel.close();
+    }
+  }
+
+  /**
+   * Closes the connection {@code timeout} after its last response. Waits longer while that response
+   * is in transit or awaits the TLS handshake, because a reset would end its retransmission.
+   */
+  void closeAfterLinger(long nowNanos, Duration timeout) {
+    if (LinuxSockets.hasUnacknowledgedFin(channel)
+        || (channel.pipeline().first() instanceof SslHandler tls
+            && !tls.handshakeFuture().isDone())) {
+      closeIfStalled(nowNanos, HttpServer.ROUND_TRIP_TIMEOUT);
+    } else if (!hasUnsentResponses()) {
+      closeIfStalled(nowNanos, timeout);
     }
   }
 

@@ -51,6 +51,15 @@ final class HttpsTest extends HttpServerFixture {
   }
 
   @Test
+  void refusesNextRequestOfIdleConnectionWhenStopping() throws Exception {
+    try (RawHttpClient client = openTlsConnection(original)) {
+      assertServed(client);
+      loop.submit(server::stop).get();
+      assertProblem(client.sendRequest(COMMAND, "{}").readResponse(), 503, "node_stopping");
+    }
+  }
+
+  @Test
   void refusesPlainHttpWithReason() throws IOException {
     assertProblem(fetchResponse(COMMAND, "{}"), 400, "tls_required");
     assertThat(node.clientRequests).isEmpty();
