@@ -13,6 +13,7 @@ public final class StoreClock {
 
   private long dateSeconds;
   private long firstDateSeconds;
+  private long latestHeaderSeconds;
   private long laggingDateSeconds;
   private int laggingDateCount;
 
@@ -25,6 +26,11 @@ public final class StoreClock {
     return firstDateSeconds;
   }
 
+  /** Returns the date, or the latest header if that contradicts it. */
+  public long getUndisputedDateSeconds() {
+    return latestHeaderSeconds < dateSeconds - MAX_LAG_SECONDS ? latestHeaderSeconds : dateSeconds;
+  }
+
   void observeHeader(long headerDateSeconds) {
     if (headerDateSeconds == 0) {
       return;
@@ -32,6 +38,7 @@ public final class StoreClock {
     if (firstDateSeconds == 0) {
       firstDateSeconds = headerDateSeconds;
     }
+    latestHeaderSeconds = headerDateSeconds;
     if (headerDateSeconds >= dateSeconds - MAX_LAG_SECONDS) {
       laggingDateCount = 0;
       advanceTo(headerDateSeconds);

@@ -29,6 +29,14 @@ public final class CellClock {
     this.sampleNanos = scope.readNanos();
   }
 
+  /**
+   * Returns the date up to which alarms are due. A wrong date takes seconds to correct, and a pause
+   * prolongs that without bound, so one contradicting header is enough to delay an alarm.
+   */
+  public long getDueDateSeconds() {
+    return Math.min(getDateSeconds(), storeClock.getUndisputedDateSeconds());
+  }
+
   public long getDateSeconds() {
     if (storeClock.getDateSeconds() != sampledDateSeconds) {
       if (dateSeconds == 0) {

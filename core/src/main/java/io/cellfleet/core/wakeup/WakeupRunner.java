@@ -89,7 +89,7 @@ public final class WakeupRunner {
 
   private CompletableFuture<List<CellError>> sendDueCommands(
       CellId cell, CellState state, WakeupRound round, CommandSender sender) {
-    long dateSeconds = clock.getDateSeconds();
+    long dateSeconds = clock.getDueDateSeconds();
     round.recordRead(state, dateSeconds);
     CompletableFuture<List<CellResponse>> alarms =
         Futures.mapAll(

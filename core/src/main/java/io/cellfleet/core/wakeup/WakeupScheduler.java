@@ -76,7 +76,7 @@ public final class WakeupScheduler {
   }
 
   private void startDueWakeups() {
-    long dateSeconds = clock.getDateSeconds();
+    long dateSeconds = clock.getDueDateSeconds();
     if (!enabled.getAsBoolean()) {
       return;
     }

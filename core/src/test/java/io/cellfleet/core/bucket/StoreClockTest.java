@@ -62,6 +62,24 @@ class StoreClockTest {
     assertThat(cellClock.getDateSeconds() - trueDateSeconds).isBetween(0L, 10L);
   }
 
+  @Test
+  void oneContradictingHeaderDelaysAlarms() {
+    observeHeaders(20, 86_400);
+    observeHeaders(1, 0);
+
+    assertThat(cellClock.getDateSeconds()).isGreaterThan(trueDateSeconds + 86_000);
+    assertThat(cellClock.getDueDateSeconds()).isEqualTo(trueDateSeconds);
+  }
+
+  @Test
+  void delayedResponseDelaysAlarmsOnlyUntilTheNextHeader() {
+    observeHeaders(20, 0);
+    observeHeaders(1, -60);
+    observeHeaders(1, 0);
+
+    assertThat(cellClock.getDueDateSeconds()).isEqualTo(trueDateSeconds);
+  }
+
   private void observeHeaders(int seconds, long errorSeconds) {
     for (int second = 0; second < seconds; second++) {
       environment.storeClock.observeHeader(++trueDateSeconds + errorSeconds);
