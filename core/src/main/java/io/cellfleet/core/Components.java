@@ -52,6 +52,7 @@ import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.NodeStatus;
 import io.cellfleet.core.proto.Route;
 import io.cellfleet.core.proto.WrittenLog;
+import io.cellfleet.core.recovery.ColdStart;
 import io.cellfleet.core.recovery.FailureDetector;
 import io.cellfleet.core.recovery.IncarnationSweeper;
 import io.cellfleet.core.recovery.LateObjectSweeper;
@@ -118,6 +119,7 @@ final class Components {
   final RecoveryFailures recoveryFailures;
   final FailureDetector detector;
   final ShardClaimer claimer;
+  final ColdStart coldStart;
   final WitnessService witnessService;
   final WitnessSelector witnessSelector;
   final AdmissionControl admission;
@@ -233,6 +235,7 @@ final class Components {
         new ShardClaimer(
             scope, ownership, layers, shards, routes, membership, this::isReady, statuses, moves);
     orphans = new OrphanScanner(scope, routes, membership, shards, claimer, detector, prober);
+    coldStart = new ColdStart(scope, membership, statuses, routes, loader);
 
     // The request path, from the response back to the router.
     witnessService = new WitnessService(scope, membership);
@@ -269,7 +272,8 @@ final class Components {
             runner,
             orphans,
             cellClock,
-            new LoadShedder(scope, eventLoop, 1));
+            new LoadShedder(scope, eventLoop, 1),
+            this::isFleetDrained);
 
     // Handoffs, drains and the rollout gate.
     receiver =
@@ -302,7 +306,11 @@ final class Components {
             config.tuning(),
             shards,
             mover,
-            () -> isReady() && (Member.isCold(initialLease, clock) || statuses.isLagging()))
+            () ->
+                isReady()
+                    && (Member.isCold(initialLease, clock)
+                        || statuses.isSlow()
+                        || statuses.isLagging()))
         .startOffloading();
     new LayerSweeper(bucket, shards, deletions).startSweeping(scope, membership);
     new WakeupScheduler(
@@ -328,6 +336,11 @@ final class Components {
 
   private boolean isReady() {
     return lifecycle.getState() == NodeState.READY;
+  }
+
+  private boolean isFleetDrained() {
+    return lifecycle.getState() == NodeState.DRAINED
+        && membership.getMembers().stream().allMatch(member -> member.getStatus().getDraining());
   }
 
   private boolean isReleasingShards() {

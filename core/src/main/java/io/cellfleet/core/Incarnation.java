@@ -8,7 +8,6 @@ import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.bucket.StoreClock;
 import io.cellfleet.core.config.NodeConfig;
-import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.NodeStatus;
 import io.cellfleet.core.spi.NodeEnvironment;
@@ -29,8 +28,6 @@ final class Incarnation implements Components.Lifecycle {
   private static final Duration ROLE_IDLE_PERIOD = Duration.ofMillis(250);
   private static final Duration ROLE_HANDOVER_TIMEOUT = Duration.ofSeconds(2);
 
-  private static final Duration COLD_START_TIMEOUT = Duration.ofSeconds(8);
-  private static final double COLD_START_SHARE = 0.25;
   private static final int MAX_REPORTED_SUSPECTS = 16;
 
   final Components components;
@@ -40,8 +37,6 @@ final class Incarnation implements Components.Lifecycle {
   private final TaskScope scope;
   private final Runnable endHandler;
   private boolean joined;
-  private boolean restoring;
-  private boolean inColdStart;
   private boolean draining;
   private boolean retiring;
   private boolean ended;
@@ -120,52 +115,13 @@ final class Incarnation implements Components.Lifecycle {
    */
   NodeState getReportedState() {
     NodeState state = getState();
-    return inColdStart && state == NodeState.READY ? NodeState.STARTING : state;
+    return components.coldStart.isInProgress() && state == NodeState.READY
+        ? NodeState.STARTING
+        : state;
   }
 
-  /**
-   * Claims and loads shards before the node attracts traffic, if many of them have no owner.
-   * Otherwise every request would be retried until then, and the retries would take the CPU time
-   * that the restore needs. It waits for its peers too, because it would forward that traffic to
-   * them.
-   */
   CompletableFuture<Void> restoreAfterColdStart() {
-    if (computeUnservedShare() < COLD_START_SHARE && !hasRestoringPeer()) {
-      return completedFuture(null);
-    }
-    inColdStart = true;
-    long startNanos = scope.readNanos();
-    return scope.waitUntil(() -> {
-      boolean mayWait = !draining && !scope.hasElapsed(startNanos, COLD_START_TIMEOUT);
-      setRestoring(
-          mayWait && (components.loader.prefetchAllShards() || computeUnservedShare() > 0));
-      inColdStart = restoring || (mayWait && hasRestoringPeer());
-      return !inColdStart;
-    });
-  }
-
-  private void setRestoring(boolean value) {
-    if (restoring != value) {
-      restoring = value;
-      components.statuses.announceChange();
-    }
-  }
-
-  private boolean hasRestoringPeer() {
-    return components.membership.listMembers(Member::isReachable).stream()
-        .anyMatch(member -> member.getStatus().getRestoring());
-  }
-
-  private double computeUnservedShare() {
-    return components.routes.getOwners().stream()
-        .filter(owner -> {
-          Member member = components.membership.findMember(owner);
-          return member == null
-              ? !owner.equals(components.address.incarnation())
-              : !member.isReachable();
-        })
-        .mapToDouble(components.routes::getShare)
-        .sum();
+    return components.coldStart.restoreShards(() -> draining);
   }
 
   CompletableFuture<Void> drainShards() {
@@ -251,7 +207,7 @@ final class Incarnation implements Components.Lifecycle {
         NodeStatus.newBuilder()
             .setAcceptingShards(state == NodeState.READY)
             .setDraining(draining)
-            .setRestoring(restoring)
+            .setRestoring(components.coldStart.isRestoring())
             .addAllSuspects(
                 Iterables.limit(components.detector.listSuspects(), MAX_REPORTED_SUSPECTS))
             .setIsolationDateSeconds(components.isolation.getIsolationDateSeconds())

@@ -15,6 +15,8 @@ import io.cellfleet.core.ownership.ShardId;
 import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.state.ExpiryHorizon;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -76,47 +78,64 @@ public final class CellLoader {
    * with {@code hash} is damaged.
    */
   public CompletableFuture<Boolean> loadCell(Shard shard, long hash) {
-    return loadAround(shard, hash, Priority.RESTORE);
+    for (var load : shard.getCache().getLoads().entrySet()) {
+      if (load.getKey().containsHash(hash)) {
+        return load.getValue();
+      }
+    }
+    return startLoad(shard, chooseRange(shard, hash), Priority.RESTORE);
   }
 
   /**
-   * Loads the next range of every shard that fits in memory. Returns whether any load is pending.
+   * Loads the next ranges of every shard that fits in memory. Returns whether any load is pending.
    */
   public boolean prefetchAllShards() {
     for (Shard shard : shards.listShards()) {
-      prefetchRange(shard, Priority.RESTORE).ifPresent(scope::spawn);
+      if (isPrefetchable(shard)) {
+        scope.spawn(prefetchRanges(shard, Priority.RESTORE));
+      }
     }
     return pendingLoadCount > 0;
   }
 
   private CompletableFuture<Void> prefetchOneShard() {
     return shards.listShards().stream()
-        .flatMap(shard -> prefetchRange(shard, Priority.PREFETCH).stream())
+        .filter(this::isPrefetchable)
         .findFirst()
+        .map(shard -> prefetchRanges(shard, Priority.PREFETCH))
         .orElse(completedFuture(null));
   }
 
-  private Optional<CompletableFuture<Void>> prefetchRange(Shard shard, Priority priority) {
-    return shard
-        .getCache()
-        .findFirstUnloadedHash()
-        .filter(_ ->
-            !shard.isDamaged()
-                && !shard.isBusy()
-                && memory.getSpareBytes() > countBytes(shard, shard.getId()))
-        .map(hash ->
-            CorruptObjectException.handleWith(
-                Futures.discardResult(loadAround(shard, hash, priority)), _ -> {}));
+  private boolean isPrefetchable(Shard shard) {
+    return shard.getCache().findFirstUnloadedHash(0).isPresent()
+        && shard.getCache().getLoads().isEmpty()
+        && !shard.isDamaged()
+        && !shard.isBusy()
+        && memory.getSpareBytes() > countBytes(shard, shard.getId());
   }
 
-  private CompletableFuture<Boolean> loadAround(Shard shard, long hash, Priority priority) {
-    Map<ShardId, CompletableFuture<Boolean>> loads = shard.getCache().getLoads();
-    for (var load : loads.entrySet()) {
-      if (load.getKey().containsHash(hash)) {
-        return load.getValue();
-      }
+  /**
+   * Dozens of nearly empty ranges surround a large cell, so one step covers {@code RANGE_BYTES}.
+   */
+  private CompletableFuture<Void> prefetchRanges(Shard shard, Priority priority) {
+    List<ShardId> ranges = new ArrayList<>();
+    Optional<Long> hash = shard.getCache().findFirstUnloadedHash(0);
+    long bytes = 0;
+    while (hash.isPresent() && bytes < RANGE_BYTES) {
+      ShardId range = chooseRange(shard, hash.get());
+      ranges.add(range);
+      bytes += countBytes(shard, range);
+      hash = shard.getCache().findFirstUnloadedHash(range.getEndHash());
     }
-    ShardId range = chooseRange(shard, hash);
+    return Futures.runAll(
+        ranges,
+        range ->
+            CorruptObjectException.handleWith(
+                Futures.discardResult(startLoad(shard, range, priority)), _ -> {}));
+  }
+
+  private CompletableFuture<Boolean> startLoad(Shard shard, ShardId range, Priority priority) {
+    Map<ShardId, CompletableFuture<Boolean>> loads = shard.getCache().getLoads();
     long bytes = countBytes(shard, range);
     long queuedNanos = scope.readNanos();
     var loaded = new CompletableFuture<Boolean>();

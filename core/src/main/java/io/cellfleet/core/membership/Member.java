@@ -73,6 +73,15 @@ public final class Member {
     return reachable && !stalled && status.getAcceptingShards();
   }
 
+  /** Returns whether the peer is healthy, but has not finished joining the fleet. */
+  public boolean isJoining() {
+    return reachable
+        && !stalled
+        && !status.getAcceptingShards()
+        && !status.getDraining()
+        && status.getIsolationDateSeconds() == 0;
+  }
+
   /**
    * Version labels have no order, so a different one on a node that started later counts as newer.
    */

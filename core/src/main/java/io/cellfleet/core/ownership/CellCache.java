@@ -59,10 +59,9 @@ public final class CellCache {
     return heapBytes + wakeups.getHeapBytes();
   }
 
-  public Optional<Long> findFirstUnloadedHash() {
-    return unloadedHashes.isEmpty()
-        ? Optional.empty()
-        : Optional.of(unloadedHashes.span().lowerEndpoint());
+  public Optional<Long> findFirstUnloadedHash(long minHash) {
+    var ranges = unloadedHashes.subRangeSet(Range.atLeast(minHash)).asRanges().iterator();
+    return ranges.hasNext() ? Optional.of(ranges.next().lowerEndpoint()) : Optional.empty();
   }
 
   public Map<ShardId, CompletableFuture<Boolean>> getLoads() {

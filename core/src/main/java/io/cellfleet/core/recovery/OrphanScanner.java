@@ -229,7 +229,7 @@ public final class OrphanScanner implements RouteRepair {
     // everything.
     Predicate<Member> isCandidate =
         route.getOwner().isEmpty()
-            ? member -> member.isReachable() && !member.getStatus().getDraining()
+            ? member -> member.isAcceptingShards() || member.isJoining()
             : Member::isAcceptingShards;
     return (orphan.requested && turn >= MAX_REQUESTED_TURNS)
         || membership.computeRank(route.getShard(), isCandidate, turn + 1) <= turn;

@@ -24,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Delivers each client request to the cell's owner, follows redirects, and waits through handoffs
@@ -49,6 +50,10 @@ public final class Router {
           "overloaded",
           "This node has more requests in progress than it can finish soon");
 
+  private static final CellResponse FLEET_DRAINED =
+      CellErrors.buildResponse(
+          ErrorKind.UNAVAILABLE, "owner_unavailable", "Every node of the fleet is draining");
+
   private final TaskScope scope;
   private final StoreClock clock;
   private final CellClock cellClock;
@@ -58,6 +63,9 @@ public final class Router {
   private final CellRunner localRunner;
   private final RouteRepair repair;
   private final LoadShedder shedder;
+
+  /** If true, no shard will get an owner, and waiting for one would only delay the restart. */
+  private final BooleanSupplier fleetDrained;
 
   /** In arrival order. */
   private final Set<PendingRequest> pendingRequests = new LinkedHashSet<>();
@@ -71,7 +79,8 @@ public final class Router {
       CellRunner localRunner,
       RouteRepair repair,
       CellClock cellClock,
-      LoadShedder shedder) {
+      LoadShedder shedder,
+      BooleanSupplier fleetDrained) {
     this.cellClock = cellClock;
     this.scope = scope;
     this.clock = clock;
@@ -81,6 +90,7 @@ public final class Router {
     this.localRunner = localRunner;
     this.repair = repair;
     this.shedder = shedder;
+    this.fleetDrained = fleetDrained;
     var sweepTask = new CoalescingTask(scope, Duration.ofMillis(10), this::sweepRequests);
     routes.addListener(sweepTask::requestRun);
     membership.addListener(_ -> sweepTask.requestRun());
@@ -150,6 +160,8 @@ public final class Router {
                   pending.endAttempt(reply.possiblyDelivered());
                 }
               }));
+    } else if (fleetDrained.getAsBoolean()) {
+      failRequest(pending, FLEET_DRAINED);
     } else {
       reportWaitingRequest(pending, route);
     }
