@@ -253,6 +253,14 @@ public final class FailureDetector {
     return membership.findEndedLease(fenced.getFencedBy()).isPresent();
   }
 
+  /** A stalled peer's statuses have already shown its lease unchanged for {@code OVERDUE_AGE}. */
+  private Duration computeExpiryDelay(Member suspect) {
+    if (!bucket.isCongested()) {
+      return LeaseKeeper.TTL;
+    }
+    return suspect.isStalled() ? CONGESTED_TTL.minus(LeaseKeeper.OVERDUE_AGE) : CONGESTED_TTL;
+  }
+
   /** Returns the reason to fence the suspect now, if there is one. */
   private CompletableFuture<Optional<String>> confirmFailure(Watch watch) {
     Member suspect = membership.findMember(watch.incarnation);
@@ -263,7 +271,7 @@ public final class FailureDetector {
       return completedFuture(Optional.of("this node has succeeded it"));
     }
     if (ownLease.isRenewingPromptly()
-        && watch.sinceChange.hasElapsed(bucket.isCongested() ? CONGESTED_TTL : LeaseKeeper.TTL)) {
+        && watch.sinceChange.hasElapsed(computeExpiryDelay(suspect))) {
       return completedFuture(Optional.of("its lease has expired"));
     }
     List<Member> others = membership.listMembers(Member::isReachable);
