@@ -13,11 +13,17 @@ import io.cellfleet.core.proto.NodeStatus;
  */
 public final class MemoryBudget {
   private static final double LOW_WATERMARK = 0.80;
-  private static final double HIGH_WATERMARK = 0.96;
+
+  /**
+   * The growth between two evictions does not shrink with the limit, so neither does the room for
+   * it.
+   */
+  private static final long HEADROOM_BYTES = 4 << 20;
 
   private static final long SMALL_OPERATION_BYTES = 1 << 20;
 
   private final long limitBytes;
+  private final long highWatermarkBytes;
   private final OwnedShards shards;
 
   /** Separate, so that a small load does not wait behind a 30 MB merge. */
@@ -28,6 +34,8 @@ public final class MemoryBudget {
 
   public MemoryBudget(long limitBytes, OwnedShards shards) {
     this.limitBytes = limitBytes;
+    this.highWatermarkBytes =
+        limitBytes - Math.clamp(HEADROOM_BYTES, limitBytes / 25, limitBytes / 10);
     this.shards = shards;
     this.smallOperations = new ConcurrencyLimiter(Math.clamp(limitBytes / 48, 6L << 20, 16L << 20));
     this.largeOperations = new ConcurrencyLimiter(Math.clamp(limitBytes / 10, 8L << 20, 56L << 20));
@@ -67,6 +75,6 @@ public final class MemoryBudget {
   }
 
   long getExcessBytes() {
-    return getResidentBytes() - (long) (HIGH_WATERMARK * limitBytes);
+    return getResidentBytes() - highWatermarkBytes;
   }
 }
