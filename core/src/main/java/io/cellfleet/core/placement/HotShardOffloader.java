@@ -2,6 +2,7 @@ package io.cellfleet.core.placement;
 
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.memory.MemoryBudget;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.Shard;
@@ -12,7 +13,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Gives a shard that dominates this node's traffic to a warm peer, while this node is still
- * compiling its code or lags behind its peers.
+ * compiling its code or is slower than its peers.
  *
  * <p>The shard itself may be what makes each owner lag. So it never returns to a recent owner, and
  * stays where it is after {@code MAX_RECENT_MOVES}.
@@ -21,6 +22,9 @@ public final class HotShardOffloader {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
   private static final int MAX_RECENT_MOVES = 3;
   private static final Duration STATE_TRANSFER_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Sources that compared all peers would all choose the same one. */
+  private static final int TARGET_SAMPLE_COUNT = 8;
 
   private final TaskScope scope;
   private final OwnedShards shards;
@@ -59,18 +63,23 @@ public final class HotShardOffloader {
     long rate = shard.getRequestRate().getLatestRate();
     return !shard.isBusy()
         && rate >= minRequestRate
-        && 2 * rate > shards.sumOverShards(owned -> owned.getRequestRate().getLatestRate());
+        && 3 * rate > shards.sumOverShards(owned -> owned.getRequestRate().getLatestRate());
+  }
+
+  private static double estimateLoad(Member target) {
+    return (double) target.getStatus().getLogBytesPerSecond()
+        * target.getStatus().getRoundTripNanos();
   }
 
   private void startMove(Shard shard) {
     mover.listTargets().stream()
         .filter(target ->
             !mover.wouldOverload(shard, target)
-                && !target.getStatus().getSlow()
                 && !mover.wouldReturn(shard, target)
                 && !mover.hasJustRefused(target)
                 && shard.getHeapBytes() <= MemoryBudget.computeSpareBytes(target.getStatus()))
-        .min(Comparator.comparingLong(target -> target.getStatus().getLogBytesPerSecond()))
+        .limit(TARGET_SAMPLE_COUNT)
+        .min(Comparator.comparingDouble(HotShardOffloader::estimateLoad))
         .ifPresent(target ->
             scope.spawn(
                 mover.moveShard(

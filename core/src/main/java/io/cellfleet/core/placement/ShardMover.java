@@ -109,13 +109,10 @@ public final class ShardMover {
                 && move.getDateSeconds() > target.getStatus().getIsolationDateSeconds());
   }
 
-  /**
-   * A node that has just started is still compiling its code, and serves far fewer requests per
-   * second.
-   */
+  /** A node that is slow, or is still compiling its code, serves far fewer requests per second. */
   boolean wouldOverload(Shard shard, Member target) {
     return shard.getRequestRate().getLatestRate() > MAX_COLD_SHARD_RATE
-        && Member.isCold(target.getLease(), clock);
+        && (Member.isCold(target.getLease(), clock) || target.getStatus().getSlow());
   }
 
   /**
