@@ -185,14 +185,14 @@ public final class CommitLog {
             .filter(pending -> !pending.durable && !pending.log.equals(selector.getOwnLog()))
             .findFirst()
             .orElse(null);
-    if (oldest == null || !scope.hasElapsed(oldest.sendNanos, PROBE_AGE)) {
+    if (oldest == null || !scope.hasElapsed(oldest.sendNanos, client.scaleTimeout(PROBE_AGE))) {
       return completedFuture(null);
     }
     LogDescriptor log = oldest.log;
     return scope
         .limitWait(
             sendBatch(log, oldest.batch.toBuilder().clearRecords().build()),
-            PROBE_TIMEOUT,
+            client.scaleTimeout(PROBE_TIMEOUT),
             Optional.empty())
         .thenAccept(response -> {
           if (oldest.durable) {

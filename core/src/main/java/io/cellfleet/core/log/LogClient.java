@@ -2,6 +2,7 @@ package io.cellfleet.core.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.membership.PeerClient;
@@ -76,6 +77,11 @@ public final class LogClient {
    */
   Duration getBatchInterval() {
     return membership.scaleInterval(BATCH_INTERVAL);
+  }
+
+  /** Commits take up to twice as long in a large fleet, whose writers are also busier. */
+  Duration scaleTimeout(Duration timeout) {
+    return Comparators.min(membership.scaleInterval(timeout), timeout.multipliedBy(2));
   }
 
   private boolean isLocal(String writer) {
