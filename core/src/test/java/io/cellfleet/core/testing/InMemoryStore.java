@@ -3,7 +3,6 @@ package io.cellfleet.core.testing;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.ObjectStore;
-import io.cellfleet.core.spi.Scheduler;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.spi.StoreResult;
@@ -17,6 +16,8 @@ import java.util.random.RandomGenerator;
 
 /** A bucket with 20-150 ms of latency. A request takes effect at a random point within it. */
 public final class InMemoryStore implements ObjectStore {
+  public static final long INITIAL_DATE_SECONDS = 1_800_000_000;
+
   private static final int PAGE_SIZE = 100;
 
   public final NavigableMap<String, ByteString> objects = new TreeMap<>();
@@ -27,10 +28,10 @@ public final class InMemoryStore implements ObjectStore {
   /** Applies a request. A test replaces it to model a defective server. */
   public Function<StoreRequest, StoreResult> handler = this::applyRequest;
 
-  private final Scheduler scheduler;
+  private final ManualEventLoop scheduler;
   private final RandomGenerator random;
 
-  InMemoryStore(Scheduler scheduler, RandomGenerator random) {
+  InMemoryStore(ManualEventLoop scheduler, RandomGenerator random) {
     this.scheduler = scheduler;
     this.random = random;
   }
@@ -51,7 +52,9 @@ public final class InMemoryStore implements ObjectStore {
         () ->
             response.complete(
                 failed ? new StoreResult.Indeterminate("injected") : applied.resultNow()));
-    return response.thenApply(result -> new StoreResponse(result, 0));
+    return response.thenApply(result ->
+        new StoreResponse(
+            result, INITIAL_DATE_SECONDS + Duration.ofNanos(scheduler.readNanos()).toSeconds()));
   }
 
   public StoreResult applyRequest(StoreRequest request) {

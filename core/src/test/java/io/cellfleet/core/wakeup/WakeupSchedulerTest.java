@@ -15,7 +15,6 @@ import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.StateSnapshot;
-import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.state.Alarms;
 import io.cellfleet.core.state.Outbox;
 import io.cellfleet.core.state.Transaction;
@@ -44,15 +43,7 @@ class WakeupSchedulerTest {
                 services.clock(),
                 services.scheduler(),
                 services.random(),
-                (request, pool, timeout) ->
-                    services
-                        .store()
-                        .send(request, pool, timeout)
-                        .thenApply(response ->
-                            new StoreResponse(
-                                response.result(),
-                                1_800_000_000L
-                                    + Duration.ofNanos(environment.loop.readNanos()).toSeconds())),
+                services.store(),
                 services.transport(),
                 (request, state) -> environment.loop.compute(() -> runMethod(request, state)),
                 services.invariantViolationHandler()));

@@ -1,0 +1,72 @@
+package io.cellfleet.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.testing.TestEnvironment;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Stops and starts a fleet of one node, in virtual time. */
+class RestartTest {
+  private final TestEnvironment environment = new TestEnvironment(1);
+
+  @AfterEach
+  void checkInvariants() {
+    assertThat(environment.invariantViolations).isEmpty();
+  }
+
+  @Test
+  void lastNodeRefusesAtOnceAfterItsDrain() {
+    FleetNode node = startNode(Duration.ofSeconds(5));
+    awaitResult(node.drain(), Duration.ofSeconds(5));
+
+    CellResponse response = awaitResult(sendCommand(node, "cell", 1), Duration.ofMillis(1));
+
+    assertThat(response.getError().getCode()).isEqualTo("owner_unavailable");
+  }
+
+  @Test
+  void coldStartLoadsTheRangesAroundLargeCellTogether() {
+    int largeCellBytes = 7 << 20;
+    FleetNode node = startNode(Duration.ofSeconds(5));
+    CellResponse response =
+        awaitResult(sendCommand(node, "large", largeCellBytes), Duration.ofSeconds(40));
+    assertThat(response.hasReply()).isTrue();
+    awaitResult(node.stop(), Duration.ofSeconds(5));
+
+    FleetNode restarted = startNode(Duration.ofMillis(1_500));
+
+    assertThat(restarted.getReport().residentBytes()).isGreaterThan(largeCellBytes);
+  }
+
+  private FleetNode startNode(Duration timeout) {
+    var node = new FleetNode(TestEnvironment.createConfig(), environment.services);
+    awaitResult(node.start(), timeout);
+    return node;
+  }
+
+  private CompletableFuture<CellResponse> sendCommand(
+      FleetNode node, String id, int argumentBytes) {
+    byte[] argument = new byte[argumentBytes];
+    environment.random.nextBytes(argument);
+    return node.handleClientRequest(
+        CellRequest.newBuilder()
+            .setType("type")
+            .setId(id)
+            .setMethod("store")
+            .setCommand(true)
+            .setArgument(ByteString.copyFrom(argument))
+            .build());
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> future, Duration timeout) {
+    environment.loop.runFor(timeout);
+    assertThat(future).isCompleted();
+    return future.resultNow();
+  }
+}
