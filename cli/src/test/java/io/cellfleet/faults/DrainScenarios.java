@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drains that overlap, follow each other at once, or have no successor. */
 class DrainScenarios extends FleetScenario {
@@ -54,13 +56,18 @@ class DrainScenarios extends FleetScenario {
     restartFleet();
   }
 
-  @Test
-  void drainsAllNodesAtOnceAndStartsColdUnderLoad() throws Exception {
+  /** With {@code failsOpen}, the load and its retries also arrive while the nodes restore. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void drainsAllNodesAtOnceAndStartsColdUnderLoad(boolean failsOpen) throws Exception {
     settings.cellCount = 28_000;
     settings.requestRate = 2_000;
     settings.optimizesCode = true;
     settings.sizeScale = 1;
     startFleet();
+    if (failsOpen) {
+      fleet.enableFailOpen();
+    }
     terminateNodes(fleet.getNodes());
     restartFleet();
     runSteps("steady:15s");

@@ -41,9 +41,7 @@ public final class FleetNode implements Node {
   private static final Duration FLEET_QUERY_TIMEOUT = Duration.ofSeconds(4);
   private static final CellResponse NOT_JOINED =
       CellErrors.buildResponse(
-          ErrorKind.UNAVAILABLE,
-          "node_unavailable",
-          "This node is not a member of the fleet at the moment");
+          ErrorKind.UNAVAILABLE, "node_unavailable", "This node is joining or leaving the fleet");
 
   private final NodeConfig config;
   private final NodeEnvironment environment;

@@ -70,7 +70,9 @@ final class Incarnation implements Components.Lifecycle {
    * out.
    */
   boolean isAcceptingRequests() {
-    return joined && !(retiring && getState() == NodeState.DRAINED);
+    return joined
+        && !components.coldStart.isInProgress()
+        && !(retiring && getState() == NodeState.DRAINED);
   }
 
   TaskScope getScope() {

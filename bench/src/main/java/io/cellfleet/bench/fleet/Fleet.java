@@ -43,6 +43,7 @@ public final class Fleet implements AutoCloseable {
   private final @Nullable StoreControl store;
   private final @Nullable LocalProcesses processes;
   private volatile List<InetSocketAddress> readyEndpoints = List.of();
+  private volatile boolean failsOpen;
 
   private Fleet(
       List<NodeAddress> addresses,
@@ -196,6 +197,19 @@ public final class Fleet implements AutoCloseable {
     return endpoints.isEmpty()
         ? null
         : endpoints.get(ThreadLocalRandom.current().nextInt(endpoints.size()));
+  }
+
+  /** From now on, requests go to all nodes while none is ready, as with some load balancers. */
+  public void enableFailOpen() {
+    failsOpen = true;
+  }
+
+  /** Returns the cell API address for a request, or null if it cannot be sent now. */
+  public @Nullable InetSocketAddress selectEndpoint() {
+    InetSocketAddress endpoint = selectReadyEndpoint();
+    return endpoint == null && failsOpen
+        ? nodes.get(ThreadLocalRandom.current().nextInt(nodes.size())).getAddress().endpoint()
+        : endpoint;
   }
 
   /** Waits until probes that start after this call find all {@code nodes} ready. */

@@ -122,7 +122,7 @@ public final class RecordingClient implements AutoCloseable {
     int cellIndex = request.cellIndex();
     EndpointSelector selector =
         router == null
-            ? _ -> fleet.selectReadyEndpoint()
+            ? _ -> fleet.selectEndpoint()
             : router.createSelector(
                 population.getType(cellIndex).pathName, population.getId(cellIndex));
     return sendAndRecord(client, selector, request, origin, scheduledUs);

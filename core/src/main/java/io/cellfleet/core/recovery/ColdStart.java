@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
- * Claims and loads shards before the node attracts traffic, if many of them have no owner.
+ * Claims and loads shards before the node accepts requests, if many of them have no owner.
  * Otherwise every request would be retried until then, and the retries would take the CPU time that
  * the restore needs. A node waits for its peers too, because it would forward that traffic to them.
  */
