@@ -1,7 +1,7 @@
 # A cold start under load
 
 `DrainScenarios` drains four nodes at once and restarts them under 2,000 requests/s, with 28,000 cells. Every probe cell must
-accept a write within 10 s of the last join. The nodes, store and generator share a VM of 8 cores. **It still fails on some VMs.**
+accept a write within 10 s of the last join. The nodes, store and generator share a VM of 8 cores.
 
 ## Problem
 
@@ -22,9 +22,31 @@ forwarded the retries to it. The third row ended that collapse, with its 5 s tim
 
 The scenario counted from readiness, so the second design seemed to pass 8 of 8 runs in 0.2-2.0 s. An independent audit pointed
 out that it had moved the restore out of the measured interval. All deadlines of a fleet's restart now count from the join. The
-generator sends only to ready nodes, so the restore itself now runs without load; clients that ignore `/readyz` are untested.
+generator sends only to ready nodes, so the restore itself ran without load. The scenario now has a second variant, whose
+clients send to all nodes while none is ready, as a load balancer that fails open does.
 
-## What is left
+## Two causes outside the claims
 
-The restore takes about 5 s, and the backlog of retries then overloads the cold nodes for up to 5 s more. Not tried: starting
-the loads during the warm-up, and a higher limit on loads in flight while no request is served.
+I had expected the restore to be short of CPU or of concurrent loads. A per-thread profile showed 5 of the 8 cores idle during it.
+
+- **Large cells.** Load ranges are aligned powers of two, so dozens of nearly empty ones surround a cell above 6 MiB. A shard loaded
+  one range per poll of 50 ms. One step now starts all ranges up to 6 MiB in total. The background prefetch after a crash had the
+  same fault, at 100 ms per range.
+- **The stop.** The last nodes held their requests for 7.5 s, waiting for an owner that could not appear. That made the outage
+  5.6 s longer, and the backlog of retries with it. A drained node whose peers all drain now refuses at once.
+
+Each row is one run on each of the same six VMs.
+
+| Design | Join to service, s | With clients that ignore `/readyz` |
+| --- | --- | --- |
+| 58a801b | 6.5-**10.3** | |
+| Both fixes, which were not measured apart | 3.9-6.9 | 4.7-**12.0**, and 3.8-**10.2** in a second run |
+| Also continue the warm-up during the restore | 4.1-7.9 | |
+| Instead, report ready as soon as 100 requests wait | | 5.4-9.1 |
+| Instead, refuse during the restore with the prepared 429 | | 3.9-7.4 |
+| Instead, refuse with the ordinary 503. Kept (b7ab676) | 2.7-7.7 | 2.2-7.5 |
+
+The first run of the second variant also lost 183-1,315 connections to stopping nodes on four VMs, and failed its history check on a
+fifth. That was the bug of [the 600-node run](real-machines.md), on one machine. It has not recurred in the 24 runs since its fix.
+
+What remains on a slow VM is the backlog: about 20,000 retries reach nodes whose compilers take half of the CPU time.
