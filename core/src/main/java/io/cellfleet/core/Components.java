@@ -306,11 +306,9 @@ final class Components {
             config.tuning(),
             shards,
             mover,
-            () ->
-                isReady()
-                    && (Member.isCold(initialLease, clock)
-                        || statuses.isSlow()
-                        || statuses.isLagging()))
+            statuses,
+            () -> Member.isCold(initialLease, clock),
+            this::isReady)
         .startOffloading();
     new LayerSweeper(bucket, shards, deletions).startSweeping(scope, membership);
     new WakeupScheduler(

@@ -3,6 +3,7 @@ package io.cellfleet.core.placement;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.config.Tuning;
 import io.cellfleet.core.membership.Member;
+import io.cellfleet.core.membership.StatusExchange;
 import io.cellfleet.core.memory.MemoryBudget;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.Shard;
@@ -31,17 +32,23 @@ public final class HotShardOffloader {
   private final ShardMover mover;
   private final long minRequestRate;
   private final BooleanSupplier enabled;
+  private final BooleanSupplier cold;
+  private final StatusExchange statuses;
 
   public HotShardOffloader(
       TaskScope scope,
       Tuning tuning,
       OwnedShards shards,
       ShardMover mover,
+      StatusExchange statuses,
+      BooleanSupplier cold,
       BooleanSupplier enabled) {
     this.scope = scope;
     this.shards = shards;
     this.mover = mover;
     this.minRequestRate = tuning.hotShardRequestRate();
+    this.statuses = statuses;
+    this.cold = cold;
     this.enabled = enabled;
   }
 
@@ -51,12 +58,22 @@ public final class HotShardOffloader {
         () -> {
           if (enabled.getAsBoolean()) {
             shards.listShards().stream()
+                .filter(this::shouldOffload)
                 .filter(this::isDominant)
                 .filter(shard -> mover.countRecentMoves(shard) < MAX_RECENT_MOVES)
                 .findFirst()
                 .ifPresent(this::startMove);
           }
         });
+  }
+
+  /**
+   * Mere slowness moves only a shard that has just become hot, so a lasting hot spot comes to rest.
+   */
+  private boolean shouldOffload(Shard shard) {
+    return cold.getAsBoolean()
+        || statuses.isLagging()
+        || (statuses.isSlow() && shard.getRequestRate().getSustainedRate() < minRequestRate / 2);
   }
 
   private boolean isDominant(Shard shard) {
