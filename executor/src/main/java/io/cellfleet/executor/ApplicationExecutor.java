@@ -154,7 +154,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
   private void runTick() {
     tickScheduled = false;
     scheduleTick();
-    Watchdog.Report report = watchdog.countTick();
+    Watchdog.Report report = watchdog.countTick(System.nanoTime());
     report.violations().forEach(this::abortInvocation);
     report.unresponsiveScopes().forEach(quarantine::extendScope);
     workers.resizePool(report.slowCount());

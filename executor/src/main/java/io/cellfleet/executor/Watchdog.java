@@ -15,11 +15,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tracks the pending invocations and finds those that exceed a limit. Owned by the event loop.
  *
- * <p>Invariant: time is counted in ticks and never read from a clock. A pause of the process,
- * however long, counts as one tick, so it cannot time out an invocation.
+ * <p>Invariant: a tick counts the time since the previous one, so a busy event loop does not extend
+ * the timeouts. A pause of the process, however long, counts as one {@link #TICK_INTERVAL}.
  */
 final class Watchdog {
   static final Duration TICK_INTERVAL = Duration.ofMillis(20);
+
+  /** A longer time between two ticks is taken for a pause. */
+  private static final Duration PAUSE_THRESHOLD = Duration.ofMillis(500);
 
   /** Bounds how long a finished command waits for a later one of its {@link CommandBatch}. */
   private static final int MAX_CONTINUATION_TICKS = 10;
@@ -39,6 +42,8 @@ final class Watchdog {
   private static final class Usage {
     int queuedTicks;
     int runningTicks;
+    long queuedNanos;
+    long runningNanos;
     int continuationTicks;
     long initialAllocatedBytes;
   }
@@ -46,13 +51,10 @@ final class Watchdog {
   private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private final Map<Invocation, Usage> pending = new LinkedHashMap<>();
   private final ExecutionLimits limits;
-  private final long maxRunningTicks;
-  private final long maxQueuedTicks;
+  private long previousTickNanos;
 
   Watchdog(ExecutionLimits limits) {
     this.limits = limits;
-    maxRunningTicks = limits.runTimeout().dividedBy(TICK_INTERVAL);
-    maxQueuedTicks = limits.queueTimeout().dividedBy(TICK_INTERVAL);
   }
 
   void addInvocation(Invocation invocation) {
@@ -72,7 +74,12 @@ final class Watchdog {
     return List.copyOf(pending.keySet());
   }
 
-  Report countTick() {
+  /** An invocation's time in a state counts from the first tick that finds it in that state. */
+  Report countTick(long nowNanos) {
+    long elapsedNanos = nowNanos - previousTickNanos;
+    long countedNanos =
+        elapsedNanos > PAUSE_THRESHOLD.toNanos() ? TICK_INTERVAL.toNanos() : elapsedNanos;
+    previousTickNanos = nowNanos;
     int slowCount = 0;
     Set<Quarantine.Scope> unresponsiveScopes = new HashSet<>();
     Map<Invocation, ExecutionResult> violations = new LinkedHashMap<>();
@@ -81,8 +88,9 @@ final class Watchdog {
       Usage usage = entry.getValue();
       WorkerThread worker = invocation.getWorker();
       if (worker == null) {
-        usage.queuedTicks++;
+        usage.queuedNanos += ++usage.queuedTicks > 1 ? countedNanos : 0;
       } else if (++usage.runningTicks > 1) {
+        usage.runningNanos += countedNanos;
         slowCount++;
       }
       if (!invocation.getFuture().isDone()) {
@@ -111,7 +119,7 @@ final class Watchdog {
   }
 
   private Optional<ExecutionResult.Failed> checkQueued(Invocation invocation, Usage usage) {
-    if (usage.queuedTicks <= maxQueuedTicks) {
+    if (usage.queuedNanos <= limits.queueTimeout().toNanos()) {
       return Optional.empty();
     }
     return Optional.of(
@@ -122,7 +130,7 @@ final class Watchdog {
 
   private Optional<ExecutionResult.Failed> checkRunning(
       Invocation invocation, Usage usage, WorkerThread worker) {
-    if (usage.runningTicks > maxRunningTicks) {
+    if (usage.runningNanos > limits.runTimeout().toNanos()) {
       return Optional.of(
           Failure.CELL_TIMEOUT.createResult(
               "%s ran for more than %d ms"

@@ -240,6 +240,30 @@ class IsolationTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"20, 151", "100, 31", "400, 8", "60000, 151"})
+  void countsLateTicksButNotPausesTowardsTimeout(long intervalMillis, int expectedTickCount) {
+    CellRequest query =
+        CellRequest.newBuilder().setType("faulty").setId("1").setMethod("blockForever").build();
+    var invocation =
+        new Invocation(
+            new TransactionRunner(application, (_, _) -> {}), query, MemoryState.EMPTY, _ -> {});
+    var watchdog = new Watchdog(ExecutionLimits.DEFAULT);
+    watchdog.addInvocation(invocation);
+    new WorkerThread(invocation::runOnWorker).start();
+    try {
+      await().until(() -> countThreadsInCellCode() == 1);
+      long intervalNanos = Duration.ofMillis(intervalMillis).toNanos();
+      for (int index = 0; index < expectedTickCount; index++) {
+        assertThat(watchdog.countTick(index * intervalNanos).violations()).isEmpty();
+      }
+      assertThat(watchdog.countTick(expectedTickCount * intervalNanos).violations())
+          .containsOnlyKeys(invocation);
+    } finally {
+      invocation.cancelExecution();
+    }
+  }
+
   @Test
   void blamesOnlyTheCommandOfABatchThatLoops() {
     try (TestHost host = startHost(SHORT, LONG)) {
