@@ -3,7 +3,9 @@ package io.cellfleet.core.cell;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.state.CellState;
@@ -34,8 +36,16 @@ final class CommandQueue {
   /** The results of a prefix of {@code invocations}. */
   private final Queue<SpeculativeResult> speculativeResults = new ArrayDeque<>(0);
 
-  /** How long the latest command to start had waited. */
+  /**
+   * How long the latest command to start had waited, since {@link #handlerTimeoutNanos} at most.
+   */
   private long latestWaitNanos;
+
+  /**
+   * When a handler last failed after more than {@link #MAX_WAIT}. The executor quarantines it, so
+   * the wait behind it does not predict the wait of further commands.
+   */
+  private long handlerTimeoutNanos;
 
   int getSize() {
     return invocations.size();
@@ -65,14 +75,24 @@ final class CommandQueue {
   /** Returns the result of the first command on {@code state}. */
   CompletableFuture<ExecutionResult> executeFirst(
       CellState state, TaskScope scope, CellExecutor executor) {
-    latestWaitNanos = scope.readNanos() - getFirst().arrivalNanos();
+    long startNanos = scope.readNanos();
+    latestWaitNanos = startNanos - Math.max(getFirst().arrivalNanos(), handlerTimeoutNanos);
     SpeculativeResult speculative = speculativeResults.peek();
     if (speculative != null && speculative.version() == state.version()) {
       return completedFuture(speculative.result());
     }
     speculativeResults.clear();
     if (SystemCommands.isSystemCommand(getFirst().request())) {
-      return scope.bind(() -> SystemCommands.execute(getFirst().request(), state, executor));
+      return scope
+          .bind(() -> SystemCommands.execute(getFirst().request(), state, executor))
+          .thenApply(result -> {
+            if (result instanceof ExecutionResult.Failed(CellError error)
+                && error.getKind() == ErrorKind.CELL_FAILED
+                && scope.hasElapsed(startNanos, MAX_WAIT)) {
+              handlerTimeoutNanos = scope.readNanos();
+            }
+            return result;
+          });
     }
     long generation = getFirst().attempt().getGeneration();
     List<CellRequest> commands = new ArrayList<>();
