@@ -1,10 +1,12 @@
 package io.cellfleet.core.wakeup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import io.cellfleet.core.async.ConcurrencyLimiter;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.Futures;
+import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.cell.CellAccess;
 import io.cellfleet.core.cell.CellErrors;
 import io.cellfleet.core.proto.Acknowledgement;
@@ -21,6 +23,7 @@ import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.state.Inbox;
 import io.cellfleet.core.state.Outbox;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +42,12 @@ public final class WakeupRunner {
   /** Limits one cell's share of those commands. */
   private static final int MAX_COMMANDS_PER_CELL = 128;
 
+  /** How long a receiver may delay its sender's later alarms and messages to other receivers. */
+  static final Duration SLOW_RECEIVER_THRESHOLD = Duration.ofMillis(500);
+
+  /** Beyond this number, wakeups wait for their slow receivers. */
+  private static final int MAX_BACKGROUND_COMMITS = 256;
+
   private static final CellError UNREADABLE =
       CellErrors.buildResponse(
               ErrorKind.UNAVAILABLE,
@@ -51,11 +60,22 @@ public final class WakeupRunner {
     CompletableFuture<CellResponse> sendCommand(CellRequest.Builder command);
   }
 
+  /** The commands for one receiver. {@code acknowledgement} collects those that succeed. */
+  private record QueueStep(
+      long receiverHash,
+      Acknowledgement.Builder acknowledgement,
+      CompletableFuture<List<CellResponse>> responses) {
+    boolean isRunning() {
+      return !responses.isDone();
+    }
+  }
+
   private final CellClock clock;
   private final CellAccess access;
   private final Router router;
   private final Counters counters;
   private final ConcurrencyLimiter limiter = new ConcurrencyLimiter(MAX_IN_FLIGHT_BYTES);
+  private int backgroundCommitCount;
 
   public WakeupRunner(CellClock clock, CellAccess access, Router router, Counters counters) {
     this.clock = clock;
@@ -65,7 +85,8 @@ public final class WakeupRunner {
   }
 
   /** Returns the errors that require a backoff. */
-  CompletableFuture<List<CellError>> wakeCell(CellId cell, long generation, WakeupRound round) {
+  CompletableFuture<List<CellError>> wakeCell(
+      TaskScope scope, CellId cell, long generation, WakeupRound round) {
     // The deadline precedes the read; Inbox says why.
     long deadline = router.computeDeadline();
     var cellLimiter = new ConcurrencyLimiter(MAX_COMMANDS_PER_CELL);
@@ -77,7 +98,7 @@ public final class WakeupRunner {
             round.recordFailedRead();
             return completedFuture(List.of(UNREADABLE));
           }
-          return sendDueCommands(cell, state.get(), round, sender);
+          return sendDueCommands(scope, cell, state.get(), round, sender);
         });
   }
 
@@ -88,16 +109,19 @@ public final class WakeupRunner {
   }
 
   private CompletableFuture<List<CellError>> sendDueCommands(
-      CellId cell, CellState state, WakeupRound round, CommandSender sender) {
+      TaskScope scope, CellId cell, CellState state, WakeupRound round, CommandSender sender) {
     long dateSeconds = clock.getDueDateSeconds();
     round.recordRead(state, dateSeconds);
     CompletableFuture<List<CellResponse>> alarms =
         Futures.mapAll(
             round.selectAlarms(state, dateSeconds), alarm -> fireAlarm(cell, alarm, round, sender));
     return Futures.flatMapAll(
-            List.of(alarms, advanceOutbox(cell, state, round, sender)), part -> part)
-        .thenApply(responses ->
-            responses.stream().filter(CellResponse::hasError).map(CellResponse::getError).toList());
+            List.of(alarms, advanceOutbox(scope, cell, state, round, sender)), part -> part)
+        .thenApply(WakeupRunner::listErrors);
+  }
+
+  private static List<CellError> listErrors(List<CellResponse> responses) {
+    return responses.stream().filter(CellResponse::hasError).map(CellResponse::getError).toList();
   }
 
   private CompletableFuture<CellResponse> fireAlarm(
@@ -120,19 +144,56 @@ public final class WakeupRunner {
 
   /**
    * Takes the next step of the first entries for every receiver, and commits which of them
-   * succeeded. Returns the responses of that commit and of the queues that made no progress.
+   * succeeded. Slow receivers get a commit of their own, after the wakeup has ended.
    */
   private CompletableFuture<List<CellResponse>> advanceOutbox(
-      CellId cell, CellState state, WakeupRound round, CommandSender sender) {
+      TaskScope scope, CellId cell, CellState state, WakeupRound round, CommandSender sender) {
+    List<QueueStep> steps = new ArrayList<>();
+    for (List<OutboxEntry> queue : round.selectQueues(state)) {
+      Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder();
+      steps.add(
+          new QueueStep(
+              Outbox.getReceiverHash(queue.getFirst()),
+              acknowledgement,
+              advanceQueue(cell, queue, sender, acknowledgement)));
+    }
+    if (steps.isEmpty()) {
+      return completedFuture(List.of());
+    }
+    return scope
+        .limitWait(Futures.mapAll(steps, QueueStep::responses), SLOW_RECEIVER_THRESHOLD, List.of())
+        .thenCompose(_ -> {
+          List<QueueStep> slowSteps = steps.stream().filter(QueueStep::isRunning).toList();
+          if (!slowSteps.isEmpty() && backgroundCommitCount < MAX_BACKGROUND_COMMITS) {
+            steps.removeIf(QueueStep::isRunning);
+            scope.spawn(commitStepsInBackground(cell, slowSteps, round));
+          }
+          return commitSteps(cell, steps, round);
+        });
+  }
+
+  private CompletableFuture<Void> commitStepsInBackground(
+      CellId cell, List<QueueStep> steps, WakeupRound round) {
+    backgroundCommitCount++;
+    CompletableFuture<List<CellError>> errors =
+        commitSteps(cell, steps, round).thenApply(WakeupRunner::listErrors);
+    round.recordSlowReceivers(steps.stream().map(QueueStep::receiverHash).collect(toSet()), errors);
+    return errors.thenRun(() -> backgroundCommitCount--);
+  }
+
+  /** Returns the responses of the commit, and of the steps that made no progress. */
+  private CompletableFuture<List<CellResponse>> commitSteps(
+      CellId cell, List<QueueStep> steps, WakeupRound round) {
     Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder();
     List<CellResponse> results = new ArrayList<>();
     return Futures.runAll(
-            round.selectQueues(state),
-            queue ->
-                advanceQueue(cell, queue, sender, acknowledgement)
+            steps,
+            step ->
+                step.responses()
                     .thenAccept(responses -> {
+                      acknowledgement.mergeFrom(step.acknowledgement().build());
                       if (responses.stream().noneMatch(CellResponse::hasReply)) {
-                        round.recordFailedQueue(queue);
+                        round.recordFailedReceiver(step.receiverHash());
                         results.addAll(responses);
                       }
                     }))

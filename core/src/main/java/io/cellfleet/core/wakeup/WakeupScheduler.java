@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Starts one wakeup at a time for each owned cell that is due, and retries what fails with backoff.
- * During a backoff, a cell is woken only for new work.
+ * During a backoff, and while it waits for a slow receiver, a cell is woken only for new work.
  */
 public final class WakeupScheduler {
   private static final Logger logger = LoggerFactory.getLogger(WakeupScheduler.class);
@@ -121,9 +121,16 @@ public final class WakeupScheduler {
 
   private CompletableFuture<Void> startRound(CellId cell, WakeupRound round, int failureCount) {
     return wakeCell(cell, round)
-        .thenAccept(errors -> {
+        .thenAccept(wakeupErrors -> {
+          List<CellError> errors = new ArrayList<>(wakeupErrors);
+          errors.addAll(round.takeSlowReceiverErrors());
           if (errors.isEmpty()) {
-            activeCells.remove(cell);
+            if (round.hasSlowReceivers()) {
+              long retryNanos = scope.readNanos() + WakeupRunner.SLOW_RECEIVER_THRESHOLD.toNanos();
+              backoffs.put(cell, new Backoff(round, failureCount, retryNanos));
+            } else {
+              activeCells.remove(cell);
+            }
             return;
           }
           counters.increment(Counters.Event.WAKEUPS_FAILED);
@@ -151,6 +158,6 @@ public final class WakeupScheduler {
     Shard shard = shards.findShard(cell.hash());
     return shard == null
         ? completedFuture(List.of())
-        : runner.wakeCell(cell, shard.getGeneration(), round);
+        : runner.wakeCell(scope, cell, shard.getGeneration(), round);
   }
 }

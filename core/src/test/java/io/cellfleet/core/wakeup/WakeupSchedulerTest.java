@@ -10,6 +10,7 @@ import io.cellfleet.core.FleetNode;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.spi.ExecutionResult;
@@ -20,17 +21,23 @@ import io.cellfleet.core.state.Outbox;
 import io.cellfleet.core.state.Transaction;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WakeupSchedulerTest {
   private static final Duration MAX_BACKOFF = Duration.ofSeconds(4);
 
   private final TestEnvironment environment = new TestEnvironment(1);
   private final Multiset<String> calledMethods = HashMultiset.create();
+  private final List<CellResponse> responses = new ArrayList<>();
+  private final CompletableFuture<Void> receiverUnblocked = new CompletableFuture<>();
   private FleetNode node;
 
   @BeforeEach
@@ -45,7 +52,7 @@ class WakeupSchedulerTest {
                 services.random(),
                 services.store(),
                 services.transport(),
-                (request, state) -> environment.loop.compute(() -> runMethod(request, state)),
+                this::executeRequest,
                 services.invariantViolationHandler()));
     environment.scope.spawn(node.start());
     environment.loop.runFor(Duration.ofSeconds(5));
@@ -88,15 +95,70 @@ class WakeupSchedulerTest {
         .isCloseTo(expectedRetryCount, withinPercentage(40));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"sendMessage", "setPastAlarm"})
+  void runsOtherWorkWhileReceiverDoesNotAnswer(String command) {
+    sendCommand("sendBlockingMessages", Duration.ofMillis(100));
+
+    for (int count = 1; count <= 20; count++) {
+      sendCommand(command, Duration.ofMillis(1_500));
+      assertThat(calledMethods.count("succeed")).isEqualTo(count);
+    }
+    assertThat(node.getReport().counters().get("wakeups_failed")).isBetween(2L, 4L);
+
+    receiverUnblocked.complete(null);
+    environment.loop.runFor(MAX_BACKOFF.multipliedBy(5));
+    assertThat(calledMethods.count("succeed")).isEqualTo(21);
+  }
+
+  @Test
+  void deliversToSlowReceiverWithoutRetryOrFailure() {
+    sendCommand("sendSlowMessage", Duration.ofSeconds(1));
+    sendCommand("sendSlowMessage", Duration.ofSeconds(5));
+
+    assertThat(calledMethods.count("succeedSlowly")).isEqualTo(2);
+    assertThat(node.getReport().counters()).containsEntry("messages_delivered", 2L);
+    assertThat(node.getReport().counters().getOrDefault("wakeups_failed", 0L)).isZero();
+  }
+
+  @Test
+  void admitsCommandsWhileBacklogOfTimedOutHandlerRuns() {
+    sendCommand("setLoopingAlarm", Duration.ZERO);
+    for (int count = 0; count < 100; count++) {
+      sendCommand("runFor20Millis", Duration.ofMillis(50));
+    }
+    environment.loop.runFor(Duration.ofSeconds(1));
+
+    assertThat(calledMethods).contains("loop");
+    assertThat(responses).hasSize(101).allMatch(CellResponse::hasReply);
+  }
+
+  private CompletableFuture<ExecutionResult> executeRequest(
+      CellRequest request, StateSnapshot state) {
+    CompletableFuture<Void> finished =
+        switch (request.getMethod()) {
+          case "block" -> receiverUnblocked;
+          case "succeedSlowly" -> environment.scope.sleep(Duration.ofSeconds(2));
+          case "runFor20Millis" -> environment.scope.sleep(Duration.ofMillis(20));
+          // After its first timeout, the handler is quarantined and fails at once.
+          case "loop" ->
+              environment.scope.sleep(
+                  Duration.ofMillis(calledMethods.contains("loop") ? 0 : 3_200));
+          default -> CompletableFuture.completedFuture(null);
+        };
+    return finished.thenCompose(_ -> environment.loop.compute(() -> runMethod(request, state)));
+  }
+
   private void sendCommand(String method, Duration simulatedDuration) {
     environment.scope.spawn(
         node.handleClientRequest(
-            CellRequest.newBuilder()
-                .setType("type")
-                .setId("id")
-                .setMethod(method)
-                .setCommand(true)
-                .build()));
+                CellRequest.newBuilder()
+                    .setType("type")
+                    .setId("id")
+                    .setMethod(method)
+                    .setCommand(true)
+                    .build())
+            .thenAccept(responses::add));
     environment.loop.runFor(simulatedDuration);
   }
 
@@ -105,7 +167,7 @@ class WakeupSchedulerTest {
     var transaction = new Transaction(state);
     transaction.allowWrites();
     switch (request.getMethod()) {
-      case "fail" -> {
+      case "fail", "loop" -> {
         return new ExecutionResult.Failed(
             CellError.newBuilder().setKind(ErrorKind.CELL_FAILED).build());
       }
@@ -121,6 +183,12 @@ class WakeupSchedulerTest {
           setAlarm(transaction, "future", "succeed", request.getDateSeconds() + 2);
       case "repeatMessage" -> addMessage(transaction, "id", "repeatMessage");
       case "sendMessage" -> addMessage(transaction, "receiver", "succeed");
+      case "setLoopingAlarm" -> setAlarm(transaction, "looping", "loop", 0);
+      case "sendSlowMessage" -> addMessage(transaction, "slow", "succeedSlowly");
+      case "sendBlockingMessages" -> {
+        addMessage(transaction, "blocked", "block");
+        addMessage(transaction, "blocked", "succeed");
+      }
       case "sendFailingMessages" -> {
         addMessage(transaction, "blocked", "fail");
         addMessage(transaction, "blocked", "succeed");
