@@ -3,6 +3,7 @@ package io.cellfleet.client;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 class ConnectionPoolsTest {
@@ -40,6 +42,12 @@ class ConnectionPoolsTest {
       new ConnectionPools(
           eventLoops.next(), new ClientOptions("", 1, CONNECTION_COUNT, TIMEOUT, TIMEOUT));
   private final List<Socket> sockets = new ArrayList<>();
+
+  /** The allocator's static initializer fails on the small stack. */
+  @BeforeAll
+  static void initializeAllocator() {
+    ByteBufAllocator.DEFAULT.directBuffer().release();
+  }
 
   @AfterEach
   void closeConnections() throws IOException {
@@ -66,6 +74,7 @@ class ConnectionPoolsTest {
   @Test
   void readsRefusalThatPrecedesResetAlthoughWriteFails() throws IOException {
     try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      server.setSoTimeout((int) TIMEOUT.toMillis());
       completeConcurrentAttempts(server, 1);
       var command = CellRequest.createCommand("cart", "c1", "addItem", " ".repeat(2 << 20));
       var attempt = new CompletableFuture<Attempt>();
