@@ -61,6 +61,9 @@ date, or lose data in a codec; the rest cost time, memory or availability. "Read
 | A wrong monotonic clock ran the repeated delete before a delayed PUT revived the layer | Simulator, 1 seed in 39,600 | Both clocks time it |
 | A node without `--app` took shards of a fleet that had an application, whose cells then got 503 | Real processes | [It refuses to start](new-user-trial.md) |
 | One failing alarm or message delayed its cell's others by up to 4 s | Not recorded | The backoff applies only to the alarms and receivers that failed |
+| A stopping node reset connections that were in their handshake, in its backlog or had a request in transit | Real machines | [It completes the handshakes, and refuses the next request in advance](graceful-stop.md) |
+| On a busy event loop, a looping handler ran for up to 5 s, and the command after its backlog got 429 | Real processes | [Ticks count elapsed time, and that wait does not fill the queue](cell-isolation.md) |
+| A receiver without a reachable owner delayed its sender's later alarms and messages by 7.5 s | Not recorded | [Slow receivers go on in the background](messages.md) |
 | The local store leaked the buffers of a request that was in flight when it stopped | Not recorded | A cancelled timer ends the request's injected latency |
 
 The simulator has no model of CPU, heap or bandwidth, and every bug of those kinds needed real processes. The models found nothing;
@@ -77,12 +80,10 @@ they were written after the code.
 | Two nodes on one core get twice their capacity | They can [serve only 39% of it](overload.md), and `OverloadScenarios` failed in 2 of 12 runs. |
 | A process starts under a `Date` that is ahead, and is paused before it has seen the correction for 8 s | It fires alarms early when it resumes. `simulator/run --mode messaging --seeds 2774` fails. |
 | A node is cut only from the store, in a fleet that is short of CPU | Its takeover took 10.6 s in [one audit run](final-audit.md), against a bound of 10 s; otherwise 7.8-8.8 s. |
-| A handler loops, in such a fleet | Its cell's requests waited 5.3 s in that run, against a bound of 5 s. |
-| A request is in transit for over 100 ms when its entry node stops | Its connection is lost. The client must retry with its idempotency key. |
 | A layer's PUT lands over 5 minutes after the layer's deletion | Its bytes stay until the shard next moves. |
 | Clients query many ids that were never written | Each is resident, and counts towards a split of its shard. |
 | A stalled or isolated peer ranks first for a released shard | The claim is 1.2 s later. |
 | The store's `Date` stops | `DeletionQueue` keeps its repeats until the date advances. |
 | A cold node has half a core and 7,000 connections | If its clients retry without a delay, it [serves almost none of them](response-deadline.md). |
-| A message waits for a receiver that has no reachable owner | Its sender's later alarms and messages wait too, for up to the request timeout of 7.5 s. |
+| 128 or more messages wait for receivers that have no reachable owner | They fill their sender's limit of commands in flight, or at 1,024 the node's, so other messages can wait up to 7.5 s. |
 | A node without the application starts before the first node that has it, or at the same moment | It looks like the old version of a deploy, and takes shards, whose cells get 503 until it is stopped. |

@@ -47,3 +47,20 @@ Latency of a neighbour's queries, closed loop, one run each, taken directly afte
 | 1 looping | 3.1 s | 1.3 / 5.8 / 9 |
 | 1 blocked | 3.1 s | 1.1 / 5.4 / 23 |
 | 50 blocked at once | 3.3 s | 1.4 / 6.7 / 158 |
+
+## Ticks on a busy event loop
+
+In the [audit](final-audit.md), requests beside a looping handler once waited 5.3 s, and once got 429. Each tick counted as 20 ms
+however late it was, so a busy event loop stretched the 3 s. A tick now counts the elapsed time, unless that exceeds 500 ms. The 429
+came from the rule that a wait of 3 s marks a cell's queue as full, which every timeout met. The wait behind a handler that has timed
+out no longer counts.
+
+Five nodes, the store and the load ran on two cores of a shared machine. The four cells with a loop get 1,008 requests per run.
+
+| Run | Longest wait before, s | Errors before | Longest wait after | Errors after |
+| --- | --- | --- | --- | --- |
+| The audit's whole part | 4.1 | 1 | 4.1, 3.7, 3.7 | 0, 0, 0 |
+| Its handler checks soon after start-up, with a cold JIT | 5.4, 6.2, 5.6 | 11, 97, 61 | 4.7, 4.2, **5.1** | 0, 0, **1** |
+
+In the run that still failed, a cell without a loop waited 3.0 s. Only letting commands overtake a running handler would remove the
+3 s on top. That is not built: a slow handler that works would then run twice on a busy cell.

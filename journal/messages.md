@@ -33,3 +33,9 @@ changes that a snapshot already has.
 - Merging all layers looked sufficient for erasure. The simulator found the bytes in four more places; see [bugs](bugs.md).
 - A window of 64 entries per receiver gave 140 messages/s between two cells, because deliveries and releases shared it. It is
   now 1,024; that rate has not been measured again.
+
+## Slow receivers
+
+A wakeup used to end only when all its receivers had answered, so one without a reachable owner held up its sender's later work for
+7.5 s. After 500 ms, the unanswered receivers now go on in the background and share one later commit. Counting them as failed would
+have been simpler, but each retry would add to the commands that are still in flight.

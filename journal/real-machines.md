@@ -95,6 +95,6 @@ connections lost after 0.1-1.7 s, probably to stopping nodes, which give a reque
 - **The network.** A read uses no store, and its median still rises from 11 to 27 ms at equal load per VM. That alone takes a
   write's four round trips over the target, so the target needs a network without user-space tunnels, or fewer hops.
 - **Hot cells on slow machines.** Three nodes still had 53% of the slowest 0.1% of writes.
-- **A stopping node's grace period** should follow its clients' delay.
+- **Lost connections.** A [stop now answers every request](graceful-stop.md), which has not been run at this size.
 - **The throttle.** 600 nodes made 3,200-3,380 of the 3,500 permitted writes/s, where the simulation gave 2,645 before
   checkpoints and the 4 s roll-ups. Batches repeated in own logs are the probable rest.
