@@ -315,7 +315,7 @@ final class Components {
             scope,
             cellClock,
             shards,
-            new WakeupRunner(cellClock, access, router, counters),
+            new WakeupRunner(scope, cellClock, access, router, counters),
             this::isReady,
             counters)
         .startScheduling();

@@ -70,6 +70,7 @@ public final class WakeupRunner {
     }
   }
 
+  private final TaskScope scope;
   private final CellClock clock;
   private final CellAccess access;
   private final Router router;
@@ -77,7 +78,9 @@ public final class WakeupRunner {
   private final ConcurrencyLimiter limiter = new ConcurrencyLimiter(MAX_IN_FLIGHT_BYTES);
   private int backgroundCommitCount;
 
-  public WakeupRunner(CellClock clock, CellAccess access, Router router, Counters counters) {
+  public WakeupRunner(
+      TaskScope scope, CellClock clock, CellAccess access, Router router, Counters counters) {
+    this.scope = scope;
     this.clock = clock;
     this.access = access;
     this.router = router;
@@ -85,8 +88,7 @@ public final class WakeupRunner {
   }
 
   /** Returns the errors that require a backoff. */
-  CompletableFuture<List<CellError>> wakeCell(
-      TaskScope scope, CellId cell, long generation, WakeupRound round) {
+  CompletableFuture<List<CellError>> wakeCell(CellId cell, long generation, WakeupRound round) {
     // The deadline precedes the read; Inbox says why.
     long deadline = router.computeDeadline();
     var cellLimiter = new ConcurrencyLimiter(MAX_COMMANDS_PER_CELL);
@@ -98,7 +100,7 @@ public final class WakeupRunner {
             round.recordFailedRead();
             return completedFuture(List.of(UNREADABLE));
           }
-          return sendDueCommands(scope, cell, state.get(), round, sender);
+          return sendDueCommands(cell, state.get(), round, sender);
         });
   }
 
@@ -109,14 +111,14 @@ public final class WakeupRunner {
   }
 
   private CompletableFuture<List<CellError>> sendDueCommands(
-      TaskScope scope, CellId cell, CellState state, WakeupRound round, CommandSender sender) {
+      CellId cell, CellState state, WakeupRound round, CommandSender sender) {
     long dateSeconds = clock.getDueDateSeconds();
     round.recordRead(state, dateSeconds);
     CompletableFuture<List<CellResponse>> alarms =
         Futures.mapAll(
             round.selectAlarms(state, dateSeconds), alarm -> fireAlarm(cell, alarm, round, sender));
     return Futures.flatMapAll(
-            List.of(alarms, advanceOutbox(scope, cell, state, round, sender)), part -> part)
+            List.of(alarms, advanceOutbox(cell, state, round, sender)), part -> part)
         .thenApply(WakeupRunner::listErrors);
   }
 
@@ -147,7 +149,7 @@ public final class WakeupRunner {
    * succeeded. Slow receivers get a commit of their own, after the wakeup has ended.
    */
   private CompletableFuture<List<CellResponse>> advanceOutbox(
-      TaskScope scope, CellId cell, CellState state, WakeupRound round, CommandSender sender) {
+      CellId cell, CellState state, WakeupRound round, CommandSender sender) {
     List<QueueStep> steps = new ArrayList<>();
     for (List<OutboxEntry> queue : round.selectQueues(state)) {
       Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder();

@@ -158,6 +158,6 @@ public final class WakeupScheduler {
     Shard shard = shards.findShard(cell.hash());
     return shard == null
         ? completedFuture(List.of())
-        : runner.wakeCell(scope, cell, shard.getGeneration(), round);
+        : runner.wakeCell(cell, shard.getGeneration(), round);
   }
 }

@@ -39,7 +39,7 @@ public final class HttpServer {
 
   private static final Duration SWEEP_INTERVAL = Duration.ofMillis(250);
 
-  private static final int SWEEPS_PER_IDLE_TIMEOUT = 10;
+  private static final int SWEEPS_PER_IDLE_TIMEOUT = 25;
 
   /** How long a stop waits for a client that is in a handshake, or has packets in transit. */
   static final Duration ROUND_TRIP_TIMEOUT = Duration.ofSeconds(5);
