@@ -246,10 +246,15 @@ final class Components {
     access =
         new CellAccess(scope, horizon, lease, shards, loader, responseGate, orphans::findRedirect);
     var eventLoop = new EventLoopMonitor(scope);
-    // A refusal by the owner has already cost a forward, so its limit is twice the router's.
+    // A refusal by the owner has already cost a forward, so its limit exceeds any router's.
     admission =
         new AdmissionControl(
-            scope, config, shards, commitLog, new LoadShedder(scope, eventLoop, 2), activity);
+            scope,
+            config,
+            shards,
+            commitLog,
+            new LoadShedder(scope, eventLoop, /* extraPeriods= */ 2),
+            activity);
     runner =
         new CellRunner(
             scope,
@@ -272,7 +277,7 @@ final class Components {
             runner,
             orphans,
             cellClock,
-            new LoadShedder(scope, eventLoop, 1),
+            new LoadShedder(scope, eventLoop, /* extraPeriods= */ 0),
             this::isFleetDrained);
 
     // Handoffs, drains and the rollout gate.

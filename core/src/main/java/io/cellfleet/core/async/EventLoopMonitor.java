@@ -15,6 +15,7 @@ public final class EventLoopMonitor {
   private final TaskScope scope;
   private long overloadNanos;
   private long probeStartNanos;
+  private long lastDelayNanos;
   private int lateProbeCount;
 
   public EventLoopMonitor(TaskScope scope) {
@@ -27,8 +28,17 @@ public final class EventLoopMonitor {
   }
 
   /** Returns whether the last probe was late, or the pending one already is. */
-  boolean isLagging() {
+  boolean hasLateProbe() {
     return lateProbeCount > 0 || scope.hasElapsed(probeStartNanos, MAX_PROBE_DELAY);
+  }
+
+  /** Returns how late the last probe ran, or how late the pending one is, if that is more. */
+  long getProbeDelayNanos() {
+    return Math.max(lastDelayNanos, measurePendingDelayNanos());
+  }
+
+  private long measurePendingDelayNanos() {
+    return scope.readNanos() - probeStartNanos - PROBE_INTERVAL.toNanos();
   }
 
   private void scheduleProbe() {
@@ -36,6 +46,7 @@ public final class EventLoopMonitor {
     scope.schedule(
         PROBE_INTERVAL,
         () -> {
+          lastDelayNanos = measurePendingDelayNanos();
           lateProbeCount =
               scope.hasElapsed(probeStartNanos, MAX_PROBE_DELAY) ? lateProbeCount + 1 : 0;
           if (lateProbeCount >= MAX_LATE_PROBES) {

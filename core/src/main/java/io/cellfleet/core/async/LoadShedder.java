@@ -7,8 +7,8 @@ import java.time.Duration;
  *
  * <p>A fixed limit is either too low for a node that waits for the store, or many seconds of work
  * for one that is out of CPU. So this limit applies only in the second case, and is then the number
- * of requests that completed in a recent period. Old requests do not count against it: they wait
- * for a load or a failed owner, and use no CPU.
+ * of requests that completed in one to two recent periods. Old requests do not count against it:
+ * they wait for a load or a failed owner, and use no CPU.
  */
 public final class LoadShedder {
   private static final long PERIOD_NANOS = Duration.ofMillis(200).toNanos();
@@ -18,14 +18,20 @@ public final class LoadShedder {
   private static final int MIN_LIMIT = 512;
 
   /**
-   * Widens the limit until the lag proves to be overload. That takes three iterations of the event
+   * Below this delay of the event loop, the limit grows in inverse proportion. Completions alone
+   * would keep it low after a slow period, because the limit in turn bounds the completions.
+   */
+  private static final long TARGET_DELAY_NANOS = Duration.ofMillis(80).toNanos();
+
+  /**
+   * Also applies until late probes prove to be overload. That takes three iterations of the event
    * loop, in which a node without any limit admits many seconds of work.
    */
-  private static final int UNCONFIRMED_OVERLOAD_FACTOR = 2;
+  private static final double MAX_ADMITTED_PERIODS = 2;
 
   private final TaskScope scope;
   private final EventLoopMonitor eventLoop;
-  private final int limitFactor;
+  private final int extraPeriods;
 
   /** A ring, indexed by the period in which the requests arrived. */
   private final int[] inProgressCounts = new int[COUNTED_PERIODS];
@@ -34,10 +40,11 @@ public final class LoadShedder {
   private int completionCount;
   private int recentCompletionCount;
 
-  public LoadShedder(TaskScope scope, EventLoopMonitor eventLoop, int limitFactor) {
+  /** Creates a shedder whose limit is higher by the completions of {@code extraPeriods}. */
+  public LoadShedder(TaskScope scope, EventLoopMonitor eventLoop, int extraPeriods) {
     this.scope = scope;
     this.eventLoop = eventLoop;
-    this.limitFactor = limitFactor;
+    this.extraPeriods = extraPeriods;
   }
 
   public boolean isOverloaded() {
@@ -46,7 +53,7 @@ public final class LoadShedder {
 
   public boolean isOverLimit() {
     boolean overloaded = isOverloaded();
-    if (!overloaded && !eventLoop.isLagging()) {
+    if (!overloaded && !eventLoop.hasLateProbe()) {
       return false;
     }
     advancePeriod(scope.readNanos());
@@ -54,8 +61,8 @@ public final class LoadShedder {
     for (int count : inProgressCounts) {
       inProgressCount += count;
     }
-    int limit = limitFactor * Math.max(MIN_LIMIT, recentCompletionCount);
-    return inProgressCount >= (overloaded ? limit : UNCONFIRMED_OVERLOAD_FACTOR * limit);
+    double periods = overloaded ? computeAdmittedPeriods() : MAX_ADMITTED_PERIODS;
+    return inProgressCount >= (periods + extraPeriods) * Math.max(MIN_LIMIT, recentCompletionCount);
   }
 
   public void startRequest(long arrivalNanos) {
@@ -68,6 +75,11 @@ public final class LoadShedder {
     if (addInProgress(arrivalNanos, -1)) {
       completionCount++;
     }
+  }
+
+  private double computeAdmittedPeriods() {
+    double delayNanos = Math.max(1, eventLoop.getProbeDelayNanos());
+    return Math.clamp(TARGET_DELAY_NANOS / delayNanos, 1, MAX_ADMITTED_PERIODS);
   }
 
   /** Returns false if a request from {@code arrivalNanos} is too old to be counted. */

@@ -11,6 +11,7 @@ class LoadShedderTest {
   private final TestEnvironment environment = new TestEnvironment(1);
   private TaskScope scope;
   private long stalledNanos;
+  private int extraPeriods;
 
   @Test
   void refusesNothingWhileTimersAreOnTime() {
@@ -19,7 +20,7 @@ class LoadShedderTest {
 
   @Test
   void countsOnlyRecentRequestsWhileTimersAreLate() {
-    LoadShedder shedder = startRequests(2);
+    LoadShedder shedder = startRequests(3);
     assertThat(shedder.isOverLimit()).isTrue();
 
     environment.loop.runFor(Duration.ofSeconds(1));
@@ -44,8 +45,29 @@ class LoadShedderTest {
   }
 
   @Test
-  void keepsLimitWhenOldRequestsEndTogether() {
+  void narrowsLimitOfOverloadedNodeAsDelayGrows() {
     LoadShedder shedder = startRequests(2);
+    assertThat(shedder.isOverloaded()).isTrue();
+    assertThat(shedder.isOverLimit()).isFalse();
+
+    stalledNanos = Duration.ofMillis(100).toNanos();
+    assertThat(shedder.isOverLimit()).isTrue();
+  }
+
+  @Test
+  void addsExtraPeriodsToLimit() {
+    extraPeriods = 2;
+    LoadShedder shedder = startRequests(3);
+    startRequests(shedder, 3 * 512 - 1_000 - 1);
+    assertThat(shedder.isOverLimit()).isFalse();
+
+    startRequests(shedder, 1);
+    assertThat(shedder.isOverLimit()).isTrue();
+  }
+
+  @Test
+  void keepsLimitWhenOldRequestsEndTogether() {
+    LoadShedder shedder = startRequests(3);
     long arrivalNanos = scope.readNanos();
     environment.loop.runFor(Duration.ofSeconds(1));
     startRequests(shedder, 512);
@@ -72,7 +94,7 @@ class LoadShedderTest {
                 services.executor(),
                 services.invariantViolationHandler()),
             services.invariantViolationHandler());
-    var shedder = new LoadShedder(scope, new EventLoopMonitor(scope), 1);
+    var shedder = new LoadShedder(scope, new EventLoopMonitor(scope), extraPeriods);
     environment.loop.runFor(Duration.ofSeconds(1));
     startRequests(shedder, 1_000);
     return shedder;
