@@ -1,6 +1,5 @@
 package io.cellfleet.server.http;
 
-import io.cellfleet.server.eventloop.CompilerThreads;
 import io.cellfleet.server.eventloop.Listener;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
@@ -78,11 +77,6 @@ public final class HttpServer {
     this.observer = observer;
     this.refusalBatch = new RefusalBatch(loop);
     this.listener = new Listener(loop, pauseDetector, address, this::installHandlers);
-    // No earlier, because a new node needs its compiled code as soon as possible.
-    var _ =
-        refusalBatch
-            .awaitFirstRefusal()
-            .thenCompose(_ -> loop.compute(CompilerThreads::lowerPriority));
     loop.scheduleRepeating(SWEEP_INTERVAL, this::sweepBusyConnections);
     loop.scheduleRepeating(
         limits.idleTimeout().dividedBy(SWEEPS_PER_IDLE_TIMEOUT), this::sweepAllConnections);

@@ -3,7 +3,6 @@ package io.cellfleet.server.http;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
@@ -23,21 +22,15 @@ final class RefusalBatch {
   private record Refusal(int incomingCpu, Runnable sendTask) {}
 
   private final Executor eventLoop;
-  private final CompletableFuture<Void> firstRefusal = new CompletableFuture<>();
   private List<Refusal> refusals = new ArrayList<>();
 
   RefusalBatch(Executor eventLoop) {
     this.eventLoop = eventLoop;
   }
 
-  CompletableFuture<Void> awaitFirstRefusal() {
-    return firstRefusal;
-  }
-
   /** Runs {@code sendTask} once, at the latest in a task that follows this pass. */
   void addRefusal(int incomingCpu, Runnable sendTask) {
     if (refusals.isEmpty()) {
-      firstRefusal.complete(null);
       eventLoop.execute(this::sendRefusals);
     } else if (refusals.size() == MAX_SIZE) {
       sendRefusals();
