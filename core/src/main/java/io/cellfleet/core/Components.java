@@ -96,6 +96,7 @@ final class Components {
 
   final Lease initialLease;
   final PeerAddress address;
+  final CellClock cellClock;
   final LeaseStore leases;
   final DeletionQueue deletions;
   final LeaseKeeper lease;
@@ -133,7 +134,7 @@ final class Components {
   private final NodeConfig config;
   private final TaskScope scope;
   private final StoreClock clock;
-  private final CellClock cellClock;
+
   private final Counters counters;
   private final Lifecycle lifecycle;
   private final Bucket bucket;

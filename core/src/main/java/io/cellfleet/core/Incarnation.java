@@ -106,6 +106,11 @@ final class Incarnation implements Components.Lifecycle {
               "Joined as incarnation {} with {} peers",
               components.address.incarnation(),
               components.membership.getMembers().size());
+          components
+              .membership
+              .getMembers()
+              .forEach(member ->
+                  components.cellClock.catchUpWithPeer(member.getStatus().getCellDateSeconds()));
           joined = true;
           components.startBackgroundWork();
           components.statuses.announceChange();
@@ -209,6 +214,7 @@ final class Incarnation implements Components.Lifecycle {
         NodeStatus.newBuilder()
             .setAcceptingShards(state == NodeState.READY)
             .setDraining(draining)
+            .setCellDateSeconds(components.cellClock.getDateSeconds())
             .setRestoring(components.coldStart.isRestoring())
             .addAllSuspects(
                 Iterables.limit(components.detector.listSuspects(), MAX_REPORTED_SUSPECTS))

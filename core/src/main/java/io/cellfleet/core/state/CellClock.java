@@ -13,12 +13,19 @@ public final class CellClock {
   /** A date that stays ahead for this many seconds is right, as after a suspension of the host. */
   private static final int MAX_LEADING_SAMPLES = 90;
 
+  private static final Duration MIN_PAUSE = Duration.ofSeconds(5);
+
+  /** For this long after a pause, dates may come from responses that predate it. */
+  private static final Duration RESUME_PERIOD = Duration.ofSeconds(2);
+
   private final TaskScope scope;
   private final StoreClock storeClock;
   private long dateSeconds;
   private long sampledDateSeconds;
   private long sampleNanos;
   private int leadingSampleCount;
+  private long resumeNanos;
+  private long resumeLimitSeconds;
 
   /** The samples that supported {@code dateSeconds}, less those that were earlier. */
   private int supportingSampleCount;
@@ -42,12 +49,9 @@ public final class CellClock {
       if (dateSeconds == 0) {
         dateSeconds = storeClock.getFirstDateSeconds();
       }
-      long nowNanos = scope.readNanos();
-      // The date has a resolution of one second, and is seen with a varying delay.
-      long maxStepSeconds = Duration.ofNanos(nowNanos - sampleNanos).toSeconds() + 2;
+
       sampledDateSeconds = storeClock.getDateSeconds();
-      sampleNanos = nowNanos;
-      long limitSeconds = dateSeconds + maxStepSeconds;
+      long limitSeconds = advanceLimit();
       leadingSampleCount = sampledDateSeconds > limitSeconds ? leadingSampleCount + 1 : 0;
       supportingSampleCount =
           Math.clamp(
@@ -61,5 +65,28 @@ public final class CellClock {
               : Math.clamp(sampledDateSeconds, dateSeconds, limitSeconds);
     }
     return Math.min(dateSeconds, sampledDateSeconds);
+  }
+
+  /** Follows the store's date as far as a peer confirms it. A suspension is invisible otherwise. */
+  public void catchUpWithPeer(long peerDateSeconds) {
+    if (peerDateSeconds > getDateSeconds()) {
+      dateSeconds =
+          Math.max(dateSeconds, Math.min(peerDateSeconds, storeClock.getUndisputedDateSeconds()));
+    }
+  }
+
+  /** Returns the latest date that the time since the previous sample explains. */
+  private long advanceLimit() {
+    long nowNanos = scope.readNanos();
+    // The date has a resolution of one second, and is seen with a varying delay.
+    long limitSeconds = dateSeconds + Duration.ofNanos(nowNanos - sampleNanos).toSeconds() + 2;
+    if (scope.hasElapsed(sampleNanos, MIN_PAUSE)) {
+      resumeNanos = nowNanos;
+      resumeLimitSeconds = limitSeconds;
+    }
+    sampleNanos = nowNanos;
+    return scope.hasElapsed(resumeNanos, RESUME_PERIOD)
+        ? limitSeconds
+        : Math.max(limitSeconds, resumeLimitSeconds);
   }
 }

@@ -80,6 +80,31 @@ class StoreClockTest {
     assertThat(cellClock.getDueDateSeconds()).isEqualTo(trueDateSeconds);
   }
 
+  @Test
+  void cellClockIsCurrentAfterPauseDespiteResponseFromBeforeIt() {
+    observeHeaders(20, 0);
+    environment.loop.runFor(Duration.ofHours(1));
+    trueDateSeconds += 3_600;
+    observeHeaders(1, -3_600);
+    observeHeaders(1, 0);
+
+    assertThat(cellClock.getDateSeconds()).isEqualTo(trueDateSeconds);
+  }
+
+  @Test
+  void cellClockFollowsJumpThatPeerConfirms() {
+    observeHeaders(20, 0);
+    trueDateSeconds += 3_600;
+    observeHeaders(2, 0);
+    assertThat(cellClock.getDateSeconds()).isLessThan(trueDateSeconds - 3_500);
+
+    cellClock.catchUpWithPeer(trueDateSeconds + 600);
+
+    assertThat(cellClock.getDateSeconds()).isEqualTo(trueDateSeconds);
+    observeHeaders(1, 600);
+    assertThat(cellClock.getDateSeconds()).isLessThan(trueDateSeconds + 10);
+  }
+
   private void observeHeaders(int seconds, long errorSeconds) {
     for (int second = 0; second < seconds; second++) {
       environment.storeClock.observeHeader(++trueDateSeconds + errorSeconds);
