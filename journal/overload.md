@@ -1,7 +1,7 @@
 # Useful work under overload
 
 `OverloadScenarios` measures what two nodes on one core sustain, sends twice that, and expects refusals within 1 s at p99 and at
-least half of the sustainable rate served. It failed on the fastest VM tried; [the last section](#the-admission-period) has its results since.
+least half of the sustainable rate served. It failed on the fastest VM tried; [the last section](#what-distinguishes-a-failing-run) has the latest results.
 The test is unchanged.
 
 | Machine and commit | Sustainable writes/s | Served under overload | Refusal p99, ms |
@@ -95,3 +95,62 @@ ranged from 3,100 to 15,800 writes/s.
 
 I expected a longer period to serve more, through larger batches. It keeps more connections busy instead. At 200 ms the fastest VM
 served 64% of its 15,600 writes/s. **The scenario still fails on some VMs**, now by serving 39% and 42%.
+
+## What distinguishes a failing run
+
+About 200 runs on eight VMs of 8 cores recorded each second's CPU time per thread and the connection count. The experimental builds
+also logged the admission limit.
+
+- The owner is not the cause: in eight runs it made 229 refusals, and the entry nodes over a million.
+- Collector and compiler threads take about 17% of the core, and over half in the worst seconds. The served rate falls by about 40%
+  in a second with a collection. A node allocates about 300 MB/s during the scenario's warm-up.
+- In such a second, refusals queue and the client opens connections. All 16 runs with a refusal p99 above 1 s had 8,500-18,800
+  connections, against a median of 5,500.
+- The same build on the same VM sustained 5,900 and 9,000 writes/s a few minutes apart. A run fails mostly when that phase was fast.
+
+Three guesses were wrong. Accepting connections took only 2% of the samples of three failing runs. A tenuring threshold of 1 did not
+lower the collector's share. And batching alone saves no wake-ups: a client thread sleeps again while the other three get their
+responses. So the batch is sorted by `SO_INCOMING_CPU`, which helps only a client or proxy on the same machine. The variants below
+alternated every 70 ms in the same runs; the figures are profiler samples per refusal after `recv`, relative to the first row's total.
+They are approximate, because refusals were counted in three of the eight profiled runs.
+
+| Refusal | Total | Of which wake-ups |
+| --- | --- | --- |
+| Decoded and sent at once | 100 | 29 |
+| Not decoded | 91 | 30 |
+| Also batched, and written directly to the socket | 89 | 28 |
+| **Also sorted by CPU** | 64 | 7 |
+
+Each row below is eight runs, and rates are means in writes/s. Only rows with the same letter alternated on the same VMs, so the
+others also differ by the hosts' load.
+
+| Variant | Sustainable | Served | Passed | Lowest share | Highest refusal p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Unchanged | 6,220 | 4,438 | 8 | 51% | 839 |
+| A period of 500 ms | 5,503 | 4,821 | 7 | 57% | 1,447 |
+| Undecoded, unsorted batches | 5,657 | 4,360 | 6 | 35% | 1,447 |
+| That, and a tenuring threshold of 1 | 6,295 | 4,793 | 6 | 42% | 1,263 |
+| Undecoded, sorted batches; the limit times 60 ms / timer delay, at most 2 | 5,558 | 4,366 | 7 | 50% | 1,439 |
+| The same with 120 ms, at most 3 | 5,381 | 5,017 | 7 | 64% | 1,007 |
+| a: Decoded, sorted batches; 60 ms | 5,442 | 4,579 | 7 | 43% | 823 |
+| a: That, with collector and C2 at nice 5 | 4,613 | 4,688 | 8 | 73% | 331 |
+| b: Undecoded, sorted batches; 80 ms, within 0.5-2 | 5,190 | 5,736 | 7 | 53% | 1,111 |
+| b: That, with the compilers at nice 8 | 5,299 | 5,690 | 8 | 72% | 495 |
+| b: That, with collector and compilers at nice 5 | 5,553 | 4,629 | 7 | 25% | 1,839 |
+
+The kept factor is within 1-2, so that no limit is lower than before, and the owner's limit is two periods above the router's. The
+first two rows below alternated.
+
+| Build | Sustainable | Served | Passed | Lowest share | Highest refusal p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Before | 5,983 | 4,735 | 22 of 26 | 34% | 1,607 |
+| The changes of ae4df23 and 8d3a39b, with the compilers at nice 8 | 6,649 | 5,458 | **23 of 26** | 44% | 1,127 |
+| Not kept: also a lower limit after two timers over 80 ms late | 6,037 | 4,891 | 13 of 14 | 46% | 883 |
+
+**The scenario still fails in about one run of nine.** Nodes serve 15% more under overload, but they also sustain 11% more, and the
+scenario doubles that.
+
+3dfba27 removes the compilers' lower priority again, and that build has not run on these VMs. In the second setup of
+[the response deadline](response-deadline.md), with a busy process on the nodes' core, the slowest answers took 12.7 and 10.8 s with
+the lower priority, 8.2, 8.1 and 10.4 s without it, and 8.6 s twice before all these changes. With four such fleets at once on a
+loaded machine, 5 of 8 runs exceeded 10 s without it (at most 13.7 s), and 6 of 8 before the changes (at most 12.4 s).
