@@ -154,3 +154,8 @@ scenario doubles that.
 [the response deadline](response-deadline.md), with a busy process on the nodes' core, the slowest answers took 12.7 and 10.8 s with
 the lower priority, 8.2, 8.1 and 10.4 s without it, and 8.6 s twice before all these changes. With four such fleets at once on a
 loaded machine, 5 of 8 runs exceeded 10 s without it (at most 13.7 s), and 6 of 8 before the changes (at most 12.4 s).
+
+The undecoded, sorted refusals of 8d3a39b are removed too. They needed a second HTTP parser, which gained 9% of a refusal by itself,
+and the rest of their gain needs a client on the node's machine, as only the scenario has. The pass rate did not change measurably.
+
+An allocation profile is flat: copying a page is the largest item, at 9% of 258 MB/s. A minor collection takes 0.2 s of CPU time.

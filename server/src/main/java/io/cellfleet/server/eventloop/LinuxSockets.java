@@ -6,10 +6,8 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
-import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
@@ -17,16 +15,12 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The socket operations that only Linux has. */
+/** The TCP operations that a stop without resets needs, and that only Linux has. */
 public final class LinuxSockets {
   private static final Logger LOG = LoggerFactory.getLogger(LinuxSockets.class);
 
-  private static final int SOL_SOCKET = 1;
-
   private static final IntegerUnixChannelOption SO_BINDTOIFINDEX =
-      new IntegerUnixChannelOption("SO_BINDTOIFINDEX", SOL_SOCKET, /* optname= */ 62);
-
-  private static final int SO_INCOMING_CPU = 49;
+      new IntegerUnixChannelOption("SO_BINDTOIFINDEX", /* level= */ 1, /* optname= */ 62);
 
   // From the kernel's tcp_states.h.
   private static final int TCP_ESTABLISHED = 1;
@@ -43,32 +37,6 @@ public final class LinuxSockets {
   private static final int INODE_COLUMN = 9;
 
   private LinuxSockets() {}
-
-  /** Returns the CPU on which the kernel received the last packet, or -1 if that is unknown. */
-  public static int getIncomingCpu(Channel connection) {
-    try {
-      return connection instanceof EpollSocketChannel socket && socket.isOpen()
-          ? ((Socket) socket.fd()).getIntOpt(SOL_SOCKET, SO_INCOMING_CPU)
-          : -1;
-    } catch (IOException | ChannelException e) {
-      return -1;
-    }
-  }
-
-  /**
-   * Sends from the direct buffer {@code bytes}, bypassing the pipeline and its queued output.
-   *
-   * @return the number of bytes sent; 0 after an error, which a write to the pipeline then reports
-   */
-  public static int sendDirectly(Channel connection, ByteBuffer bytes) {
-    try {
-      return connection instanceof EpollSocketChannel socket && socket.isOpen()
-          ? ((Socket) socket.fd()).send(bytes, bytes.position(), bytes.limit())
-          : 0;
-    } catch (IOException e) {
-      return 0;
-    }
-  }
 
   /** Returns whether the output is shut down, and the peer is known not to have acknowledged it. */
   public static boolean hasUnacknowledgedFin(Channel connection) {

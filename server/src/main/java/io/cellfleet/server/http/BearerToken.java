@@ -35,14 +35,10 @@ public final class BearerToken {
   }
 
   boolean isAuthorized(HttpRequest request) {
-    return isAuthorized(request.headers().get(HttpHeaderNames.AUTHORIZATION, ""));
-  }
-
-  /** Checks the value of an {@code Authorization} header. */
-  boolean isAuthorized(String header) {
     if (!isRequired()) {
       return true;
     }
+    String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
     // The comparison's duration depends only on the length of its first argument.
     return header.regionMatches(/* ignoreCase= */ true, 0, SCHEME, 0, SCHEME.length())
         && MessageDigest.isEqual(

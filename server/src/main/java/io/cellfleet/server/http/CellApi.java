@@ -14,7 +14,6 @@ import io.cellfleet.executor.Application;
 import io.cellfleet.executor.CellMethod;
 import io.cellfleet.executor.MethodKind;
 import io.cellfleet.executor.Names;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
@@ -26,7 +25,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -57,7 +55,6 @@ public final class CellApi implements HttpApi {
   private final Supplier<byte[]> openApiJson;
   private final Scheduler scheduler;
   private final BearerToken token;
-  private final RequestScanner scanner;
 
   public CellApi(Node node, Application application, Scheduler scheduler, BearerToken token) {
     this.node = node;
@@ -65,7 +62,6 @@ public final class CellApi implements HttpApi {
     this.openApiJson = Suppliers.memoize(() -> OpenApiDocument.encodeDocument(application));
     this.scheduler = scheduler;
     this.token = token;
-    this.scanner = new RequestScanner(PATH_PREFIX, token);
   }
 
   @Override
@@ -85,11 +81,6 @@ public final class CellApi implements HttpApi {
       return routeGet(request, target, _ -> encodeInBackground(openApiJson));
     }
     return routeCell(request, target);
-  }
-
-  @Override
-  public @Nullable ProblemResponse findRefusal(ByteBuf input) {
-    return node.isSheddingLoad() && scanner.isSingleRequest(input) ? overloadResponse : null;
   }
 
   private static Route routeGet(

@@ -1,10 +1,8 @@
 package io.cellfleet.server.http;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 
 /** Answers 503 until {@code api} is complete, so that a port can be bound before its API exists. */
 public record DeferredApi(Future<HttpApi> api) implements HttpApi {
@@ -14,10 +12,5 @@ public record DeferredApi(Future<HttpApi> api) implements HttpApi {
   @Override
   public Route findRoute(HttpRequest request) {
     return api.isDone() ? api.resultNow().findRoute(request) : STARTING;
-  }
-
-  @Override
-  public @Nullable ProblemResponse findRefusal(ByteBuf input) {
-    return api.isDone() ? api.resultNow().findRefusal(input) : null;
   }
 }

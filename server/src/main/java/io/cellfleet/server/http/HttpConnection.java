@@ -3,14 +3,12 @@ package io.cellfleet.server.http;
 import io.cellfleet.server.eventloop.FatalErrors;
 import io.cellfleet.server.eventloop.Listener;
 import io.cellfleet.server.eventloop.TlsChannels;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
@@ -86,23 +84,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   /** Returns whether the connection only waits for its next request. */
   boolean isIdle() {
-    return awaitsRequest() && !writer.hasUnsentResponses();
-  }
-
-  private boolean awaitsRequest() {
-    return acceptsRequests && receiving == null && unanswered.isEmpty();
-  }
-
-  /** Returns whether {@code input}, which starts a request, was refused without decoding it. */
-  boolean refuseUndecoded(ByteBuf input) {
-    ProblemResponse refusal =
-        isIdle() && !server.isStopping() ? server.api.findRefusal(input) : null;
-    if (refusal == null) {
-      return false;
-    }
-    writer.deferRefusal(
-        input.getByte(input.readerIndex()) == 'G' ? HttpMethod.GET : HttpMethod.POST, refusal);
-    return true;
+    return acceptsRequests
+        && receiving == null
+        && unanswered.isEmpty()
+        && !writer.hasUnsentResponses();
   }
 
   boolean isClosed() {
@@ -167,8 +152,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    // The rare sweep suffices for a deferred refusal, which almost always leaves at once.
-    if (!awaitsRequest() || writer.hasQueuedOutput()) {
+    if (!isIdle()) {
       server.trackBusyConnection(this);
     }
   }

@@ -5,9 +5,13 @@ import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.eventloop.TlsChannels;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -42,12 +46,17 @@ public final class HttpServer {
 
   private static final Duration STOP_SWEEP_INTERVAL = Duration.ofMillis(10);
 
+  private static final HttpDecoderConfig DECODER_CONFIG =
+      new HttpDecoderConfig()
+          .setMaxInitialLineLength(16 << 10)
+          .setMaxHeaderSize(16 << 10)
+          .setMaxChunkSize(64 << 10);
+
   final PauseDetector pauseDetector;
   final HttpApi api;
   final HttpLimits limits;
   final RequestBudget budget;
   final Observer observer;
-  final RefusalBatch refusalBatch;
   final SweepLag sweepLag = new SweepLag(SWEEP_INTERVAL);
 
   private final NodeEventLoop loop;
@@ -75,7 +84,6 @@ public final class HttpServer {
     this.limits = limits;
     this.budget = new RequestBudget(limits);
     this.observer = observer;
-    this.refusalBatch = new RefusalBatch(loop);
     this.listener = new Listener(loop, pauseDetector, address, this::installHandlers);
     loop.scheduleRepeating(SWEEP_INTERVAL, this::sweepBusyConnections);
     loop.scheduleRepeating(
@@ -101,10 +109,6 @@ public final class HttpServer {
     var stopped = new CompletableFuture<Void>();
     sweepUntilDisconnected(listener.stopAccepting(ROUND_TRIP_TIMEOUT), stopped);
     return stopped;
-  }
-
-  boolean usesTls() {
-    return certificate != null;
   }
 
   boolean isStopping() {
@@ -142,7 +146,19 @@ public final class HttpServer {
   private void installHandlers(Channel channel) {
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     var connection = new HttpConnection(this, (DuplexChannel) channel);
-    channel.pipeline().addLast(new RequestDecoder(connection), connection);
+    var decoder =
+        new HttpRequestDecoder(DECODER_CONFIG) {
+          @Override
+          public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+            if (connection.isDiscardingInput()) {
+              ReferenceCountUtil.release(bytes);
+              connection.recordDiscardedInput();
+            } else {
+              super.channelRead(context, bytes);
+            }
+          }
+        };
+    channel.pipeline().addLast(decoder, connection);
     if (certificate != null) {
       TlsChannels.installHandler(channel, certificate.createHandler(channel));
     }

@@ -5,20 +5,16 @@ import static io.cellfleet.server.http.ResponseEncoder.encodeResponse;
 import io.cellfleet.server.eventloop.LinuxSockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.ssl.SslHandler;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The output of one connection, and the time at which it last made progress.
  *
- * <p>Invariant: the body of every unsent response is counted in the {@link RequestBudget}, unless
- * all connections share it. A deferred refusal is written before any later output.
+ * <p>Invariant: the body of every unsent response is counted in the {@link RequestBudget}.
  *
  * <p>Not thread-safe. The event loop owns each instance.
  */
@@ -28,7 +24,6 @@ final class ResponseWriter {
   private final DuplexChannel channel;
   private int unsentCount;
   private boolean finishing;
-  private @Nullable ByteBuffer deferredRefusal;
   private long lastProgressNanos = System.nanoTime();
   private long lastProgressWallMillis = System.currentTimeMillis();
 
@@ -38,10 +33,6 @@ final class ResponseWriter {
   }
 
   boolean hasUnsentResponses() {
-    return hasQueuedOutput() || deferredRefusal != null;
-  }
-
-  boolean hasQueuedOutput() {
     return unsentCount > 0;
   }
 
@@ -53,7 +44,12 @@ final class ResponseWriter {
   /** Sends {@code response}, and then ends the output if it {@code isLast}. */
   void sendResponse(Exchange exchange, FullHttpResponse response, boolean isLast) {
     recordProgress();
-    notifyObserver(exchange.method, response, lastProgressNanos - exchange.startNanos);
+    int status = response.status().code();
+    server.observer.recordResponse(
+        exchange.method, status, lastProgressNanos - exchange.startNanos);
+    if (response instanceof ProblemResponse refusal && refusal.problem.isRetryable()) {
+      server.observer.recordRefusal(status, refusal.problem.code(), refusal.problem.detail());
+    }
     int bodyBytes = response.content().readableBytes();
     String keepAlive = exchange.version.isKeepAliveDefault() ? null : "keep-alive";
     boolean omitsBody = exchange.method.equals(HttpMethod.HEAD);
@@ -76,39 +72,7 @@ final class ResponseWriter {
     writeResponse(encoded, bodyBytes, /* isLast= */ true);
   }
 
-  /** Sends {@code refusal} with the {@link RefusalBatch}. No other response may be unsent. */
-  void deferRefusal(HttpMethod method, ProblemResponse refusal) {
-    recordProgress();
-    notifyObserver(method, refusal, /* durationNanos= */ 0);
-    deferredRefusal = refusal.getEncoding();
-    server.refusalBatch.addRefusal(LinuxSockets.getIncomingCpu(channel), this::sendDeferredRefusal);
-  }
-
-  private void sendDeferredRefusal() {
-    ByteBuffer encoded = deferredRefusal;
-    if (encoded == null) {
-      return;
-    }
-    deferredRefusal = null;
-    int sentBytes = server.usesTls() || finishing ? 0 : LinuxSockets.sendDirectly(channel, encoded);
-    if (sentBytes < encoded.remaining()) {
-      writeResponse(
-          Unpooled.wrappedBuffer(encoded).skipBytes(sentBytes),
-          /* bodyBytes= */ 0,
-          /* isLast= */ false);
-    }
-  }
-
-  private void notifyObserver(HttpMethod method, FullHttpResponse response, long durationNanos) {
-    int status = response.status().code();
-    server.observer.recordResponse(method, status, durationNanos);
-    if (response instanceof ProblemResponse refusal && refusal.problem.isRetryable()) {
-      server.observer.recordRefusal(status, refusal.problem.code(), refusal.problem.detail());
-    }
-  }
-
   private void writeResponse(ByteBuf encoded, int bodyBytes, boolean isLast) {
-    sendDeferredRefusal();
     server.budget.forceAcquire(bodyBytes);
     unsentCount++;
     finishing |= isLast;
@@ -127,7 +91,6 @@ final class ResponseWriter {
   }
 
   void sendContinue() {
-    sendDeferredRefusal();
     channel.writeAndFlush(ByteBufUtil.writeAscii(channel.alloc(), "HTTP/1.1 100 Continue\r\n\r\n"));
   }
 

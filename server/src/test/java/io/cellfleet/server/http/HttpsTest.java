@@ -60,16 +60,6 @@ final class HttpsTest extends HttpServerFixture {
   }
 
   @Test
-  void encryptsOverloadRefusal() throws Exception {
-    try (RawHttpClient client = openTlsConnection(original)) {
-      node.sheddingLoad = true;
-      assertProblem(client.sendRequest(COMMAND, "{}").readResponse(), 429, "overloaded");
-      node.sheddingLoad = false;
-      assertServed(client);
-    }
-  }
-
-  @Test
   void refusesPlainHttpWithReason() throws IOException {
     assertProblem(fetchResponse(COMMAND, "{}"), 400, "tls_required");
     assertThat(node.clientRequests).isEmpty();
