@@ -141,3 +141,26 @@ Reading the changes since 2c549bf found nothing that loses data, gives a wrong a
 | Four definitions in `simulator/mutations.txt` | As strict. All four were run and detected, by seed 75 at the latest, which closes round 3's first finding |
 | The deadlines in `FleetScenario` and `CrashScenarios`, by reading | As strict. A rejoin would restart the 10 s, but a healthy node's lost lease fails the scenario |
 | The cold start under load, by reading | **A lighter workload**: no request is sent until a node is ready, and readiness now waits for the peers' restores too |
+
+## Round 5
+
+One run at 8d3a39b, on 14 cores of the shared machine: **329 of 336 checks passed**. No command that got 503 or 429 was applied.
+The 86 new checks cover five HTTP clients that race with a stop, also over TLS and a delaying proxy; fleet restarts with clients
+that ignore `/readyz`; overload; slow receivers; and a hot shard. As a control, d154ebd failed 22 of 42 stop and restart checks.
+
+| Failed checks | Diagnosis |
+| --- | --- |
+| 5: a command that races with a stop has a known outcome | **Python's `http.client` lost 7 of 620 connections, and Node's `http.Agent` 1.** They miss the unsolicited 503, as the manual now says. None of these commands ran. curl, `fetch` and the JDK client lost none |
+| 1: three alarms were missing from a history | Probably the audit: it read them 1-2.5 s after setting them for 2 s later. That fleet was gone, so this is unproven. It now waits for them |
+| 1: a hot shard moves at most three times | **It moved four times**, the last by balancing, which the documented limit does not cover. It never returned |
+
+An earlier run at ff8310c passed 312 of 316. Two failures were Python's, and in one a node got a stop signal of unknown origin. The
+fourth is open: **repeating a finished `rollout` can exit with 1**, because without an old node its baseline error rate is 0%.
+Two new checks were wrong at first, and were corrected: one expected known outcomes after SIGKILL or a pause, and one did not allow
+for curl repeating a request by itself.
+
+At 587413a, only the parts for clocks, restarts, overload, slow receivers and handlers were run: 99 of 99 checks passed.
+
+Reading the changes since 58a801b found nothing that loses data or gives a wrong answer. A rejoining process takes the cell time of
+any one peer, so it can adopt a short `Date` error in full; that was not reproduced. Changed tests are as strict, except that two
+cases of `LoadShedderTest` need later timers, because the limit was widened; a new case covers the former delay.
