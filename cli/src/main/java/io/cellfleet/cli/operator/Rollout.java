@@ -78,7 +78,10 @@ final class Rollout {
     var errorRates =
         new ErrorRateCheck(
             settings.version(), settings.maxErrorIncreasePercent(), initialFleet, fleet);
-    errorRates.findViolation(initialFleet, fleet).ifPresent(this::stopRollout);
+    // A finished rollout has no old node to compare with.
+    if (!pending.isEmpty()) {
+      errorRates.findViolation(initialFleet, fleet).ifPresent(this::stopRollout);
+    }
     while (!running.isEmpty() || hasNextRestart()) {
       if (hasNextRestart() && running.size() < settings.maxUnavailable()) {
         startNextRestart();
