@@ -96,7 +96,9 @@ public final class HotShardOffloader {
                 && !mover.hasJustRefused(target)
                 && shard.getHeapBytes() <= MemoryBudget.computeSpareBytes(target.getStatus()))
         .limit(TARGET_SAMPLE_COUNT)
-        .min(Comparator.comparingDouble(HotShardOffloader::estimateLoad))
+        .min(
+            Comparator.comparing(mover::isYoung)
+                .thenComparingDouble(HotShardOffloader::estimateLoad))
         .ifPresent(target ->
             scope.spawn(
                 mover.moveShard(

@@ -30,6 +30,7 @@ public final class ShardMover {
   private static final Duration REFUSAL_BACKOFF = Duration.ofMillis(500);
 
   private static final Duration REPORTED_SHARE_LIFETIME = Duration.ofSeconds(3);
+  private static final Duration MATURE_AGE = Duration.ofSeconds(90);
   private static final long MAX_COLD_SHARD_RATE = 150;
   private static final int MAX_MOVES_TO_COLD_TARGET = 3;
 
@@ -113,6 +114,12 @@ public final class ShardMover {
   boolean wouldOverload(Shard shard, Member target) {
     return shard.getRequestRate().getLatestRate() > MAX_COLD_SHARD_RATE
         && (Member.isCold(target.getLease(), clock) || target.getStatus().getSlow());
+  }
+
+  /** A node's capacity keeps growing for about a minute after it has stopped being cold. */
+  boolean isYoung(Member target) {
+    return clock.getDateSeconds() - target.getLease().getStartDateSeconds()
+        < MATURE_AGE.toSeconds();
   }
 
   /**
