@@ -10,8 +10,10 @@ import io.cellfleet.core.ownership.Shard;
 import io.cellfleet.core.proto.HandoffOffer;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
@@ -44,12 +46,19 @@ public final class Balancer {
 
   private static final double OVERDUE_RATIO = 1.5;
 
+  /** A full target must free this share of its limit, or fluctuations would cause late moves. */
+  private static final double MEMORY_HYSTERESIS = 0.1;
+
   private final TaskScope scope;
   private final String appVersion;
   private final Membership membership;
   private final OwnedShards shards;
   private final ShardMover mover;
   private final BooleanSupplier enabled;
+
+  /** The targets that were found to have no room for a shard. */
+  private final Set<Member> fullTargets = new HashSet<>();
+
   private long balancedNanos;
 
   public Balancer(
@@ -69,6 +78,8 @@ public final class Balancer {
 
   public void startBalancing() {
     balancedNanos = scope.readNanos();
+    membership.addListener(
+        incarnation -> fullTargets.removeIf(target -> target.getIncarnation().equals(incarnation)));
     scope.repeat(CHECK_INTERVAL, this::startMoves);
   }
 
@@ -131,16 +142,26 @@ public final class Balancer {
    */
   private Optional<Shard> chooseShard(List<Shard> movableShards, Member target, double ownShare) {
     double targetShare = mover.getProjectedShare(target);
+    long spareBytes = computeSpareBytes(target);
+    if (movableShards.stream().anyMatch(shard -> shard.getHeapBytes() > spareBytes)) {
+      fullTargets.add(target);
+    }
     return movableShards.stream()
         .filter(shard -> shard.getId().getShare() <= (ownShare - targetShare) / 2)
         .filter(shard ->
-            shard.getHeapBytes() <= MemoryBudget.computeSpareBytes(target.getStatus())
+            shard.getHeapBytes() <= spareBytes
                 || HandoffReceiver.justifiesEviction(
                     targetShare + shard.getId().getShare(), ownShare))
         .filter(shard -> !mover.wouldReturn(shard, target))
         .min(
             Comparator.comparingInt((Shard shard) -> shard.getId().getDepth())
                 .thenComparingLong(Shard::getHeapBytes));
+  }
+
+  private long computeSpareBytes(Member target) {
+    double margin = fullTargets.contains(target) ? MEMORY_HYSTERESIS : 0;
+    return MemoryBudget.computeSpareBytes(target.getStatus())
+        - (long) (margin * target.getStatus().getMemoryLimitBytes());
   }
 
   private boolean isDeployInProgress() {
