@@ -49,6 +49,12 @@ class SimulationTest {
   }
 
   @Test
+  void erasesBytesOnTimeIfDateIsAheadOnlyAfterTheDeletion() {
+    assertThat(Simulation.runSeed(3133, Mode.MESSAGING, NodeFactory.PRODUCTION, null).violation())
+        .isEmpty();
+  }
+
+  @Test
   void replaysSeedExactlyWithAndWithoutTraceOutput() {
     var firstLines = new ArrayList<String>();
     var secondLines = new ArrayList<String>();

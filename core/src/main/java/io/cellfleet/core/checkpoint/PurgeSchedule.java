@@ -37,8 +37,11 @@ final class PurgeSchedule {
     long stampSeconds = horizon.getStampSeconds();
     for (CellChange change : shard.listUncheckpointedChanges(Long.MAX_VALUE)) {
       if (CellChanges.deletesCell(change)) {
+        // Any of these dates may be far ahead, and must not postpone what the others can erase.
         dates.add(getPeriodEnd(stampSeconds));
-        dates.add(getPeriodEnd(IdempotencyRecords.getLatestDateSeconds(change, stampSeconds)));
+        IdempotencyRecords.streamDatesSeconds(change)
+            .map(PurgeSchedule::getPeriodEnd)
+            .forEach(dates::add);
       }
     }
     return record.toBuilder().clearPurgeDatesSeconds().addAllPurgeDatesSeconds(dates).build();

@@ -53,7 +53,7 @@ public record CellState(long version, Table data, Table replies, long wakeupDate
         IdempotencyRecords.encodeRecord(command, version + 1, result.body(), dateSeconds);
     if (result.mutations().containsKey(SystemKeys.RANGE_TOMBSTONE)) {
       // The purge must wait for every record, even one that was stamped with a date in the future.
-      records = IdempotencyRecords.addLatestRecord(records, replies, dateSeconds);
+      records = IdempotencyRecords.addFutureRecords(records, replies, dateSeconds);
     }
     return newChangeBuilder(cellId)
         .setWakeupDateSeconds(computeWakeupAfter(result))

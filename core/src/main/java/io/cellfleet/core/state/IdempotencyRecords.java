@@ -9,8 +9,10 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.StoredReply;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /**
  * The layout of a cell's idempotency records.
@@ -68,25 +70,22 @@ public final class IdempotencyRecords {
         SortedRun.encode(Map.of(key, Optional.of(reply.toByteString()))));
   }
 
-  /** Returns the date of the latest record of {@code change}, or {@code minDateSeconds}. */
-  public static long getLatestDateSeconds(CellChange change, long minDateSeconds) {
-    return findLatestRecord(Table.EMPTY.applyRun(change.getReplies()), minDateSeconds)
-        .map(entry -> (long) decodeEpoch(entry.getKey()) * EPOCH_SECONDS)
-        .orElse(minDateSeconds);
+  /** Returns the start of the epoch of each record of {@code change}. */
+  public static LongStream streamDatesSeconds(CellChange change) {
+    return Streams.stream(Table.EMPTY.applyRun(change.getReplies()).scanFrom(ByteString.EMPTY))
+        .mapToLong(entry -> (long) decodeEpoch(entry.getKey()) * EPOCH_SECONDS);
   }
 
-  /** Adds the latest of {@code records} to {@code run}, if it is later than {@code dateSeconds}. */
-  static ByteString addLatestRecord(ByteString run, Table records, long dateSeconds) {
-    return findLatestRecord(records, dateSeconds)
-        .map(entry -> SortedRun.encode(Map.of(entry.getKey(), Optional.of(entry.getValue()))))
-        .map(record -> run.concat(UnsafeByteOperations.unsafeWrap(record)))
-        .orElse(run);
-  }
-
-  private static Optional<Map.Entry<ByteString, ByteString>> findLatestRecord(
-      Table records, long afterDateSeconds) {
-    return Streams.findLast(
-        Streams.stream(records.scanFrom(getLowestKey(afterDateSeconds + EPOCH_SECONDS))));
+  /** Adds to {@code run} one of {@code records} from each epoch after {@code dateSeconds}. */
+  static ByteString addFutureRecords(ByteString run, Table records, long dateSeconds) {
+    Map<ByteString, Optional<ByteString>> samples = new HashMap<>();
+    Map.Entry<ByteString, ByteString> entry =
+        records.findCeiling(getLowestKey(dateSeconds + EPOCH_SECONDS));
+    while (entry != null) {
+      samples.put(entry.getKey(), Optional.of(entry.getValue()));
+      entry = records.findCeiling(getLowestKey((decodeEpoch(entry.getKey()) + 1L) * EPOCH_SECONDS));
+    }
+    return run.concat(UnsafeByteOperations.unsafeWrap(SortedRun.encode(samples)));
   }
 
   /** Returns a lower bound on the keys of the records written at or after {@code dateSeconds}. */

@@ -6,11 +6,14 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.StoredReply;
+import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -49,6 +52,30 @@ class IdempotencyRecordsTest {
         assertThat(reply).isEmpty();
       }
     }
+  }
+
+  @Example
+  void deletionNamesEveryFutureEpochOfItsCell() {
+    CellState state = CellState.EMPTY;
+    for (int offsetSeconds : new int[] {-60, 300, 301, 3_600}) {
+      CellRequest command = buildCommand(offsetSeconds);
+      state =
+          state.applyChange(
+              state.createChange(
+                  CELL,
+                  command,
+                  TestEnvironment.storeArgument(command),
+                  START_DATE_SECONDS + offsetSeconds));
+    }
+    var result =
+        new ExecutionResult.Returned(
+            ByteString.EMPTY, Map.of(SystemKeys.RANGE_TOMBSTONE, Optional.empty()));
+
+    CellChange deletion = state.createChange(CELL, buildCommand(0), result, START_DATE_SECONDS);
+
+    assertThat(
+            IdempotencyRecords.streamDatesSeconds(deletion).map(date -> date - START_DATE_SECONDS))
+        .containsExactly(0L, 300L, 3_600L);
   }
 
   private static CellRequest buildCommand(int index) {
