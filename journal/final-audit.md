@@ -164,3 +164,28 @@ At 587413a, only the parts for clocks, restarts, overload, slow receivers and ha
 Reading the changes since 58a801b found nothing that loses data or gives a wrong answer. A rejoining process takes the cell time of
 any one peer, so it can adopt a short `Date` error in full; that was not reproduced. Changed tests are as strict, except that two
 cases of `LoadShedderTest` need later timers, because the limit was widened; a new case covers the former delay.
+
+## Round 6
+
+One run of round 5's unchanged checks at b69c241, on 16 cores of the shared machine: **329 of 336 passed**. No history violated a
+rule, in 332,468 attempts. No later commit was run.
+
+| Failed checks | Diagnosis |
+| --- | --- |
+| 6: a command that races with a stop has a known outcome | Not promised. **Python's `http.client` lost the connection for 11 of 620 commands, and Node's `http.Agent` for 7.** None ran. The manual says to treat that as a 504, although `check` counts a running node's lost connection against promise 4 |
+| 1: no shard moves 30 s after the last join, at a fill of 0.9 | A minor defect. **One moved after 35.4 s**, to a node at 80% of its limit, probably once it fitted. No shard returned. 9f446f2 adds hysteresis for this |
+
+Against a mock server, Python read the 503 in 0 of 20 attempts with the product's linger of 50 ms, and in 20 with 1 s; it sent
+200 ms after the 503. Node's agent discards a response on an idle connection, so no linger helps it.
+
+The hot shard moved once. Round 5's fourth move broke no promise: the limit of three applies only to offloading, not to balancing.
+
+Reading b0bdb79 and the changes since 587413a found no lost write and no hang. These findings were reproduced at b69c241:
+
+- **Cell time is wrong just after one node's suspension.** After 35 s with a stopped monotonic clock, 18-30 commands that entered
+  there before its rejoin were acknowledged with a time 34 s behind, in each of three trials. Alarms for 25 s later fired after
+  55-217 ms. The deadline comes from `StoreClock`, which is current before `CellClock` is. SIGSTOP alone did not cause it.
+- After a suspension of all nodes, the documented lag also makes such alarms early: one for 60 s later fired after 23 s.
+- `rollout` still uses a baseline error rate of 0% if its only remaining node is stopped. It exited with 1 without starting it.
+
+The first attempt to reproduce these gave four fleets the same ports, and was discarded.
