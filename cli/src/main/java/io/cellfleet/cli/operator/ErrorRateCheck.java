@@ -30,10 +30,11 @@ final class ErrorRateCheck {
   ErrorRateCheck(String version, double maxIncreasePercent, FleetView start, FleetView end) {
     this.version = version;
     this.maxIncreasePercent = maxIncreasePercent;
+    boolean hasOldNode = end.nodes().stream().anyMatch(node -> !node.appVersion().equals(version));
     this.baselinePercent =
         findWorstSample(start, end, node -> !node.appVersion().equals(version))
             .map(Sample::getErrorPercent)
-            .orElse(0.0);
+            .orElse(hasOldNode ? 0 : Double.POSITIVE_INFINITY);
   }
 
   /** Describes the worst node if its rate between {@code start} and {@code end} is too high. */

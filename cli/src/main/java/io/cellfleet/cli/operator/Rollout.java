@@ -78,10 +78,7 @@ final class Rollout {
     var errorRates =
         new ErrorRateCheck(
             settings.version(), settings.maxErrorIncreasePercent(), initialFleet, fleet);
-    // A finished rollout has no old node to compare with.
-    if (!pending.isEmpty()) {
-      errorRates.findViolation(initialFleet, fleet).ifPresent(this::stopRollout);
-    }
+    errorRates.findViolation(initialFleet, fleet).ifPresent(this::stopRollout);
     while (!running.isEmpty() || hasNextRestart()) {
       if (hasNextRestart() && running.size() < settings.maxUnavailable()) {
         startNextRestart();
