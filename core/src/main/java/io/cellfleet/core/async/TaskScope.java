@@ -41,6 +41,10 @@ public final class TaskScope {
     return environment.clock().readNanos() - originNanos;
   }
 
+  public long readWallMillis() {
+    return environment.clock().readWallMillis();
+  }
+
   public boolean hasElapsed(long sinceNanos, Duration duration) {
     return readNanos() - sinceNanos >= duration.toNanos();
   }

@@ -1,13 +1,13 @@
 package io.cellfleet.core.state;
 
+import com.google.common.collect.Comparators;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.StoreClock;
 import java.time.Duration;
 
 /**
- * The time of cell code and alarms: the store's date, so that a node's wall clock is irrelevant. It
- * follows a jump forwards only gradually, so a wrong {@code Date} header cannot fire tomorrow's
- * alarms.
+ * The time of cell code and alarms: the store's date, so that all nodes agree on it. It follows a
+ * jump forwards only gradually, so a wrong {@code Date} header cannot fire tomorrow's alarms.
  */
 public final class CellClock {
   /** A date that stays ahead for this many seconds is right, as after a suspension of the host. */
@@ -23,6 +23,7 @@ public final class CellClock {
   private long dateSeconds;
   private long sampledDateSeconds;
   private long sampleNanos;
+  private long sampleWallMillis;
   private int leadingSampleCount;
   private long resumeNanos;
   private long resumeLimitSeconds;
@@ -34,6 +35,7 @@ public final class CellClock {
     this.scope = scope;
     this.storeClock = storeClock;
     this.sampleNanos = scope.readNanos();
+    this.sampleWallMillis = scope.readWallMillis();
   }
 
   /**
@@ -67,7 +69,7 @@ public final class CellClock {
     return Math.min(dateSeconds, sampledDateSeconds);
   }
 
-  /** Follows the store's date as far as a peer confirms it. A suspension is invisible otherwise. */
+  /** Follows the store's date as far as a peer confirms it. */
   public void catchUpWithPeer(long peerDateSeconds) {
     if (peerDateSeconds > getDateSeconds()) {
       dateSeconds =
@@ -78,13 +80,20 @@ public final class CellClock {
   /** Returns the latest date that the time since the previous sample explains. */
   private long advanceLimit() {
     long nowNanos = scope.readNanos();
+    long wallMillis = scope.readWallMillis();
+    // The monotonic clock stops during a suspension.
+    Duration elapsed =
+        Comparators.max(
+            Duration.ofNanos(nowNanos - sampleNanos),
+            Duration.ofMillis(wallMillis - sampleWallMillis));
     // The date has a resolution of one second, and is seen with a varying delay.
-    long limitSeconds = dateSeconds + Duration.ofNanos(nowNanos - sampleNanos).toSeconds() + 2;
-    if (scope.hasElapsed(sampleNanos, MIN_PAUSE)) {
+    long limitSeconds = dateSeconds + elapsed.toSeconds() + 2;
+    if (elapsed.compareTo(MIN_PAUSE) >= 0) {
       resumeNanos = nowNanos;
       resumeLimitSeconds = limitSeconds;
     }
     sampleNanos = nowNanos;
+    sampleWallMillis = wallMillis;
     return scope.hasElapsed(resumeNanos, RESUME_PERIOD)
         ? limitSeconds
         : Math.max(limitSeconds, resumeLimitSeconds);

@@ -105,6 +105,16 @@ class StoreClockTest {
     assertThat(cellClock.getDateSeconds()).isLessThan(trueDateSeconds + 10);
   }
 
+  @Test
+  void cellClockFollowsJumpThatWallClockConfirms() {
+    observeHeaders(20, 0);
+    trueDateSeconds += 3_600;
+    environment.loop.wallOffsetMillis += 3_600_000;
+    observeHeaders(1, 0);
+
+    assertThat(cellClock.getDateSeconds()).isEqualTo(trueDateSeconds);
+  }
+
   private void observeHeaders(int seconds, long errorSeconds) {
     for (int second = 0; second < seconds; second++) {
       environment.storeClock.observeHeader(++trueDateSeconds + errorSeconds);

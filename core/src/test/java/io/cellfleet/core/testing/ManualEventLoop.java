@@ -24,9 +24,17 @@ public final class ManualEventLoop implements Clock, Scheduler {
   private long nowNanos;
   private long taskCount;
 
+  /** The wall clock's lead over the monotonic clock. */
+  public long wallOffsetMillis;
+
   @Override
   public long readNanos() {
     return nowNanos;
+  }
+
+  @Override
+  public long readWallMillis() {
+    return nowNanos / 1_000_000 + wallOffsetMillis;
   }
 
   @Override

@@ -87,6 +87,11 @@ public final class PauseDetector implements Clock {
     return dispatching ? checkedNanos : monotonicClock.readNanos();
   }
 
+  @Override
+  public long readWallMillis() {
+    return wallClock.millis();
+  }
+
   private void checkForPause(boolean isHeartbeat) {
     checkedNanos = monotonicClock.readNanos();
     long wallMillis = wallClock.millis();
