@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** Stops and starts a fleet of one node, in virtual time. */
+/** Stops, starts and suspends a fleet of one node, in virtual time. */
 class RestartTest {
   private final TestEnvironment environment = new TestEnvironment(1);
 
@@ -42,6 +42,18 @@ class RestartTest {
     FleetNode restarted = startNode(Duration.ofMillis(1_500));
 
     assertThat(restarted.getReport().residentBytes()).isGreaterThan(largeCellBytes);
+  }
+
+  @Test
+  void commandAfterSuspensionWaitsForCurrentStoreDate() {
+    FleetNode node = startNode(Duration.ofSeconds(5));
+    environment.loop.wallOffsetMillis += 3_600_000;
+
+    CellResponse response = awaitResult(sendCommand(node, "cell", 1), Duration.ofSeconds(3));
+
+    assertThat(response.getError().getCode()).isEqualTo("request_expired");
+    assertThat(awaitResult(sendCommand(node, "cell", 1), Duration.ofSeconds(1)).hasReply())
+        .isTrue();
   }
 
   private FleetNode startNode(Duration timeout) {

@@ -30,7 +30,10 @@ final class ErrorRateCheck {
   ErrorRateCheck(String version, double maxIncreasePercent, FleetView start, FleetView end) {
     this.version = version;
     this.maxIncreasePercent = maxIncreasePercent;
-    boolean hasOldNode = end.nodes().stream().anyMatch(node -> !node.appVersion().equals(version));
+    boolean hasOldNode =
+        end.nodes().stream()
+            .anyMatch(
+                node -> !node.appVersion().equals(version) && !node.state().equals("drained"));
     this.baselinePercent =
         findWorstSample(start, end, node -> !node.appVersion().equals(version))
             .map(Sample::getErrorPercent)

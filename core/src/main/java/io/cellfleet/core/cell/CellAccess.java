@@ -114,7 +114,7 @@ public final class CellAccess {
     if (shard.isFrozen()) {
       return shard.awaitRemoval().thenCompose(_ -> accessCell(invocation, step));
     }
-    if (!lease.isLive()) {
+    if (!lease.isLiveByBothClocks()) {
       return lease.awaitRenewal().thenCompose(_ -> accessCell(invocation, step));
     }
     ResidentCell cell = shard.getCache().findCell(invocation.cellId());

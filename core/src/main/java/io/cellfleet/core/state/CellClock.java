@@ -88,14 +88,18 @@ public final class CellClock {
             Duration.ofMillis(wallMillis - sampleWallMillis));
     // The date has a resolution of one second, and is seen with a varying delay.
     long limitSeconds = dateSeconds + elapsed.toSeconds() + 2;
+    if (sampleNanos - resumeNanos < RESUME_PERIOD.toNanos()) {
+      limitSeconds =
+          Math.max(
+              limitSeconds,
+              resumeLimitSeconds + Duration.ofNanos(nowNanos - resumeNanos).toSeconds());
+    }
     if (elapsed.compareTo(MIN_PAUSE) >= 0) {
       resumeNanos = nowNanos;
       resumeLimitSeconds = limitSeconds;
     }
     sampleNanos = nowNanos;
     sampleWallMillis = wallMillis;
-    return scope.hasElapsed(resumeNanos, RESUME_PERIOD)
-        ? limitSeconds
-        : Math.max(limitSeconds, resumeLimitSeconds);
+    return limitSeconds;
   }
 }

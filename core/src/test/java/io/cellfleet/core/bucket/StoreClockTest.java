@@ -86,6 +86,8 @@ class StoreClockTest {
     environment.loop.runFor(Duration.ofHours(1));
     trueDateSeconds += 3_600;
     observeHeaders(1, -3_600);
+    environment.loop.runFor(Duration.ofSeconds(10));
+    trueDateSeconds += 10;
     observeHeaders(1, 0);
 
     assertThat(cellClock.getDateSeconds()).isEqualTo(trueDateSeconds);

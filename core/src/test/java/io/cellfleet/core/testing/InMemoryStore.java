@@ -53,8 +53,7 @@ public final class InMemoryStore implements ObjectStore {
             response.complete(
                 failed ? new StoreResult.Indeterminate("injected") : applied.resultNow()));
     return response.thenApply(result ->
-        new StoreResponse(
-            result, INITIAL_DATE_SECONDS + Duration.ofNanos(scheduler.readNanos()).toSeconds()));
+        new StoreResponse(result, INITIAL_DATE_SECONDS + scheduler.readWallMillis() / 1_000));
   }
 
   public StoreResult applyRequest(StoreRequest request) {
