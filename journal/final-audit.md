@@ -189,3 +189,31 @@ Reading b0bdb79 and the changes since 587413a found no lost write and no hang. T
 - `rollout` still uses a baseline error rate of 0% if its only remaining node is stopped. It exited with 1 without starting it.
 
 The first attempt to reproduce these gave four fleets the same ports, and was discarded.
+
+## Round 7
+
+One run of the unchanged checks at 93ea88f, on 14 cores of the shared machine: **331 of 336 passed**. No history violated a rule, in
+330,176 attempts. All five failures are the race with a stop, which promise 4 now excludes: **Python's `http.client` lost the
+connection for 26 of 620 commands, and Node's `http.Agent` for 1.** None ran. No later commit was run.
+
+| Round 6's finding | At 93ea88f |
+| --- | --- |
+| A late move at a fill of 0.9 | The last move came after 5.2 s, in one run |
+| Cell time after one node's suspension | No stale time in three trials. With its wall clock stopped too, the lag was at most 3.9 s |
+| Early alarms after a suspension of all nodes | An alarm for 60 s later fired after 59.3 s. That trial waits 3 s after the resume; see below |
+| `rollout` with a stopped last node | It runs the restart command |
+
+Reading the changes since b69c241 found no lost write and no hang. These findings were reproduced at 93ea88f, the first three with a
+fleet of one node. None affects promises 1 to 5, but the first four contradict that commit's manual.
+
+- **After a suspension of all nodes, cell time is behind until the store's first response**, even with a correct wall clock. After
+  18 s, 12-17 commands got a time 19 s behind in each of three trials. After 35 s, that happened in one of three, and an alarm for
+  25 s later fired after 200 ms. SIGSTOP alone did not cause it.
+- **The lag persists if the store is unreachable for 2.5 s after the resume**, and an older response arrives first: `CellClock`
+  accepts the wall clock's step for only 2 s. All 300 commands of one trial were 72 s behind.
+- **A short `Date` error is now believed in full if the wall clock jumps with it.** With both a day ahead for 5 s, an alarm for 12 h
+  later fired after 0.7 s. With the `Date` alone, it did not fire.
+- `getCurrentTime()` is no longer always the time of entry: a forwarded request that waited 5.8 s got a time 2.6 s after it was sent.
+- `rollout` still uses a baseline error rate of 0% if its only old node is drained, and exits with 1.
+
+The owner's correction of a forwarded time came without a test, and the simulator has no wall clock.
