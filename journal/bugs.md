@@ -65,6 +65,14 @@ date, or lose data in a codec; the rest cost time, memory or availability. "Read
 | On a busy event loop, a looping handler ran for up to 5 s, and the command after its backlog got 429 | Real processes | [Ticks count elapsed time, and that wait does not fill the queue](cell-isolation.md) |
 | A receiver without a reachable owner delayed its sender's later alarms and messages by 7.5 s | Not recorded | [Slow receivers go on in the background](messages.md) |
 | The local store leaked the buffers of a request that was in flight when it stopped | Not recorded | A cancelled timer ends the request's injected latency |
+| The prefetch took one interval for each of the dozens of ranges around a large cell; a fleet's last nodes waited 7.5 s to exit | Real processes | [One step for all ranges; an immediate refusal](cold-start.md) |
+| Alarms were early in a process that was paused before it had seen a wrong date's correction | Simulator, 1 seed in 13,500 | One contradicting header delays alarms |
+| After a pause, cell time was behind by the whole pause for 90 s | Simulator, 1 seed in 1,600 | A response from before the pause no longer uses up the permitted step |
+| After a suspension, commands ran with the old time, and their relative alarms fired at once. My first two fixes each left cases open | Independent audit; the simulator does not check how far cell time lags | The wall clock or a peer confirms the step, the lease must be live by both clocks, and the owner corrects a forwarded time |
+| One date that was far ahead postponed the erasure of bytes that had another date | Simulator, 6 seeds in 29,800 | A purge for each date |
+| A nearly full fleet moved one more shard 35 s after the last join | Independent audit | A full target must first free a tenth of its limit |
+| The takeover from a node that was cut from the store once took 10.6 s | Independent audit | Its overdue time counts towards the 6 s of a congested store. That cause is inferred; the delay has not recurred |
+| `rollout` compared error rates with 0% if no old node ran | Independent audit | No check without a baseline |
 
 The simulator has no model of CPU, heap or bandwidth, and every bug of those kinds needed real processes. The models found nothing;
 they were written after the code.
@@ -76,13 +84,13 @@ they were written after the code.
 | A shared log's segment is damaged while the writer and its clients have all crashed | All cells of those clients fail with an error that names the object. No command accepts the loss. |
 | A lease is damaged | The logs of retired log writers are no longer deleted. |
 | A shared log is sealed | Its writer's lease keeps one small entry for it until the node restarts. |
-| A fleet starts cold under load, on two cores per node | Service takes [up to 11.4 s](cold-start.md), and its scenario failed in 2 of 13 runs. |
-| Two nodes on one core get twice their capacity | They can [serve only 39% of it](overload.md), and `OverloadScenarios` failed in 2 of 12 runs. |
-| A process starts under a `Date` that is ahead, and is paused before it has seen the correction for 8 s | It fires alarms early when it resumes. `simulator/run --mode messaging --seeds 2774` fails. |
-| A node is cut only from the store, in a fleet that is short of CPU | Its takeover took 10.6 s in [one audit run](final-audit.md), against a bound of 10 s; otherwise 7.8-8.8 s. |
+| Two nodes on one core get twice their capacity | `OverloadScenarios` [failed in 2 of 23 runs](overload.md), by serving 26% and 44% with a refusal p99 of 1.1-1.3 s. |
+| Cold nodes with 14,000 connections share one core with other busy processes | Answers take [up to 13.7 s](overload.md). |
+| A node is paused just after a `Date` that was ahead | It keeps that date for longer than the simulator's model permits, so erasure is late. `simulator/run --mode messaging --seeds 16870` fails. |
+| All nodes are suspended, and their wall clocks stop too | Cell time is behind for up to 90 s, so alarms that are set relative to it fire early. |
+| A client ignores input on its idle connections, like Python's `http.client` | A request that races with a stop gets a connection error. It has not run. |
 | A layer's PUT lands over 5 minutes after the layer's deletion | Its bytes stay until the shard next moves. |
 | Clients query many ids that were never written | Each is resident, and counts towards a split of its shard. |
-| A stalled or isolated peer ranks first for a released shard | The claim is 1.2 s later. |
 | The store's `Date` stops | `DeletionQueue` keeps its repeats until the date advances. |
 | A cold node has half a core and 7,000 connections | If its clients retry without a delay, it [serves almost none of them](response-deadline.md). |
 | 128 or more messages wait for receivers that have no reachable owner | They fill their sender's limit of commands in flight, or at 1,024 the node's, so other messages can wait up to 7.5 s. |

@@ -159,3 +159,5 @@ The undecoded, sorted refusals of 8d3a39b are removed too. They needed a second 
 and the rest of their gain needs a client on the node's machine, as only the scenario has. The pass rate did not change measurably.
 
 An allocation profile is flat: copying a page is the largest item, at 9% of 258 MB/s. A minor collection takes 0.2 s of CPU time.
+
+At b69c241, with only the wider admission limit, **21 of 23 runs on 12 VMs passed**. The two failures served 26% and 44%.

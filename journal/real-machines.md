@@ -90,11 +90,28 @@ starts a hot cell's next query itself. Before, a cell ran at most eight queries 
 drains. Promises 1, 2, 3 and 5 held in 72.7 million operations. Promise 4 had 12 violations. The 11 that the report lists are
 connections lost after 0.1-1.7 s, probably to stopping nodes, which give a request in transit 100 ms.
 
+## Two nodes per VM
+
+The tunnels' CPU time follows a VM's packet rate, so these runs had two nodes per VM of 4 cores and 3,000 requests/s per generator.
+They also had [the graceful stop](graceful-stop.md), early moves of hot shards off slow nodes, and later probes of log writers.
+None of these was measured by itself.
+
+| Nodes; VMs in all | Commit | Steady write p50 / p99 | Deploy | Its write p50 / p99 / p99.9 | Read p50 | Overload refusals |
+| --- | --- | --- | --- | --- | --- | --- |
+| 60, one per VM; 67 | b7ab676 | 57 / 100 | 468 s, singly | 57 / 104 / 153 | 9 | 0 |
+| 200; 141 | b69c241 | 77 / 151 | 269 s, 8 at once | 83 / 207 / 387 | 13 | 0 |
+| 600; 417 | b0bdb79 | 92 / 177 | 358 s, 25 at once | 94 / 308 / 2,742 | 15 | 503,080 |
+
+**No promise was broken**, in 139.8 million operations at 600 nodes and 36.6 million at 200. Fifteen requests met a stopping node's
+503. **The ratio is 3.0, against a target of 1.5.** The slowest write took 17.6 s with its retries. Generator steal reached 28%.
+
 ## Next
 
-- **The network.** A read uses no store, and its median still rises from 11 to 27 ms at equal load per VM. That alone takes a
-  write's four round trips over the target, so the target needs a network without user-space tunnels, or fewer hops.
-- **Hot cells on slow machines.** Three nodes still had 53% of the slowest 0.1% of writes.
-- **Lost connections.** A [stop now answers every request](graceful-stop.md), which has not been run at this size.
-- **The throttle.** 600 nodes made 3,200-3,380 of the 3,500 permitted writes/s, where the simulation gave 2,645 before
-  checkpoints and the 4 s roll-ups. Batches repeated in own logs are the probable rest.
+- **Hot cells on young nodes.** Owners that were 15-60 s old had 74% of the slowest 0.1% of writes, and three of them 69%. One had
+  received two hot shards within a second. Such nodes look least loaded, so b69c241 prefers targets older than 90 s. That has run only
+  at 200 nodes. I do not know why those owners did not pass the shards on, because I saved their logs too early.
+- **The throttle.** Nineteen logs share 2,000 PUTs a second, so each starts a segment about every 10 ms. One log at that interval has a
+  write p99 of 120-129 ms on loopback. Fewer, faster logs would need writers with more than 32 clients.
+- **The network.** Three bare UDP round trips under the load of 600 nodes took 13 / 53 / 133 ms at p50 / p99 / p99.9, against
+  8 / 21 / 37 at 60 nodes, and a write makes five, with the partitioned store's. With the throttle, that leaves no room for the target of 156 ms
+  on these machines, even without a deploy.

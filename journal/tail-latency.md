@@ -69,11 +69,23 @@ A UDP relay ran on the same 60 VMs under the full load, for 54,000 samples:
 No design with two round trips can reach a read p99 of 10 ms on these machines. Having the entry node ask the witness in parallel
 with the owner would gain what routing in the client does, at the price of a second check in the read path, and was not built.
 
+## Hot shards on slow machines
+
+In the two deploys with a handoff p99 of 544 and 562 ms, the slowest requests all met one move of a hot shard, in one of them off the
+fleet's slowest VM. That move began only after a second of lag. A node whose round trips have been 1.7 times its peers' now gives
+such a shard away at once, and is no target for one.
+
+The next deploy had a handoff p99 of 242 ms and a write p99 of 104, and no node had over 7% of the slowest writes. That is one run,
+on other VMs, and about 55 such moves doubled the requests that the handoff percentile counts. I lost the reports of three more deploys
+at b69c241, because the machines' time ran out before I had copied them. Their restarts took 476, 478 and 482 s in total.
+
+The hot shard itself makes its owner slow, so the first version would have moved a lasting hot spot three times every 6 minutes.
+Slowness now moves only a shard that has been hot for under 10 s on its owner.
+
 ## What is left
 
 | Cause | Evidence |
 | --- | --- |
 | Slow machines | One or two of 60 own 22-27% of the slowest 1% of writes. They keep their share of the cells. |
-| A hot shard's move from a lagging node | Its requests are already late, and then count as having met a handoff. That p99 went from 297-303 to 270-562 ms. The move's gain was not measured by itself. |
 | A new node's first 2 s | It owns 0.2% of the writes, and 4-9% of the slowest 0.1%. |
 | The throttle of 500 writes/s | Steady write p99 is 170-180 ms. With two or three drains at once it is 244-260; one at a time was not rerun. |
