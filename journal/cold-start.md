@@ -49,4 +49,5 @@ Each row is one run on each of the same six VMs.
 The first run of the second variant also lost 183-1,315 connections to stopping nodes on four VMs, and failed its history check on a
 fifth. That was the bug of [the 600-node run](real-machines.md), on one machine. It has not recurred in the 24 runs since its fix.
 
+One later run of each variant, on other VMs, took 6.0 and 9.5 s, so the margin is still thin on some.
 What remains on a slow VM is the backlog: about 20,000 retries reach nodes whose compilers take half of the CPU time.

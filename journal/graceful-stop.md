@@ -14,7 +14,7 @@ guess was the 100 ms that a stopping node gave a request in transit on an idle c
 
 The guess probably named the lesser cause. A draining node ends each connection with its next response, so a client that is late
 to notice the drain has used up its idle connections, and opens one for each request. A TCP proxy cannot show that race, because the
-proxy's kernel completes the handshake. The run's records were not used to tell the causes apart, and the run has not been repeated.
+proxy's kernel completes the handshake. The run's records were not used to tell the causes apart. Its repeat lost no request.
 
 ## Measurements
 

@@ -113,5 +113,5 @@ None of these was measured by itself.
 - **The throttle.** Nineteen logs share 2,000 PUTs a second, so each starts a segment about every 10 ms. One log at that interval has a
   write p99 of 120-129 ms on loopback. Fewer, faster logs would need writers with more than 32 clients.
 - **The network.** Three bare UDP round trips under the load of 600 nodes took 13 / 53 / 133 ms at p50 / p99 / p99.9, against
-  8 / 21 / 37 at 60 nodes, and a write makes five, with the partitioned store's. With the throttle, that leaves no room for the target of 156 ms
+  8 / 21 / 37 at 60 nodes, and a write makes five, with the partitioned store's. With the throttle, that probably leaves no room for the target of 156 ms
   on these machines, even without a deploy.

@@ -76,7 +76,7 @@ fleet's slowest VM. That move began only after a second of lag. A node whose rou
 such a shard away at once, and is no target for one.
 
 The next deploy had a handoff p99 of 242 ms and a write p99 of 104, and no node had over 7% of the slowest writes. That is one run,
-on other VMs, and about 55 such moves doubled the requests that the handoff percentile counts. I lost the reports of three more deploys
+on other VMs, and about 50 such moves doubled the requests that the handoff percentile counts. I lost the reports of three more deploys
 at b69c241, because the machines' time ran out before I had copied them. Their restarts took 476, 478 and 482 s in total.
 
 The hot shard itself makes its owner slow, so the first version would have moved a lasting hot spot three times every 6 minutes.
