@@ -217,3 +217,30 @@ fleet of one node. None affects promises 1 to 5, but the first four contradict t
 - `rollout` still uses a baseline error rate of 0% if its only old node is drained, and exits with 1.
 
 The owner's correction of a forwarded time came without a test, and the simulator has no wall clock.
+
+## Round 8
+
+One run of the unchanged checks at c0b264a, on 14 cores of the shared machine: **329 of 336 passed**. No history violated a rule, in
+342,632 attempts. No later commit was run.
+
+| Failed checks | Diagnosis |
+| --- | --- |
+| 6: a command that races with a stop has a known outcome | Not promised. **Python's `http.client` lost the connection for 17 of 620 commands, and Node's `http.Agent` for 5.** None ran |
+| 1: the negative control must record stale reads | It recorded none. It stops only monotonic clocks, and `CellAccess` now checks the wall clock too. A separate run that also stopped the wall clocks recorded 290, and none with `--read-check bucket` |
+
+| Round 7's finding | At c0b264a |
+| --- | --- |
+| Cell time just after a suspension of all nodes | No stale time after 18 s or 35 s, in three trials each. **Open for shorter ones**; see below |
+| The lag if the store is unreachable after the resume | No stale time in 300 commands, in one trial |
+| A `Date` error with the same wall clock step | Unchanged, and now documented |
+| A time later than the request's entry | Unchanged, and now documented |
+| `rollout` with a drained old node | It runs the restart command. The fix has no test |
+
+Reading c0b264a found no lost write and no hang. These findings were reproduced, and affect none of promises 1 to 5:
+
+- **`getCurrentTime()` can precede the request's arrival by up to about 15 s**, contrary to the manual. `Router` sets the time before
+  the request waits for a lease renewal, and only its deadline bounds the error. After a suspension, SIGSTOP or store outage of 12 s
+  for all nodes, 8-203 commands got a time 10-14 s behind in each of ten trials. Alarms for 25 s later fired after 11.5-13.5 s.
+- A wall clock step of 5 s forwards delays that node's requests until its next renewal, by up to 1.04 s in three trials.
+
+The changed tests are as strict, and both fail with the previous core. Seed 1 detects the changed mutation, `skip-own-grant`.
