@@ -87,6 +87,7 @@ they were written after the code.
 | Two nodes on one core get twice their capacity | `OverloadScenarios` [failed in 2 of 23 runs](overload.md), by serving 26% and 44% with a refusal p99 of 1.1-1.3 s. |
 | Cold nodes with 14,000 connections share one core with other busy processes | Answers take [up to 13.7 s](overload.md). |
 | A node is paused just after a `Date` that was ahead | It keeps that date for longer than the simulator's model permits, so erasure is late. `simulator/run --mode messaging --seeds 16870` fails. |
+| A request arrives during a store outage or just after a pause, either of up to 15 s | `Router` stamps its time before it waits for the lease, so [a relative alarm fires up to 15 s early](final-audit.md). The owner should stamp it at execution. |
 | All nodes are suspended, and their wall clocks stop too | Cell time is behind for up to 90 s, so alarms that are set relative to it fire early. |
 | A client ignores input on its idle connections, like Python's `http.client` | A request that races with a stop gets a connection error. It has not run. |
 | A layer's PUT lands over 5 minutes after the layer's deletion | Its bytes stay until the shard next moves. |

@@ -25,12 +25,19 @@ class ErrorRateCheckTest {
 
   @Test
   void ignoresErrorsBeforePeriodAndIsolatedErrors() {
-    var check = new ErrorRateCheck("v2", 1, EMPTY, EMPTY);
+    var check = new ErrorRateCheck("v2", 1, EMPTY, createFleet("v1", 1_000, 0));
 
     assertThat(check.findViolation(createFleet("v2", 500, 500), createFleet("v2", 510, 504)))
         .isEmpty();
     assertThat(check.findViolation(createFleet("v2", 500, 500), createFleet("v2", 510, 505)))
         .isPresent();
+  }
+
+  @Test
+  void permitsAnyRateWithoutOldNode() {
+    var check = new ErrorRateCheck("v2", 1, EMPTY, createFleet("v2", 1_000, 100));
+
+    assertThat(check.findViolation(EMPTY, createFleet("v2", 1_000, 100))).isEmpty();
   }
 
   private static FleetView createFleet(String version, long responseCount, long failureCount) {
