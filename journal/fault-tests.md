@@ -97,4 +97,10 @@ The scenarios ran on 8-core VMs, except deletion, which ran on the development m
 | 39,625 simulator seeds | 2c549bf | 2 fail; both causes are fixed |
 | 12 scenarios that restart a fleet or send messages, with deadlines from the join | a78c979 | All pass |
 | The cold start and [overload](overload.md), on 12 VMs each | d533e15 | 10 pass each |
-| 13,500 simulator seeds | d533e15 | One fails: [an early alarm](bugs.md#known-and-not-fixed) |
+| 13,500 simulator seeds | d533e15 | One fails, with an early alarm; its cause is fixed |
+| The 66 scenarios other than overload, on VMs of 8 cores | b69c241 | All pass |
+| 59,200 simulator seeds | b69c241 | 6 fail, with late erasure; both causes are fixed |
+| About 16,000 messaging seeds | deb94e8 | One fails, with [late erasure after a pause](bugs.md#known-and-not-fixed) |
+| 6,900 simulator seeds; the memory and deletion scenarios | 93ea88f | All pass |
+| Soak | 93ea88f | Passes: heap 35.5 MB (limit 41.2), bucket 37.3 MB (37.7) |
+| The 10 scenarios with a wrong clock | c0b264a | All pass |
