@@ -1,5 +1,9 @@
 package io.cellfleet.simulator.environment;
 
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -32,10 +36,9 @@ public final class DateErrors {
     }
   }
 
-  private record FleetPause(long startSeconds, long endSeconds) {}
-
   private final List<Interval> intervals = new ArrayList<>(List.of(new Interval(0, 0)));
-  private final List<FleetPause> fleetPauses = new ArrayList<>();
+  private final RangeSet<Long> fleetPauses = TreeRangeSet.create();
+  private final List<Range<Long>> processPauses = new ArrayList<>();
 
   /** Returns the current error of the {@code Date} header. */
   public long getOffsetSeconds() {
@@ -53,7 +56,12 @@ public final class DateErrors {
 
   /** Records an interval in which no process ran. */
   public void recordFleetPause(long startSeconds, long endSeconds) {
-    fleetPauses.add(new FleetPause(startSeconds, endSeconds));
+    fleetPauses.add(Range.closedOpen(startSeconds, endSeconds));
+  }
+
+  /** Records an interval in which one process did not run. */
+  public void recordProcessPause(long startSeconds, long endSeconds) {
+    processPauses.add(Range.closedOpen(startSeconds, endSeconds));
   }
 
   /** Returns how early an alarm may be that fires at {@code dateSeconds}. */
@@ -70,24 +78,32 @@ public final class DateErrors {
 
   /** Returns how long bytes written at {@code writeSeconds} may outlast {@code dueSeconds}. */
   public long getMaxPurgeDelaySeconds(long writeSeconds, long dueSeconds) {
-    return findIntervals(0, dueSeconds)
-        .mapToLong(interval -> {
-          long pausedSeconds = sumPausedSeconds(interval.endSeconds, writeSeconds);
-          long runningSeconds = writeSeconds - interval.endSeconds - pausedSeconds;
-          // A date that was sampled before a pause has lost the pause's duration of its lead.
-          return runningSeconds <= STAMP_WINDOW_SECONDS + RECOVERY_SECONDS
-              ? interval.offsetSeconds - pausedSeconds
-              : 0;
-        })
+    // Any process that has resumed may make the write, or pass its date on in a handoff.
+    Stream<ImmutableRangeSet<Long>> pausesOfProcesses =
+        processPauses.stream()
+            .filter(pause -> pause.upperEndpoint() <= writeSeconds)
+            .map(pause -> ImmutableRangeSet.of(pause).union(fleetPauses));
+    return Stream.concat(Stream.of(fleetPauses), pausesOfProcesses)
+        .flatMapToLong(pauses ->
+            findIntervals(0, dueSeconds)
+                .mapToLong(interval -> computeStampLeadSeconds(interval, pauses, writeSeconds)))
         .reduce(0, Math::max);
   }
 
-  private long sumPausedSeconds(long fromSeconds, long toSeconds) {
-    return fleetPauses.stream()
-        .mapToLong(pause ->
-            Math.min(pause.endSeconds(), toSeconds) - Math.max(pause.startSeconds(), fromSeconds))
-        .filter(overlapSeconds -> overlapSeconds > 0)
-        .sum();
+  private static long computeStampLeadSeconds(
+      Interval interval, RangeSet<Long> pauses, long writeSeconds) {
+    long pausedSeconds =
+        pauses.asRanges().stream()
+            .mapToLong(pause ->
+                Math.min(pause.upperEndpoint(), writeSeconds)
+                    - Math.max(pause.lowerEndpoint(), interval.endSeconds))
+            .filter(overlapSeconds -> overlapSeconds > 0)
+            .sum();
+    long runningSeconds = writeSeconds - interval.endSeconds - pausedSeconds;
+    // A date that was sampled before a pause has lost the pause's duration of its lead.
+    return runningSeconds <= STAMP_WINDOW_SECONDS + RECOVERY_SECONDS
+        ? interval.offsetSeconds - pausedSeconds
+        : 0;
   }
 
   private Stream<Interval> findIntervals(long fromSeconds, long toSeconds) {

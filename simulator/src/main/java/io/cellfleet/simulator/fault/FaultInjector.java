@@ -154,7 +154,19 @@ public final class FaultInjector {
   }
 
   private void pauseProcess(FaultKind kind, NodeProcess process, long durationNanos) {
-    schedule.addFault(kind, process.toString(), durationNanos, process.getLoop().pause());
+    long startSeconds = world.getTrueDateSeconds();
+    Runnable resume = process.getLoop().pause();
+    schedule.addFault(
+        kind,
+        process.toString(),
+        durationNanos,
+        () -> {
+          world
+              .bucket()
+              .getDateErrors()
+              .recordProcessPause(startSeconds, world.getTrueDateSeconds());
+          resume.run();
+        });
   }
 
   /** Arms {@code fault}, and usually starts a recovery or a handoff for it to interrupt. */

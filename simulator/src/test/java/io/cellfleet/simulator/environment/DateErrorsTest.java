@@ -52,4 +52,20 @@ class DateErrorsTest {
     errors.recordFleetPause(pauseSeconds, resumeSeconds);
     assertThat(errors.getMaxPurgeDelaySeconds(writeSeconds, 9000)).isEqualTo(expectedSeconds);
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1100, 1400, 1200, 5000",
+    "1100, 1400, 1399, 0",
+    "1100, 1400, 1520, 4700",
+    "1100, 1400, 1521, 0",
+    "1221, 1521, 1521, 0"
+  })
+  void excludesProcessPauseOnlyAfterItsEnd(
+      long pauseSeconds, long resumeSeconds, long writeSeconds, long expectedSeconds) {
+    errors.setOffset(1000, 5000);
+    errors.setOffset(1010, 0);
+    errors.recordProcessPause(pauseSeconds, resumeSeconds);
+    assertThat(errors.getMaxPurgeDelaySeconds(writeSeconds, 9000)).isEqualTo(expectedSeconds);
+  }
 }
