@@ -40,14 +40,25 @@ class ErrorRateCheckTest {
     assertThat(check.findViolation(EMPTY, createFleet("v2", 1_000, 100))).isEmpty();
   }
 
+  @Test
+  void permitsAnyRateIfOldNodeIsDrained() {
+    var check = new ErrorRateCheck("v2", 1, EMPTY, createFleet("v1", "drained", 0, 0));
+    assertThat(check.findViolation(EMPTY, createFleet("v2", 1_000, 100))).isEmpty();
+  }
+
   private static FleetView createFleet(String version, long responseCount, long failureCount) {
+    return createFleet(version, "ready", responseCount, failureCount);
+  }
+
+  private static FleetView createFleet(
+      String version, String state, long responseCount, long failureCount) {
     var counters = Map.of("owner_responses", responseCount, "owner_failures", failureCount);
     JsonNode emptyList = JsonMapper.shared().createArrayNode();
     return new FleetView(
         "n",
         List.of(
             new FleetView.Node(
-                "n", version, "ready", version, "a", 1, 0, 0, 0, 0, Map.of(), counters, emptyList,
+                "n", version, state, version, "a", 1, 0, 0, 0, 0, Map.of(), counters, emptyList,
                 emptyList)));
   }
 }

@@ -40,7 +40,9 @@ public final class DeletionQueue {
         repeats.stream().filter(repeat -> repeat.timer().hasElapsed(REPEAT_DELAY)).toList();
     dueRepeats.forEach(repeat -> batch.addAll(repeat.keys()));
     repeats.removeAll(dueRepeats);
-    repeats.add(new Repeat(new DualClockTimer(scope, clock), List.copyOf(keys)));
+    if (!keys.isEmpty()) {
+      repeats.add(new Repeat(new DualClockTimer(scope, clock), List.copyOf(keys)));
+    }
     keys.clear();
     return bucket.deleteKeys(batch);
   }

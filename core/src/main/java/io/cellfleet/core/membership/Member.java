@@ -39,7 +39,11 @@ public final class Member {
   }
 
   public static boolean isCold(Lease lease, StoreClock clock) {
-    return clock.getDateSeconds() - lease.getStartDateSeconds() < WARM_AGE_SECONDS;
+    return computeAgeSeconds(lease, clock) < WARM_AGE_SECONDS;
+  }
+
+  public static long computeAgeSeconds(Lease lease, StoreClock clock) {
+    return clock.getDateSeconds() - lease.getStartDateSeconds();
   }
 
   public String getIncarnation() {

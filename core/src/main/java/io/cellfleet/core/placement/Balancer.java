@@ -118,6 +118,7 @@ public final class Balancer {
     for (Member target :
         mover.listTargetsByShare(isUnderloaded.and(member -> !mover.hasJustRefused(member)))) {
       Optional<Shard> shard = chooseShard(movableShards, target, ownShare);
+      markTargetIfFull(target, movableShards);
       if (shard.isPresent()) {
         scope.spawn(
             mover.moveShard(
@@ -143,9 +144,7 @@ public final class Balancer {
   private Optional<Shard> chooseShard(List<Shard> movableShards, Member target, double ownShare) {
     double targetShare = mover.getProjectedShare(target);
     long spareBytes = computeSpareBytes(target);
-    if (movableShards.stream().anyMatch(shard -> shard.getHeapBytes() > spareBytes)) {
-      fullTargets.add(target);
-    }
+
     return movableShards.stream()
         .filter(shard -> shard.getId().getShare() <= (ownShare - targetShare) / 2)
         .filter(shard ->
@@ -156,6 +155,13 @@ public final class Balancer {
         .min(
             Comparator.comparingInt((Shard shard) -> shard.getId().getDepth())
                 .thenComparingLong(Shard::getHeapBytes));
+  }
+
+  private void markTargetIfFull(Member target, List<Shard> movableShards) {
+    long spareBytes = computeSpareBytes(target);
+    if (movableShards.stream().anyMatch(shard -> shard.getHeapBytes() > spareBytes)) {
+      fullTargets.add(target);
+    }
   }
 
   private long computeSpareBytes(Member target) {

@@ -118,8 +118,7 @@ public final class ShardMover {
 
   /** A node's capacity keeps growing for about a minute after it has stopped being cold. */
   boolean isYoung(Member target) {
-    return clock.getDateSeconds() - target.getLease().getStartDateSeconds()
-        < MATURE_AGE.toSeconds();
+    return Member.computeAgeSeconds(target.getLease(), clock) < MATURE_AGE.toSeconds();
   }
 
   /**
