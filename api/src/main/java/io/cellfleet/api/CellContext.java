@@ -35,9 +35,9 @@ public interface CellContext {
   <K, V> StoredMap<K, V> openMap(String name, Class<K> keyType, Class<V> valueType);
 
   /**
-   * Returns the object store's date, in whole seconds, as known when this request arrived. After a
-   * pause or a store outage, that can be up to 15 s behind. It is constant during a call, and may
-   * be a few seconds earlier than in the cell's previous call.
+   * Returns the object store's date, in whole seconds, as last seen by the cell's owner. It is
+   * usually up to 2 s behind, and at most 4 s earlier than the request's arrival. It is constant
+   * during a call, and may be a few seconds earlier than in the cell's previous call.
    */
   Instant getCurrentTime();
 

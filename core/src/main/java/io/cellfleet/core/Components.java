@@ -266,7 +266,8 @@ final class Components {
             responseGate,
             commitLog,
             rollUps,
-            horizon);
+            horizon,
+            cellClock);
     evictor = new CellEvictor(scope, shards, memory, horizon, runner::isBusy, counters);
     router =
         new Router(
@@ -277,7 +278,6 @@ final class Components {
             peers,
             runner,
             orphans,
-            cellClock,
             new LoadShedder(scope, eventLoop, /* extraPeriods= */ 0),
             this::isFleetDrained);
 

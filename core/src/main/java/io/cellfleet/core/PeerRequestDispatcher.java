@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.proto.ForwardRequest;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.PeerResponse;
 import io.cellfleet.core.proto.RecordBlock;
@@ -18,8 +17,6 @@ import java.util.concurrent.CompletableFuture;
 /** Decodes the requests of peers and passes each to its component. */
 final class PeerRequestDispatcher {
   private static final int MAX_INLINE_PARSE_BYTES = 128 << 10;
-
-  private static final long MAX_DATE_LAG_SECONDS = 3;
 
   private final TaskScope scope;
 
@@ -69,10 +66,7 @@ final class PeerRequestDispatcher {
     }
     return switch (request.getBodyCase()) {
       case FORWARD ->
-          components
-              .runner
-              .handleAttempt(correctDate(request.getForward()))
-              .thenApply(response::setForward);
+          components.runner.handleAttempt(request.getForward()).thenApply(response::setForward);
       case STATUS ->
           completedFuture(
               response.setStatus(
@@ -125,16 +119,6 @@ final class PeerRequestDispatcher {
       case DESCRIBE_NODE -> completedFuture(response.setDescription(reporter.describeNode()));
       case BODY_NOT_SET -> completedFuture(response);
     };
-  }
-
-  /** An entry node that was suspended can forward requests before its cell time has caught up. */
-  private ForwardRequest correctDate(ForwardRequest attempt) {
-    long minDateSeconds = components.cellClock.getDueDateSeconds() - MAX_DATE_LAG_SECONDS;
-    return attempt.getRequest().getDateSeconds() >= minDateSeconds
-        ? attempt
-        : attempt.toBuilder()
-            .setRequest(attempt.getRequest().toBuilder().setDateSeconds(minDateSeconds))
-            .build();
   }
 
   /** The result shares {@code bytes}, so the event loop does not copy the state in a handoff. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.testing.InMemoryStore;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -54,6 +55,20 @@ class RestartTest {
     assertThat(response.getError().getCode()).isEqualTo("request_expired");
     assertThat(awaitResult(sendCommand(node, "cell", 1), Duration.ofSeconds(1)).hasReply())
         .isTrue();
+  }
+
+  @Test
+  void commandThatWaitsForLeaseSeesCurrentDate() {
+    FleetNode node = startNode(Duration.ofSeconds(5));
+    environment.loop.wallOffsetMillis += 10_000;
+    long arrivalDateSeconds =
+        InMemoryStore.INITIAL_DATE_SECONDS + environment.loop.readWallMillis() / 1_000;
+
+    CellResponse response = awaitResult(sendCommand(node, "cell", 1), Duration.ofSeconds(3));
+
+    assertThat(response.hasReply()).isTrue();
+    assertThat(environment.lastExecutedRequest.getDateSeconds())
+        .isBetween(arrivalDateSeconds, arrivalDateSeconds + 3);
   }
 
   private FleetNode startNode(Duration timeout) {

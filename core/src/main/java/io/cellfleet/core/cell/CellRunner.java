@@ -22,6 +22,7 @@ import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.StoredReply;
 import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.state.CellClock;
 import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.state.ExpiryHorizon;
@@ -58,6 +59,7 @@ public final class CellRunner {
   private final CommitLog commitLog;
   private final RollUpWriter rollUps;
   private final ExpiryHorizon horizon;
+  private final CellClock clock;
 
   private final Map<CellId, CommandQueue> commandQueues = new HashMap<>();
 
@@ -70,7 +72,8 @@ public final class CellRunner {
       ResponseGate gate,
       CommitLog commitLog,
       RollUpWriter rollUps,
-      ExpiryHorizon horizon) {
+      ExpiryHorizon horizon,
+      CellClock clock) {
     this.scope = scope;
     this.config = config;
     this.executor = executor;
@@ -80,6 +83,7 @@ public final class CellRunner {
     this.commitLog = commitLog;
     this.rollUps = rollUps;
     this.horizon = horizon;
+    this.clock = clock;
   }
 
   public CompletableFuture<ForwardResponse> handleAttempt(ForwardRequest attempt) {
@@ -119,7 +123,7 @@ public final class CellRunner {
     CellState state = cell.advanceCommittedState(commitLog.getCommittedSequence());
     shard.getRequestRate().countRequest();
     return scope
-        .bind(() -> executor.execute(invocation.request(), state.data()))
+        .bind(() -> executor.execute(invocation.stampRequest(clock), state.data()))
         .thenAccept(result ->
             gate.releaseObservation(
                 invocation, 0, buildResponse(invocation, result, state.version())));
@@ -157,7 +161,7 @@ public final class CellRunner {
       return completedFuture(null);
     }
     return queue
-        .executeFirst(state, scope, executor)
+        .executeFirst(state, scope, executor, clock)
         .thenCompose(result -> {
           if (result instanceof ExecutionResult.Returned returned
               && !returned.mutations().isEmpty()) {

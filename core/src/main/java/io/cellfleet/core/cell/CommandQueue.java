@@ -8,6 +8,7 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.state.CellClock;
 import io.cellfleet.core.state.CellState;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -74,7 +75,7 @@ final class CommandQueue {
 
   /** Returns the result of the first command on {@code state}. */
   CompletableFuture<ExecutionResult> executeFirst(
-      CellState state, TaskScope scope, CellExecutor executor) {
+      CellState state, TaskScope scope, CellExecutor executor, CellClock clock) {
     long startNanos = scope.readNanos();
     latestWaitNanos = startNanos - Math.max(getFirst().arrivalNanos(), handlerTimeoutNanos);
     SpeculativeResult speculative = speculativeResults.peek();
@@ -84,7 +85,7 @@ final class CommandQueue {
     speculativeResults.clear();
     if (SystemCommands.isSystemCommand(getFirst().request())) {
       return scope
-          .bind(() -> SystemCommands.execute(getFirst().request(), state, executor))
+          .bind(() -> SystemCommands.execute(getFirst().stampRequest(clock), state, executor))
           .thenApply(result -> {
             if (result instanceof ExecutionResult.Failed(CellError error)
                 && error.getKind() == ErrorKind.CELL_FAILED
@@ -102,7 +103,7 @@ final class CommandQueue {
           || SystemCommands.isSystemCommand(invocation.request())) {
         break;
       }
-      commands.add(invocation.request());
+      commands.add(invocation.stampRequest(clock));
     }
     return scope
         .bind(() -> executor.executeCommands(commands, state.data()))

@@ -18,7 +18,6 @@ import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.ForwardResponse;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.Route;
-import io.cellfleet.core.state.CellClock;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,7 +55,7 @@ public final class Router {
 
   private final TaskScope scope;
   private final StoreClock clock;
-  private final CellClock cellClock;
+
   private final RouteTable routes;
   private final Membership membership;
   private final PeerClient peers;
@@ -78,10 +77,9 @@ public final class Router {
       PeerClient peers,
       CellRunner localRunner,
       RouteRepair repair,
-      CellClock cellClock,
       LoadShedder shedder,
       BooleanSupplier fleetDrained) {
-    this.cellClock = cellClock;
+
     this.scope = scope;
     this.clock = clock;
     this.routes = routes;
@@ -112,12 +110,8 @@ public final class Router {
     if (isSheddingLoad()) {
       return completedFuture(OVERLOADED);
     }
-    CellRequest.Builder stamped = request.toBuilder().setDateSeconds(cellClock.getDateSeconds());
-    // With a key, a command whose response was lost can be forwarded again.
-    if (request.getCommand() && request.getIdempotencyKey().isEmpty()) {
-      stamped.setIdempotencyKey(scope.generateId() + scope.generateId());
-    }
-    var pending = new PendingRequest(stamped.build(), scope.readNanos(), deadlineDateSeconds);
+    var pending =
+        new PendingRequest(addMissingKey(request), scope.readNanos(), deadlineDateSeconds);
     shedder.startRequest(pending.arrivalNanos);
     pendingRequests.add(pending);
     scope.runGuarded(() -> startAttempt(pending));
@@ -135,6 +129,13 @@ public final class Router {
   /** Answers every pending request, because the incarnation has ended. */
   public void failPendingRequests(CellResponse error) {
     List.copyOf(pendingRequests).forEach(pending -> failRequest(pending, error));
+  }
+
+  /** With an idempotency key, a command whose response was lost can be forwarded again. */
+  private CellRequest addMissingKey(CellRequest request) {
+    return request.getCommand() && request.getIdempotencyKey().isEmpty()
+        ? request.toBuilder().setIdempotencyKey(scope.generateId() + scope.generateId()).build()
+        : request;
   }
 
   private void startAttempt(PendingRequest pending) {

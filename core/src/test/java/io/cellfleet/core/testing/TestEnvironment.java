@@ -27,6 +27,7 @@ public final class TestEnvironment {
   public final InMemoryStore store;
   public final NodeEnvironment services;
   public final TaskScope scope;
+  public CellRequest lastExecutedRequest;
 
   public TestEnvironment(long seed) {
     random = new SplittableRandom(seed);
@@ -38,7 +39,10 @@ public final class TestEnvironment {
             random,
             store,
             (_, _, _, _) -> loop.compute(PeerResult.Gone::new),
-            (request, _) -> loop.compute(() -> storeArgument(request)),
+            (request, _) -> {
+              lastExecutedRequest = request;
+              return loop.compute(() -> storeArgument(request));
+            },
             invariantViolations::add);
     scope = new TaskScope(services, invariantViolations::add);
   }
