@@ -62,5 +62,9 @@ Five nodes, the store and the load ran on two cores of a shared machine. The fou
 | The audit's whole part | 4.1 | 1 | 4.1, 3.7, 3.7 | 0, 0, 0 |
 | Its handler checks soon after start-up, with a cold JIT | 5.4, 6.2, 5.6 | 11, 97, 61 | 4.7, 4.2, **5.1** | 0, 0, **1** |
 
-In the run that still failed, a cell without a loop waited 3.0 s. Only letting commands overtake a running handler would remove the
+The run that still failed broke no documented bound. Its one error was the 504 that `Router` sends after 5 s while the node is short of
+CPU. Queries of the same cell, which do not wait for the handler, took 0.9-2.5 s at that time, and a cell without a loop waited 3.0 s.
+At the handler's second execution, with compiled code, the longest wait was 3.3 s.
+
+Only letting commands overtake a running handler would remove the
 3 s on top. That is not built: a slow handler that works would then run twice on a busy cell.
