@@ -62,6 +62,7 @@ date, or lose data in a codec; the rest cost time, memory or availability. "Read
 | A node without `--app` took shards of a fleet that had an application, whose cells then got 503 | Real processes | [It refuses to start](new-user-trial.md) |
 | One failing alarm or message delayed its cell's others by up to 4 s | Not recorded | The backoff applies only to the alarms and receivers that failed |
 | A stopping node reset connections that were in their handshake, in its backlog or had a request in transit | Real machines | [It completes the handshakes, and refuses the next request in advance](graceful-stop.md) |
+| Python's `http.client` and Node's `http.Agent` lost requests to a stopping node's unsolicited 503 | Independent audit | [It waits for the next request of a recently used connection](graceful-stop.md#clients-that-miss-an-unsolicited-response) |
 | On a busy event loop, a looping handler ran for up to 5 s, and the command after its backlog got 429 | Real processes | [Ticks count elapsed time, and that wait does not fill the queue](cell-isolation.md) |
 | A receiver without a reachable owner delayed its sender's later alarms and messages by 7.5 s | Not recorded | [Slow receivers go on in the background](messages.md) |
 | The local store leaked the buffers of a request that was in flight when it stopped | Not recorded | A cancelled timer ends the request's injected latency |
@@ -89,7 +90,7 @@ they were written after the code.
 | A node is paused just after a `Date` that was ahead | It keeps that date for longer than the simulator's model permits, so erasure is late. `simulator/run --mode messaging --seeds 16870` fails. |
 | A request arrives during a store outage or just after a pause, either of up to 15 s | `Router` stamps its time before it waits for the lease, so [a relative alarm fires up to 15 s early](final-audit.md). The owner should stamp it at execution. |
 | All nodes are suspended, and their wall clocks stop too | Cell time is behind for up to 90 s, so alarms that are set relative to it fire early. |
-| A client ignores input on its idle connections, like Python's `http.client` | A request that races with a stop gets a connection error. It has not run. |
+| A client ignores input on its idle connections, like Python's `http.client` | A request to a stopping node can get a connection error if its connection has been idle for over 4 s. It has not run. |
 | A layer's PUT lands over 5 minutes after the layer's deletion | Its bytes stay until the shard next moves. |
 | Clients query many ids that were never written | Each is resident, and counts towards a split of its shard. |
 | The store's `Date` stops | `DeletionQueue` keeps its repeats until the date advances. |

@@ -39,11 +39,37 @@ Other clients, against a mock server that sends the same kind of response. Envoy
 
 The last row is the cost: a pool that does not check for input gets one retryable error per idle connection.
 
+## Clients that miss an unsolicited response
+
+The [audit](final-audit.md) found two more kinds of client, which lost 17 and 5 of 620 commands.
+
+| Client | Mechanism | Would a longer linger help? |
+| --- | --- | --- |
+| Python's `http.client` | It writes the headers and the body separately. After the linger of 50 ms, the first write causes a reset and the second fails, with the 503 unread. | Yes, for its length |
+| Node 20's `http.Agent` | It drops input on an idle socket, and removes the socket from its pool one event loop iteration after the FIN. A request in between gets `socket hang up`. | No: the 503 and the FIN are the cause |
+
+Only a response that follows its request is safe with both. So a connection that has been idle for under 5 s now gets nothing until its
+next request, for at most another shutdown delay. Node's default agent closes its own connections after 5 s. The request is refused
+and not run, so it cannot prolong the stop. A connection that is idle for longer keeps the race; only outliving it would remove that.
+
+The wait could add 120 s to a deploy of 60 nodes, so the Java client opts out with a header. The header is end-to-end, which keeps
+the stop short behind a proxy too.
+
+Three nodes on six cores of a shared machine, old and new alternately. The Java client stops sending 0.1 s after SIGTERM.
+
+| Idle connections | SIGTERM to exit before, s | After |
+| --- | --- | --- |
+| Up to 200 of the Java client | 2.80, 2.71, 2.59, 2.58 | 2.51, 2.45, 2.56, 2.52 |
+| Also one without the header, last used at SIGTERM | 2.59 | 4.67 |
+
+Nothing in the change explains the gain in the first row. In two traces, the kernel took 0.32 and 0.37 s from `exit_group` to the end of
+the process.
+
 ## Options not built
 
 | Option | Why not |
 | --- | --- |
-| A longer grace period | Every stop pays it, and no length is enough. |
+| A longer grace period for all connections | Every stop pays it, and no length is enough. |
 | Status 408, the convention for idle connections | In this API it is not retryable. |
 | Closing idle connections when the drain starts | Clients still send at their full rate then, so requests that are now served would get 503. |
 | Waiting for every client's FIN | A pool that does not read idle connections would cost each stop the whole timeout. |

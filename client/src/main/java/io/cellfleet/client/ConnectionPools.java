@@ -112,6 +112,8 @@ final class ConnectionPools {
     headers.set(
         HttpHeaderNames.HOST,
         NetUtil.toSocketAddressString(endpoint.getHostString(), endpoint.getPort()));
+    // A stopping node need not wait for this connection's next request.
+    headers.set("Cell-Monitors-Idle", "true");
     if (!options.apiToken().isEmpty()) {
       headers.set(HttpHeaderNames.AUTHORIZATION, "Bearer " + options.apiToken());
     }

@@ -164,7 +164,7 @@ public final class NodeServer implements AutoCloseable {
         "finish requests",
         startNanos,
         REQUEST_DEADLINE,
-        () -> cellServer.stop().thenRun(refusalLog::flushCounts));
+        () -> cellServer.stop(config.shutdownDelay()).thenRun(refusalLog::flushCounts));
     runShutdownStep("end lease", startNanos, STOP_DEADLINE, hosted.node()::stop);
     Uninterruptibles.sleepUninterruptibly(FLUSH_DELAY);
   }

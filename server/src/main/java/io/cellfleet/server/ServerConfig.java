@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings of a node's listeners. Port 0 selects a free port.
  *
- * @param shutdownDelay the least time for which the node serves after it stops being ready
+ * @param shutdownDelay the least time for which the node serves after it stops being ready, and the
+ *     longest for which it then waits for requests on idle connections
  * @param pauseThreshold a longer pause of the event loop closes all connections
  * @param certificate makes the cell and admin listeners serve HTTPS
  * @param dashboard the page on the admin listener

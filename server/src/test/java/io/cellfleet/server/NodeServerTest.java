@@ -199,6 +199,22 @@ final class NodeServerTest {
   }
 
   @Test
+  void waitsAnotherShutdownDelayForRecentlyUsedConnection() throws IOException {
+    node.drained.complete(null);
+    try (var client = new RawHttpClient(server.getCellAddress())) {
+      assertThat(client.sendRequest(COMMAND, "").readResponse().status()).isEqualTo(200);
+      long startNanos = System.nanoTime();
+
+      var stopped = CompletableFuture.runAsync(server::stopGracefully);
+
+      assertThat(client.readResponse().status()).isEqualTo(503);
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThan(SHUTDOWN_DELAY.multipliedBy(2));
+      stopped.join();
+    }
+  }
+
+  @Test
   void requiresTokenForListenerOffLoopback() {
     var wildcard = new InetSocketAddress(0);
 

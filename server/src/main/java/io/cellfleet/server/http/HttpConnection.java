@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.AsciiString;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -46,6 +47,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   /** Many connection pools do not read their idle connections, and so never close them. */
   private static final Duration IDLE_LINGER_TIMEOUT = Duration.ofMillis(50);
 
+  /** A stop expects another request on a connection that has been idle for less than this. */
+  static final Duration REUSE_WINDOW = Duration.ofSeconds(5);
+
+  /** With {@code true}, a client declares that it handles a response on an idle connection. */
+  private static final AsciiString CELL_MONITORS_IDLE = AsciiString.cached("Cell-Monitors-Idle");
+
   private final HttpServer server;
   private final DuplexChannel channel;
   private final ResponseWriter writer;
@@ -56,6 +63,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   private boolean acceptsRequests = true;
   private boolean predatesClockStep;
+  private boolean clientMonitorsIdle;
+  private boolean refusesNextRequest;
   private Duration lingerTimeout = LINGER_TIMEOUT;
 
   HttpConnection(HttpServer server, DuplexChannel channel) {
@@ -95,14 +104,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   }
 
   /**
-   * Refuses the next request of an idle connection in advance. A request that is in transit, for
-   * however long, takes that response for its own. A client without one discards the connection.
+   * Refuses the next request of an idle connection. Only a response that follows its request is
+   * safe with every client, so a likely request is awaited, until {@code reuseDeadlineNanos} at the
+   * latest. Then the refusal is sent in advance. A request that is in transit, for however long,
+   * takes that response for its own.
    */
-  void advanceStop(long nowNanos) {
+  void advanceStop(long nowNanos, long reuseDeadlineNanos) {
     if (isIdle()) {
-      acceptsRequests = false;
-      lingerTimeout = IDLE_LINGER_TIMEOUT;
-      writer.sendUnsolicitedResponse(ConnectionProblems.NODE_STOPPING.toResponse());
+      refusesNextRequest = true;
+      if (clientMonitorsIdle
+          || nowNanos - reuseDeadlineNanos >= 0
+          || nowNanos - writer.getLastProgressNanos() >= REUSE_WINDOW.toNanos()) {
+        acceptsRequests = false;
+        lingerTimeout = IDLE_LINGER_TIMEOUT;
+        writer.sendUnsolicitedResponse(ConnectionProblems.NODE_STOPPING.toResponse());
+      }
     } else if (isDiscardingInput() && unanswered.isEmpty()) {
       writer.closeAfterLinger(nowNanos, lingerTimeout);
     }
@@ -125,11 +141,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
     if (message instanceof HttpRequest request && acceptsRequests) {
-      Route route =
-          request.decoderResult().isSuccess()
-              ? server.api.findRoute(request)
-              : ConnectionProblems.describeMalformedInput(request);
-      receiving = new Exchange(request, route, server.limits, server.budget);
+      clientMonitorsIdle =
+          request.headers().contains(CELL_MONITORS_IDLE, "true", /* ignoreCase= */ true);
+      receiving = new Exchange(request, findRoute(request), server.limits, server.budget);
       unanswered.add(receiving);
       acceptsRequests = HttpUtil.isKeepAlive(request) && unanswered.size() < MAX_PIPELINE_DEPTH;
     }
@@ -189,6 +203,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
         .setCause(TlsChannels.redactInput(cause))
         .log("Closing the HTTP connection from {}", channel.remoteAddress());
     channel.close();
+  }
+
+  private Route findRoute(HttpRequest request) {
+    if (!request.decoderResult().isSuccess()) {
+      return ConnectionProblems.describeMalformedInput(request);
+    }
+    return refusesNextRequest ? ConnectionProblems.NODE_STOPPING : server.api.findRoute(request);
   }
 
   /** Reads no more, and refuses the incomplete request, if any, with {@code problem}. */

@@ -103,11 +103,14 @@ public final class HttpServer {
   /**
    * Stops accepting, and completes once every connection is closed. Each ends with a response that
    * has {@code Connection: close}, so that no request in transit is left with an unknown outcome.
+   *
+   * @param reuseTimeout the longest wait for the next request of a recently used connection
    */
-  public CompletableFuture<Void> stop() {
+  public CompletableFuture<Void> stop(Duration reuseTimeout) {
     disableKeepAlive();
     var stopped = new CompletableFuture<Void>();
-    sweepUntilDisconnected(listener.stopAccepting(ROUND_TRIP_TIMEOUT), stopped);
+    long reuseDeadlineNanos = System.nanoTime() + reuseTimeout.toNanos();
+    sweepUntilDisconnected(listener.stopAccepting(ROUND_TRIP_TIMEOUT), reuseDeadlineNanos, stopped);
     return stopped;
   }
 
@@ -121,13 +124,18 @@ public final class HttpServer {
   }
 
   private void sweepUntilDisconnected(
-      CompletableFuture<Void> listenerClosed, CompletableFuture<Void> stopped) {
+      CompletableFuture<Void> listenerClosed,
+      long reuseDeadlineNanos,
+      CompletableFuture<Void> stopped) {
     long nowNanos = System.nanoTime();
-    listener.forEachHandler(HttpConnection.class, connection -> connection.advanceStop(nowNanos));
+    listener.forEachHandler(
+        HttpConnection.class, connection -> connection.advanceStop(nowNanos, reuseDeadlineNanos));
     if (listenerClosed.isDone() && listener.getConnectionCount() == 0) {
       stopped.complete(null);
     } else {
-      loop.schedule(STOP_SWEEP_INTERVAL, () -> sweepUntilDisconnected(listenerClosed, stopped));
+      loop.schedule(
+          STOP_SWEEP_INTERVAL,
+          () -> sweepUntilDisconnected(listenerClosed, reuseDeadlineNanos, stopped));
     }
   }
 

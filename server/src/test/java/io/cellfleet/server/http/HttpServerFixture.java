@@ -8,9 +8,11 @@ import io.cellfleet.server.testing.RawHttpClient;
 import io.cellfleet.server.testing.RawHttpClient.Response;
 import io.cellfleet.server.testing.TestConfigs;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 
 /** The cell API in front of a {@link FakeNode}. */
@@ -41,6 +43,10 @@ abstract class HttpServerFixture {
             new CellApi(node, FakeNode.APPLICATION, loop, token),
             limits,
             (_, _, _) -> {});
+  }
+
+  CompletableFuture<Void> stopServer(Duration reuseTimeout) {
+    return loop.submit(() -> server.stop(reuseTimeout));
   }
 
   /** Opens a connection, after starting a default server if none is running. */

@@ -10,6 +10,7 @@ import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
@@ -54,7 +55,7 @@ final class HttpsTest extends HttpServerFixture {
   void refusesNextRequestOfIdleConnectionWhenStopping() throws Exception {
     try (RawHttpClient client = openTlsConnection(original)) {
       assertServed(client);
-      loop.submit(server::stop).get();
+      stopServer(Duration.ZERO).get();
       assertProblem(client.sendRequest(COMMAND, "{}").readResponse(), 503, "node_stopping");
     }
   }

@@ -80,6 +80,10 @@ public final class RawHttpClient implements AutoCloseable {
     return new Response(status, headers, new String(input.readNBytes(length), UTF_8));
   }
 
+  public boolean hasUnreadInput() throws IOException {
+    return input.available() > 0;
+  }
+
   /** Waits for input, and returns whether the server closed the connection without sending any. */
   public boolean isClosedByServer() throws IOException {
     try {
