@@ -37,7 +37,8 @@ public interface CellContext {
   /**
    * Returns the object store's date, in whole seconds, as last seen by the cell's owner. It is
    * usually up to 2 s behind, and at most 4 s earlier than the request's arrival. It is constant
-   * during a call, and may be a few seconds earlier than in the cell's previous call.
+   * during a call, and may be a few seconds earlier than in the cell's previous call. While the
+   * owner's clocks contradict that date, this method ends the call with a retryable error.
    */
   Instant getCurrentTime();
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
-import io.cellfleet.core.testing.InMemoryStore;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -61,14 +60,37 @@ class RestartTest {
   void commandThatWaitsForLeaseSeesCurrentDate() {
     FleetNode node = startNode(Duration.ofSeconds(5));
     environment.loop.wallOffsetMillis += 10_000;
-    long arrivalDateSeconds =
-        InMemoryStore.INITIAL_DATE_SECONDS + environment.loop.readWallMillis() / 1_000;
+    long arrivalDateSeconds = environment.store.getDateSeconds();
 
     CellResponse response = awaitResult(sendCommand(node, "cell", 1), Duration.ofSeconds(3));
 
     assertThat(response.hasReply()).isTrue();
     assertThat(environment.lastExecutedRequest.getDateSeconds())
         .isBetween(arrivalDateSeconds, arrivalDateSeconds + 3);
+  }
+
+  @Test
+  void dateIsUnconfirmedAfterSuspensionOfBothClocks() {
+    FleetNode node = startNode(Duration.ofSeconds(5));
+    for (int second = 0; second < 5; second++) {
+      awaitResult(sendCommand(node, "cell", 1), Duration.ofSeconds(1));
+    }
+    assertThat(environment.lastExecutedRequest.getDateUnconfirmed()).isFalse();
+    environment.store.dateOffsetSeconds = 3_600;
+    environment.loop.runFor(Duration.ofSeconds(2));
+
+    int unconfirmedCount = 0;
+    for (int second = 0; second < 120; second++) {
+      long trueDateSeconds = environment.store.getDateSeconds();
+      awaitResult(sendCommand(node, "cell", 1), Duration.ofSeconds(1));
+      CellRequest executed = environment.lastExecutedRequest;
+      if (executed.getDateUnconfirmed()) {
+        unconfirmedCount++;
+      } else {
+        assertThat(executed.getDateSeconds()).isBetween(trueDateSeconds - 4, trueDateSeconds);
+      }
+    }
+    assertThat(unconfirmedCount).isBetween(1, 100);
   }
 
   private FleetNode startNode(Duration timeout) {

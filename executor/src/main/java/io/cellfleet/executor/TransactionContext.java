@@ -68,6 +68,9 @@ final class TransactionContext implements CellContext {
 
   @Override
   public Instant getCurrentTime() {
+    if (request.getDateUnconfirmed()) {
+      throw new TimeUnavailableError();
+    }
     return Instant.ofEpochSecond(request.getDateSeconds());
   }
 

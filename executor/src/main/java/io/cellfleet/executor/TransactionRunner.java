@@ -40,6 +40,10 @@ public final class TransactionRunner {
     try {
       ByteString body = method.invokeMethod(application, request, transaction);
       result = new ExecutionResult.Returned(body, transaction.takeMutations());
+    } catch (TimeUnavailableError _) {
+      return Failure.TIME_UNAVAILABLE.createResult(
+          formatMethod(request)
+              + " reads the time, and the store's date is far ahead of the clocks of the cell's owner");
     } catch (Throwable thrown) {
       exceptionListener.accept(request, thrown);
       result = convertThrowable(thrown, request);

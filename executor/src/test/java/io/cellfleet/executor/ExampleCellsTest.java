@@ -50,6 +50,14 @@ class ExampleCellsTest {
   }
 
   @Test
+  void refusesOnlyMethodThatReadsUnconfirmedTime() {
+    host.dateUnconfirmed = true;
+    assertResponse("cart/1/addItem", "{'sku':'a','quantity':1}", "{'sku':'a','quantity':1}");
+    assertThat(host.callMethod("cart/1/setExpiry", "{'seconds':60}"))
+        .startsWith("UNAVAILABLE time_unavailable");
+  }
+
+  @Test
   void discoversTypesAndMethods() {
     assertThat(application.listClientMethods())
         .map(CellMethod::toString)

@@ -19,6 +19,8 @@ import java.util.stream.Stream;
 
 /** Plays the core's part: calls the executor on an event loop and applies the mutations. */
 final class TestHost implements AutoCloseable {
+  boolean dateUnconfirmed;
+
   private final ScheduledExecutorService eventLoop = Executors.newSingleThreadScheduledExecutor();
   private final Map<List<String>, MemoryState> states = new HashMap<>();
   private final Application application;
@@ -70,6 +72,7 @@ final class TestHost implements AutoCloseable {
             .map(CellMethod::getKind)
             .orElse(MethodKind.QUERY);
     return CellRequest.newBuilder()
+        .setDateUnconfirmed(dateUnconfirmed)
         .setType(parts.get(0))
         .setId(parts.get(1))
         .setMethod(parts.get(2))

@@ -123,7 +123,7 @@ public final class CellRunner {
     CellState state = cell.advanceCommittedState(commitLog.getCommittedSequence());
     shard.getRequestRate().countRequest();
     return scope
-        .bind(() -> executor.execute(invocation.stampRequest(clock), state.data()))
+        .bind(() -> executor.execute(clock.stampRequest(invocation.request()), state.data()))
         .thenAccept(result ->
             gate.releaseObservation(
                 invocation, 0, buildResponse(invocation, result, state.version())));

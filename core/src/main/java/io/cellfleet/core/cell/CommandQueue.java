@@ -85,7 +85,8 @@ final class CommandQueue {
     speculativeResults.clear();
     if (SystemCommands.isSystemCommand(getFirst().request())) {
       return scope
-          .bind(() -> SystemCommands.execute(getFirst().stampRequest(clock), state, executor))
+          .bind(() ->
+              SystemCommands.execute(clock.stampRequest(getFirst().request()), state, executor))
           .thenApply(result -> {
             if (result instanceof ExecutionResult.Failed(CellError error)
                 && error.getKind() == ErrorKind.CELL_FAILED
@@ -103,7 +104,7 @@ final class CommandQueue {
           || SystemCommands.isSystemCommand(invocation.request())) {
         break;
       }
-      commands.add(invocation.stampRequest(clock));
+      commands.add(clock.stampRequest(invocation.request()));
     }
     return scope
         .bind(() -> executor.executeCommands(commands, state.data()))

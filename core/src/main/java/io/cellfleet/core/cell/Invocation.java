@@ -4,7 +4,6 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ForwardRequest;
 import io.cellfleet.core.proto.ForwardResponse;
-import io.cellfleet.core.state.CellClock;
 import io.cellfleet.core.state.CellId;
 import java.util.concurrent.CompletableFuture;
 
@@ -16,14 +15,6 @@ record Invocation(
     CompletableFuture<ForwardResponse> response) {
   CellRequest request() {
     return attempt.getRequest();
-  }
-
-  /**
-   * Returns the request with the time that cell code sees. {@code clock} is current only once
-   * {@link CellAccess} has found the lease live.
-   */
-  CellRequest stampRequest(CellClock clock) {
-    return request().toBuilder().setDateSeconds(clock.getDateSeconds()).build();
   }
 
   /** Answers that this attempt has not run and never will. */

@@ -111,7 +111,7 @@ public final class Router {
       return completedFuture(OVERLOADED);
     }
     var pending =
-        new PendingRequest(addMissingKey(request), scope.readNanos(), deadlineDateSeconds);
+        new PendingRequest(prepareRequest(request), scope.readNanos(), deadlineDateSeconds);
     shedder.startRequest(pending.arrivalNanos);
     pendingRequests.add(pending);
     scope.runGuarded(() -> startAttempt(pending));
@@ -131,11 +131,13 @@ public final class Router {
     List.copyOf(pendingRequests).forEach(pending -> failRequest(pending, error));
   }
 
-  /** With an idempotency key, a command whose response was lost can be forwarded again. */
-  private CellRequest addMissingKey(CellRequest request) {
-    return request.getCommand() && request.getIdempotencyKey().isEmpty()
-        ? request.toBuilder().setIdempotencyKey(scope.generateId() + scope.generateId()).build()
-        : request;
+  private CellRequest prepareRequest(CellRequest request) {
+    CellRequest.Builder prepared = request.toBuilder().setDateSeconds(clock.getDateSeconds());
+    // With a key, a command whose response was lost can be forwarded again.
+    if (request.getCommand() && request.getIdempotencyKey().isEmpty()) {
+      prepared.setIdempotencyKey(scope.generateId() + scope.generateId());
+    }
+    return prepared.build();
   }
 
   private void startAttempt(PendingRequest pending) {

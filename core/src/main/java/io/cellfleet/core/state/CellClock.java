@@ -3,6 +3,7 @@ package io.cellfleet.core.state;
 import com.google.common.collect.Comparators;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.StoreClock;
+import io.cellfleet.core.proto.CellRequest;
 import java.time.Duration;
 
 /**
@@ -12,6 +13,9 @@ import java.time.Duration;
 public final class CellClock {
   /** A date that stays ahead for this many seconds is right, as after a suspension of the host. */
   private static final int MAX_LEADING_SAMPLES = 90;
+
+  /** The dates of two nodes with live leases differ by less than this. */
+  private static final long MAX_CONFIRMED_LEAD_SECONDS = 5;
 
   private static final Duration MIN_PAUSE = Duration.ofSeconds(5);
 
@@ -67,6 +71,19 @@ public final class CellClock {
               : Math.clamp(sampledDateSeconds, dateSeconds, limitSeconds);
     }
     return Math.min(dateSeconds, sampledDateSeconds);
+  }
+
+  /**
+   * Returns {@code request} with the latest store date that its entry node or this node has seen,
+   * which is current while this node's lease is live. If that is far ahead of this clock, either
+   * can be the wrong one, so the request gets an unconfirmed date.
+   */
+  public CellRequest stampRequest(CellRequest request) {
+    long ownSeconds = getDateSeconds();
+    long latestSeconds = Math.max(request.getDateSeconds(), storeClock.getDateSeconds());
+    return latestSeconds - ownSeconds <= MAX_CONFIRMED_LEAD_SECONDS
+        ? request.toBuilder().setDateSeconds(latestSeconds).build()
+        : request.toBuilder().setDateSeconds(ownSeconds).setDateUnconfirmed(true).build();
   }
 
   /** Follows the store's date as far as a peer confirms it. */

@@ -25,6 +25,8 @@ public final class InMemoryStore implements ObjectStore {
   /** The fraction of requests that fail. Each is applied before its failure, later, or never. */
   public double failureRate;
 
+  public long dateOffsetSeconds;
+
   /** Applies a request. A test replaces it to model a defective server. */
   public Function<StoreRequest, StoreResult> handler = this::applyRequest;
 
@@ -52,8 +54,11 @@ public final class InMemoryStore implements ObjectStore {
         () ->
             response.complete(
                 failed ? new StoreResult.Indeterminate("injected") : applied.resultNow()));
-    return response.thenApply(result ->
-        new StoreResponse(result, INITIAL_DATE_SECONDS + scheduler.readWallMillis() / 1_000));
+    return response.thenApply(result -> new StoreResponse(result, getDateSeconds()));
+  }
+
+  public long getDateSeconds() {
+    return INITIAL_DATE_SECONDS + dateOffsetSeconds + scheduler.readWallMillis() / 1_000;
   }
 
   public StoreResult applyRequest(StoreRequest request) {
