@@ -32,6 +32,12 @@ public final class Drainer {
    */
   private static final Duration PREFERRED_TARGET_TIMEOUT = Duration.ofMillis(800);
 
+  /**
+   * From then on, shards do not queue for a cold target if another one is as good but for its
+   * share.
+   */
+  private static final Duration COLD_TARGET_DEADLINE = Duration.ofMillis(1_500);
+
   private static final int MAX_MOVES = 6;
   private static final int MAX_THROTTLED_MOVES = 3;
   private static final int MAX_RELEASES = 32;
@@ -151,6 +157,7 @@ public final class Drainer {
   private Optional<Member> chooseTarget(Shard shard) {
     double maxShare = OVERFLOW_RATIO * mover.getMeanShare();
     boolean retryPreferred = !scope.hasElapsed(progressNanos, PREFERRED_TARGET_TIMEOUT);
+    boolean avoidSaturated = scope.hasElapsed(startNanos, COLD_TARGET_DEADLINE);
     return mover.listTargets().stream()
         .filter(target -> retryPreferred || !mover.hasJustRefused(target))
         .min(
@@ -158,6 +165,7 @@ public final class Drainer {
                 .thenComparing(target -> wouldExceed(shard, target, maxShare))
                 .thenComparing(target -> mover.wouldOverload(shard, target))
                 .thenComparing(target -> !target.runsNewerVersionThan(lease.getPublishedLease()))
+                .thenComparing(target -> avoidSaturated && mover.isSaturated(target))
                 .thenComparingDouble(mover::getProjectedShare))
         .filter(target -> !mover.hasJustRefused(target) && !mover.isSaturated(target));
   }
