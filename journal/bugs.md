@@ -74,6 +74,8 @@ date, or lose data in a codec; the rest cost time, memory or availability. "Read
 | A nearly full fleet moved one more shard 35 s after the last join | Independent audit | A full target must first free a tenth of its limit |
 | The takeover from a node that was cut from the store once took 10.6 s | Independent audit | Its overdue time counts towards the 6 s of a congested store. That cause is inferred; the delay has not recurred |
 | `rollout` compared error rates with 0% if no old node ran | Independent audit | No check without a baseline |
+| After a store outage or a pause, cell time was up to 15 s behind, and for 90 s after a suspension of both clocks | Independent audit | [The owner stamps it, or refuses](cell-time.md) |
+| My first fix for that gave an older owner the time 0, which emptied carts in a mixed fleet | Independent audit | The entry node stamps too |
 
 The simulator has no model of CPU, heap or bandwidth, and every bug of those kinds needed real processes. The models found nothing;
 they were written after the code.
@@ -87,9 +89,6 @@ they were written after the code.
 | A shared log is sealed | Its writer's lease keeps one small entry for it until the node restarts. |
 | Two nodes on one core get twice their capacity | `OverloadScenarios` [failed in 2 of 23 runs](overload.md), by serving 26% and 44% with a refusal p99 of 1.1-1.3 s. |
 | Cold nodes with 14,000 connections share one core with other busy processes | Answers take [up to 13.7 s](overload.md). |
-| A node is paused just after a `Date` that was ahead | It keeps that date for longer than the simulator's model permits, so erasure is late. `simulator/run --mode messaging --seeds 16870` fails. |
-| A request arrives during a store outage or just after a pause, either of up to 15 s | `Router` stamps its time before it waits for the lease, so [a relative alarm fires up to 15 s early](final-audit.md). The owner should stamp it at execution. |
-| All nodes are suspended, and their wall clocks stop too | Cell time is behind for up to 90 s, so alarms that are set relative to it fire early. |
 | A client ignores input on its idle connections, like Python's `http.client` | A request to a stopping node can get a connection error if its connection has been idle for over 4 s. It has not run. |
 | A layer's PUT lands over 5 minutes after the layer's deletion | Its bytes stay until the shard next moves. |
 | Clients query many ids that were never written | Each is resident, and counts towards a split of its shard. |

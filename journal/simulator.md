@@ -148,6 +148,11 @@ A third model accepted the fix and the check at `3546bc3`. With delays of up to 
 pass, and 7 fail without the second purge date. With the usual limit only seed 412 of 417 fails without it, so that seed
 is a regression test, and there is no mutation.
 
+Seed 16870 failed the same check at `da1965a`: one node was paused for 220 s, 0.1 s after a `Date` that was 6,800 s ahead. On resuming, it
+cannot tell which date is wrong, and believing the lower one could expire an idempotency record early. The manual permits the delay,
+so the check now also leaves out one pause of a process that has resumed. Another model accepted that, and the four related
+mutations are still detected.
+
 ## Speed
 
 8,000 mixed seeds took 192 s on 8 threads of a 32-core machine whose load average was 80 to 120. A
