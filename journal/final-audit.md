@@ -244,3 +244,48 @@ Reading c0b264a found no lost write and no hang. These findings were reproduced,
 - A wall clock step of 5 s forwards delays that node's requests until its next renewal, by up to 1.04 s in three trials.
 
 The changed tests are as strict, and both fail with the previous core. Seed 1 detects the changed mutation, `skip-own-grant`.
+
+## Round 9
+
+### At bf0b116
+
+This audit found no error in 157,518 results that it compared with a model, 40,000 alarms, 5,626 checkouts and a certificate
+rotation. It judged the simulator's former check of late erasure [wrong](simulator.md). It added 12 checks of cell time, and replaced
+the negative control with one that also stops the wall clocks. Round 8's lag of 15 s was fixed. It reproduced three findings:
+
+| Finding at bf0b116 | At d1ce111 |
+| --- | --- |
+| **Data loss in a fleet with d154ebd, without any fault.** The entry node no longer set the time, so the older owner ran commands with the time 0. All 50 of its carts expired at once | Fixed: all 100 carts were intact |
+| After two suspensions of a lone node for 20 s, with no store in between, all 261 commands got a time 20 s behind | Fixed: 503, then a correct time |
+| After both clocks of one node stopped for 3-5 s, the first 2-13 requests got a time 4.4-6.0 s behind; the bound is 4 s | Unchanged (5-15 requests, up to 6.1 s), and now documented |
+
+### At d1ce111
+
+One run of those checks, unchanged, on 14 cores of the shared machine: **344 of 348 passed**. No history violated a rule, in 361,840
+attempts. All 3,100 commands that raced with a stop had a known outcome, also with Python's and Node's clients.
+
+All four failures are **a loss of availability from the new 503 `time_unavailable`**. The audit's commands read the time, and each
+`Date` error lasted 23 s.
+
+| Failed checks | Diagnosis |
+| --- | --- |
+| 1: service within 10 s after a `Date` that was ahead | It took 10.6 s, against 0.1-0.2 s in earlier rounds. `StoreClock` keeps the wrong date for about 8 s more |
+| 2: the same after a `Date` that was behind or stopped | It took over 30 s and 18.3 s. `CellClock` treats the correction as a `Date` that is ahead |
+| 1: keys deduplicate across a stopped `Date` | The refusals after the previous error outlasted 40 s of retries, so 8 commands had no first result to compare. None was applied twice |
+
+All nodes were also suspended with both clocks stopped, once for each duration. No command that got `time_unavailable` and was read
+back had been applied, and methods that do not read the time were served throughout.
+
+| Suspension | Requests with the earlier time, all in the first 0.1 s | Their alarms for 30 s later fired after | Only correct times after |
+| --- | --- | --- | --- |
+| 12 s, three nodes | 2 | 18 s | 4 s |
+| 75 s, three nodes | 4 | 13 s | 49 s |
+| 130 s, one node | 2 | 11 s | 80 s |
+
+Reading the changes since da1965a found no lost write and no hang. `time_unavailable` did not occur without a clock fault, also with
+store responses delayed by 3.5-14 s and with 170 s of random pauses. These findings were reproduced, and affect none of promises 1 to 5:
+
+- **The refusals do not end while nodes see different dates**, contrary to the manual's 90 s. With one node's `Date` 10 s ahead,
+  requests that entered there were refused throughout a trial of 150 s.
+- After a `Date` that was 1 h behind for 45 s, the refusals lasted for 98 s. The manual does not mention that cause.
+- A short error still gives cell code a time that is ahead: a `Date` 60 s ahead was believed after 33 s.
