@@ -19,12 +19,14 @@ Each row adds to the ones before it.
 | **Both stamp the raw `Date`; the gradual clock only decides whether to refuse** | See round 9 of the audit |
 
 The first four tried to guess whether the store or the node was wrong, and each guess left a case open. A node cannot know, so it now
-answers 503 `time_unavailable` to the methods that read the time, and serves all others. That also ends the times that were ahead
-during a short error of the `Date`. The price is up to 90 s of refusals for those methods when clocks disagree.
+answers 503 `time_unavailable` to the methods that read the time, and serves all others. The price
+is up to 90 s of refusals for those methods when clocks disagree.
 
 ## Wrong guesses
 
 - I removed the entry node's stamp and wrote an upgrade step for it. An audit then ran a mixed fleet: the older owner saw the time 0,
   and emptied all 50 of its carts. The stamp is back, and also gives a suspended owner a second opinion.
+- The first version of the refusal went on for 8 s after the store had corrected a date that was ahead, and for 90 s after one that
+  was behind. Two audit checks failed. A date that matches the node's wall clock now needs no other confirmation.
 - The failing simulator seed 16870 passed after that change, but only because its trace had changed. The
   [check was wrong](simulator.md), and its correction was tested with the older core.

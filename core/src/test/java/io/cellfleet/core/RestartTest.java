@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.testing.InMemoryStore;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stops, starts and suspends a fleet of one node, in virtual time. */
 class RestartTest {
@@ -91,6 +94,27 @@ class RestartTest {
       }
     }
     assertThat(unconfirmedCount).isBetween(1, 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {86_400, -86_400})
+  void wallClockConfirmsCorrectedStoreDate(long errorSeconds) {
+    environment.loop.wallOffsetMillis = InMemoryStore.INITIAL_DATE_SECONDS * 1_000;
+    environment.store.dateOffsetSeconds = -InMemoryStore.INITIAL_DATE_SECONDS;
+    FleetNode node = startNode(Duration.ofSeconds(5));
+    environment.store.dateOffsetSeconds += errorSeconds;
+    for (int second = 0; second < 20; second++) {
+      awaitResult(sendCommand(node, "cell", 1), Duration.ofSeconds(1));
+    }
+    environment.store.dateOffsetSeconds -= errorSeconds;
+    environment.loop.runFor(Duration.ofSeconds(2));
+    long trueDateSeconds = environment.store.getDateSeconds();
+
+    awaitResult(sendCommand(node, "cell", 1), Duration.ofSeconds(1));
+
+    assertThat(environment.lastExecutedRequest.getDateUnconfirmed()).isFalse();
+    assertThat(environment.lastExecutedRequest.getDateSeconds())
+        .isBetween(trueDateSeconds - 4, trueDateSeconds);
   }
 
   private FleetNode startNode(Duration timeout) {

@@ -14,8 +14,8 @@ public final class CellClock {
   /** A date that stays ahead for this many seconds is right, as after a suspension of the host. */
   private static final int MAX_LEADING_SAMPLES = 90;
 
-  /** The dates of two nodes with live leases differ by less than this. */
-  private static final long MAX_CONFIRMED_LEAD_SECONDS = 5;
+  /** A node with a live lease knows the store's date to within this. */
+  private static final long TOLERANCE_SECONDS = 5;
 
   private static final Duration MIN_PAUSE = Duration.ofSeconds(5);
 
@@ -66,7 +66,9 @@ public final class CellClock {
               MAX_LEADING_SAMPLES);
       // dateSeconds outlasts a date that is behind for a while, so the end of that is no jump.
       dateSeconds =
-          leadingSampleCount > MAX_LEADING_SAMPLES || supportingSampleCount == 0
+          leadingSampleCount > MAX_LEADING_SAMPLES
+                  || supportingSampleCount == 0
+                  || matchesWallClock(sampledDateSeconds)
               ? sampledDateSeconds
               : Math.clamp(sampledDateSeconds, dateSeconds, limitSeconds);
     }
@@ -81,9 +83,17 @@ public final class CellClock {
   public CellRequest stampRequest(CellRequest request) {
     long ownSeconds = getDateSeconds();
     long latestSeconds = Math.max(request.getDateSeconds(), storeClock.getDateSeconds());
-    return latestSeconds - ownSeconds <= MAX_CONFIRMED_LEAD_SECONDS
-        ? request.toBuilder().setDateSeconds(latestSeconds).build()
-        : request.toBuilder().setDateSeconds(ownSeconds).setDateUnconfirmed(true).build();
+    long headerSeconds = storeClock.getUndisputedDateSeconds();
+    CellRequest.Builder stamped = request.toBuilder();
+    if (latestSeconds - ownSeconds <= TOLERANCE_SECONDS) {
+      stamped.setDateSeconds(latestSeconds);
+    } else if (headerSeconds < storeClock.getDateSeconds() && matchesWallClock(headerSeconds)) {
+      // The store has corrected its date, which StoreClock takes several seconds to accept.
+      stamped.setDateSeconds(headerSeconds);
+    } else {
+      stamped.setDateSeconds(ownSeconds).setDateUnconfirmed(true);
+    }
+    return stamped.build();
   }
 
   /** Follows the store's date as far as a peer confirms it. */
@@ -92,6 +102,10 @@ public final class CellClock {
       dateSeconds =
           Math.max(dateSeconds, Math.min(peerDateSeconds, storeClock.getUndisputedDateSeconds()));
     }
+  }
+
+  private boolean matchesWallClock(long storeDateSeconds) {
+    return Math.abs(storeDateSeconds - scope.readWallMillis() / 1_000) < TOLERANCE_SECONDS;
   }
 
   /** Returns the latest date that the time since the previous sample explains. */
