@@ -289,3 +289,12 @@ store responses delayed by 3.5-14 s and with 170 s of random pauses. These findi
   requests that entered there were refused throughout a trial of 150 s.
 - After a `Date` that was 1 h behind for 45 s, the refusals lasted for 98 s. The manual does not mention that cause.
 - A short error still gives cell code a time that is ahead: a `Date` 60 s ahead was believed after 33 s.
+
+### At a1d5379
+
+That commit accepts a `Date` that matches the wall clock, and documents the first two findings. Only the checks of wrong dates and of
+cell time were repeated: **all 27 passed**, including those four. Service returned 0.1-0.8 s after each correction, and no refusal
+followed the `Date` that was 1 h behind. The suspensions and the other two findings behaved as before. No later commit was run.
+
+By reading only: after a suspension of both clocks, an older response that follows a newer one matches the stopped wall clock. Cell
+code then gets the earlier time until the next response.
