@@ -43,12 +43,7 @@ public final class CellApi implements HttpApi {
   private static final AsciiString CELL_OWNER = AsciiString.cached("Cell-Owner");
   private static final AsciiString CELL_HANDOFF = AsciiString.cached("Cell-Handoff");
 
-  private final ProblemResponse overloadResponse =
-      new Problem(
-              HttpResponseStatus.TOO_MANY_REQUESTS,
-              "overloaded",
-              "This node has too little CPU time for further requests")
-          .toResponse();
+  private final ProblemResponse overloadResponse = ConnectionProblems.CPU_OVERLOAD.toResponse();
 
   private final Node node;
   private final Application application;
@@ -70,7 +65,7 @@ public final class CellApi implements HttpApi {
       return BearerToken.UNAUTHORIZED;
     }
     // Before the path is parsed, because every refusal takes CPU time from the admitted requests.
-    if (node.isSheddingLoad() && request.uri().startsWith(PATH_PREFIX)) {
+    if (node.isSheddingLoad() && isCellRequest(request)) {
       return overloadResponse;
     }
     var target = RequestTarget.parse(request.uri());
@@ -81,6 +76,10 @@ public final class CellApi implements HttpApi {
       return routeGet(request, target, _ -> encodeInBackground(openApiJson));
     }
     return routeCell(request, target);
+  }
+
+  static boolean isCellRequest(HttpRequest request) {
+    return request.uri().startsWith(PATH_PREFIX);
   }
 
   private static Route routeGet(

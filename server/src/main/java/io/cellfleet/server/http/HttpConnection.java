@@ -209,7 +209,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     if (!request.decoderResult().isSuccess()) {
       return ConnectionProblems.describeMalformedInput(request);
     }
-    return refusesNextRequest ? ConnectionProblems.NODE_STOPPING : server.api.findRoute(request);
+    return refusesNextRequest ? ConnectionProblems.NODE_STOPPING : server.findRoute(request);
   }
 
   /** Reads no more, and refuses the incomplete request, if any, with {@code problem}. */

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
@@ -53,12 +54,13 @@ public final class HttpServer {
           .setMaxChunkSize(64 << 10);
 
   final PauseDetector pauseDetector;
-  final HttpApi api;
   final HttpLimits limits;
   final RequestBudget budget;
   final Observer observer;
   final SweepLag sweepLag = new SweepLag(SWEEP_INTERVAL);
 
+  private final ProblemResponse overloadResponse = ConnectionProblems.CPU_OVERLOAD.toResponse();
+  private final HttpApi api;
   private final NodeEventLoop loop;
   private final @Nullable ApiCertificate certificate;
   private final Listener listener;
@@ -118,6 +120,13 @@ public final class HttpServer {
     return stopping;
   }
 
+  Route findRoute(HttpRequest request) {
+    sweepLag.recordInput(System.nanoTime());
+    return sweepLag.isSweepStarved() && CellApi.isCellRequest(request)
+        ? overloadResponse
+        : api.findRoute(request);
+  }
+
   /** Includes {@code connection} in the frequent sweep, until that finds it idle or closed. */
   void trackBusyConnection(HttpConnection connection) {
     busyConnections.add(connection);
@@ -152,6 +161,7 @@ public final class HttpServer {
   }
 
   private void installHandlers(Channel channel) {
+    sweepLag.recordInput(System.nanoTime());
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     var connection = new HttpConnection(this, (DuplexChannel) channel);
     var decoder =

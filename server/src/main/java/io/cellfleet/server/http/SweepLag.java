@@ -15,14 +15,28 @@ final class SweepLag {
   /** Below this lag, the age of input is not worth a system call per request. */
   private static final long NEGLIGIBLE_LAG_NANOS = Duration.ofMillis(100).toNanos();
 
+  private static final long STARVATION_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** A few slow requests, such as the first ones of a JVM, are no overload. */
+  private static final int STARVATION_INPUT_COUNT = 512;
+
   private final long intervalNanos;
   private long dueNanos;
   private long lastLagNanos;
   private long sustainedLagNanos;
 
+  /** The connections and requests since the last sweep. */
+  private int inputCount;
+
+  private long lastInputNanos;
+
+  /** The first input after the sweep became due, so that a pause alone is no starvation. */
+  private long firstOverdueInputNanos;
+
   SweepLag(Duration interval) {
     intervalNanos = interval.toNanos();
-    dueNanos = System.nanoTime() + intervalNanos;
+    lastInputNanos = System.nanoTime();
+    dueNanos = lastInputNanos + intervalNanos;
   }
 
   void recordSweep(long nowNanos) {
@@ -31,6 +45,25 @@ final class SweepLag {
     sustainedLagNanos = Math.min(lagNanos, lastLagNanos);
     lastLagNanos = lagNanos;
     dueNanos = nowNanos + intervalNanos;
+    inputCount = 0;
+  }
+
+  /** Records a new connection or request. */
+  void recordInput(long nowNanos) {
+    if (lastInputNanos - dueNanos < 0) {
+      firstOverdueInputNanos = nowNanos;
+    }
+    lastInputNanos = nowNanos;
+    inputCount++;
+  }
+
+  /**
+   * Returns whether input keeps the sweep from running. Each request that starts then delays every
+   * timeout and every unread socket.
+   */
+  boolean isSweepStarved() {
+    return inputCount > STARVATION_INPUT_COUNT
+        && lastInputNanos - firstOverdueInputNanos > STARVATION_NANOS;
   }
 
   /** Returns a generous estimate of the next sweep's lag. */
