@@ -1,7 +1,7 @@
 # Useful work under overload
 
 `OverloadScenarios` measures what two nodes on one core sustain, sends twice that, and expects refusals within 1 s at p99 and at
-least half of the sustainable rate served. It failed on the fastest VM tried; [the last section](#what-distinguishes-a-failing-run) has the latest results.
+least half of the sustainable rate served. It failed on the fastest VM tried; [the last section](#the-cores-speed-and-new-connections) has the latest results.
 The test is unchanged.
 
 | Machine and commit | Sustainable writes/s | Served under overload | Refusal p99, ms |
@@ -161,3 +161,60 @@ and the rest of their gain needs a client on the node's machine, as only the sce
 An allocation profile is flat: copying a page is the largest item, at 9% of 258 MB/s. A minor collection takes 0.2 s of CPU time.
 
 At b69c241, with only the wider admission limit, **21 of 23 runs on 12 VMs passed**. The two failures served 26% and 44%.
+
+## The core's speed and new connections
+
+About 500 more runs on 19 VMs of 8 cores added a probe: a fixed Python loop on the nodes' core, timed in thread CPU time. It took about
+0.5% of that core. The failures have two causes.
+
+**The core's speed changes between the phases.** The probe ran at one of two speeds, 1.8 times apart, and switched every few seconds
+with little or no steal time. The nodes' throughput switched with it. The likely cause is the host's sibling hardware thread. Over 277
+runs, the speed under overload was 0.57-1.90 times that during the capacity measurement, so the offered load was 1.05-3.5 times the
+capacity. At 0.57, half of the measured rate is 88% of the capacity, beside the refusals.
+
+**New connections cause further ones.** Admitted requests occupy the client's pool, so during a delay each request opens a connection.
+Accepting runs code that is not yet optimized, and the compilers then take up to 40% of the core. In two such seconds the nodes accepted
+14,000 connections and refused only 1,000 requests/s. That ends at the client's limit of 18,000, with a refusal p99 above 1 s.
+
+Each row is 19 runs of the unchanged scenario, or 18 in group d. Rows with the same letter alternated on the same VMs. Rates are divided
+by the probe's speed, and equal variants differ by about 1.5.
+
+| Variant | Sustainable | Served | Failed | Median refusal p99, ms | Median connections |
+| --- | --- | --- | --- | --- | --- |
+| a: Unchanged | 27.8 | 22.1 | 4 | 379 | 5,885 |
+| a: Half the limit for forwarded requests | 25.1 | 23.7 | 0 | 275 | 4,422 |
+| a: 1.5 times the limit, and half of that for forwarded requests | 27.5 | 21.4 | 6 | 555 | 9,161 |
+| a: Down to a quarter of the limit, and no admission while a timer is 100 ms overdue | 28.2 | 23.4 | 1 | 353 | 5,585 |
+| b: Read each connection when it is accepted | 27.8 | 23.2 | 1 | 307 | 6,104 |
+| b: At most 256 accepts per iteration | 28.2 | 24.3 | 1 | 353 | 5,644 |
+| b: Both, and half the limit for forwarded requests | 26.3 | 22.2 | 2 | 285 | 4,669 |
+| b: Half the limit | 26.8 | 21.7 | 1 | 239 | 4,122 |
+| c: Half the limit for forwarded requests | 26.3 | 22.3 | 2 | 269 | 4,456 |
+| c: Half the limit, and read when accepted | 26.7 | 23.3 | 0 | 191 | 3,919 |
+| c: Half the limit, and 0.3 for forwarded requests | 23.9 | 24.1 | 0 | 185 | 3,716 |
+| c: That, and read when accepted | 26.2 | 22.3 | 1 | 192 | 3,758 |
+| d: Half the limit, and 0.3 for forwarded requests | 23.3 | 22.4 | 0 | 185 | 3,607 |
+| d: Half the limit | 25.0 | 22.9 | 1 | 212 | 4,003 |
+| **d, kept: the limit times 40 ms / timer delay, within 0.5-2** (36 runs) | 25.7 | 23.0 | 2 | 276 | 4,301 |
+
+I expected a preference for locally owned cells to serve much more. It serves no more. It passes more often because it also refuses the
+closed loop, which lowers the measured capacity and so the offered load; it is not kept. The cap on accepts breaks
+[the response deadline](response-deadline.md). Half the limit would also apply after a single late timer, as in a deploy. It did best
+on the one VM of constant speed, which sustained 16,000 writes/s: 67-71% in four runs, against 49% and 54%. That VM was lost before
+the kept variant had a result on it.
+
+The kept build includes the refusals of [a starved sweep](response-deadline.md#the-first-pass-over-the-sockets). The first two rows
+alternated, the first of them without the probe. In the other two, an experimental scenario scaled the offered rate by the core's current speed, and expected a quarter of the
+requests to be served.
+
+| Build | Scenario | Sustainable | Served | Passed | Lowest share | Refusal p99 in ms, median and highest |
+| --- | --- | --- | --- | --- | --- | --- |
+| da1965a | Unchanged | 5,673 | 4,437 | 34 of 38 | 15% | 353; 2,335 |
+| Kept | Unchanged | 5,385 | 4,605 | **52 of 57** | 32% | 277; 811 |
+| da1965a | Scaled | 5,450 | 4,395 | 37 of 38 | 37% | 348; 1,351 |
+| Kept | Scaled | 5,120 | 4,814 | 38 of 38 | 60% | 250; 567 |
+
+**The unchanged scenario still fails in one run of eleven.** All four old failures had a refusal p99 above 1 s, and none of the five new
+ones, although both in group d did. Those five served 49%, 48%, 44%, 43% and 32%, at 0.79, 0.84, 0.60, 0.65 and 0.74 of the core's
+earlier speed. The narrower limit costs the closed loop about 5% of its rate. In deploys of three nodes at 14,000 requests/s on a shared
+machine, neither build refused anything; write p99.9 was 259 and 257 ms before, and 251 and 284 ms after.

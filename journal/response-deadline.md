@@ -32,8 +32,36 @@ The second setup again, for 25 s, with the slowest answer of each node in second
 | An admission limit from the first overdue timer | 8.4 and 9.1; 10.2 and 9.5 |
 | **Tasks get as much time as the sockets took** | 8.3 and 8.2; 8.7 and 9.0; 7.5 and 7.8; 8.5 and 8.0 |
 
+## The first pass over the sockets
+
+With busy processes on the nodes' core, the slowest answers were those to each connection's first request. One pass over 7,000 sockets
+took 5-15 s and ran no timer. The admission limit expires its counts by the clock, so the pass started 3,000-5,900 requests.
+
+The second setup with six busy processes, a Java client, and four fleets at once on a shared machine. Each range covers the slowest answers
+of 8-16 nodes, in seconds.
+
+| Variant | Slowest answer |
+| --- | --- |
+| Unchanged | 14.8-17.8 |
+| While a timer is 100 ms overdue, the core admits 1,024 requests | 11.5-14.8 |
+| The same with 256 | 9.7-12.6 |
+| The same with none, which would also refuse every request after a pause | 7.4-10.0 |
+| The listener refuses after 1,024 connections and requests while its sweep is 250 ms overdue | 8.6-10.9; up to 10.0 with one busy process |
+| **The listener refuses once input has delayed its sweep for 100 ms, after 512 connections and requests** | 8.3-10.9; up to 8.5 with one |
+
+With three busy processes, at most 256 accepts per iteration raised 6.6-7.0 s to 15.9-20.5 s. The kept build and da1965a then ran at the
+same time; each figure is one fleet's slowest answer.
+
+| Busy processes | Before | After |
+| --- | --- | --- |
+| 1 | 9.0, 9.1, 9.2, **10.5** | 7.1, 7.7, 8.0, 8.5 |
+| 3 | 8.8, 9.0, 10.0, **11.9** | 8.2, 8.3, 8.4, 8.5 |
+| 6 | **15.9, 20.2** | **10.5, 13.0** |
+
 ## What remains
 
-Those nodes keep the deadline, but serve almost nothing: 0-2,800 answers of 200 each, beside 3,500-9,100 of 504. Clients that repeat
+With six busy processes, merely accepting and refusing the first requests can take longer than the deadline.
+
+The second setup's nodes keep the deadline, but serve almost nothing: 0-2,800 answers of 200 each, beside 3,500-9,100 of 504. Clients that repeat
 a refused request at once take most of the core. A request stops counting against the admission limit after 1.2 s, so a node admits
 about 400 a second even if it finishes none.
