@@ -87,7 +87,7 @@ they were written after the code.
 | A shared log's segment is damaged while the writer and its clients have all crashed | All cells of those clients fail with an error that names the object. No command accepts the loss. |
 | A lease is damaged | The logs of retired log writers are no longer deleted. |
 | A shared log is sealed | Its writer's lease keeps one small entry for it until the node restarts. |
-| Two nodes on one core get twice their capacity | `OverloadScenarios` [failed in 5 of 57 runs](overload.md), by serving 32-49% after the core had slowed by 16-40%. In 2 of 36 earlier runs with the same limits, the refusal p99 was 1.3 and 2.0 s. |
+| Two nodes on one core get twice their capacity | `OverloadScenarios` [failed in 4 of 38 runs](overload.md), by serving 15-55% with a refusal p99 of 1.2-2.3 s. |
 | Cold nodes with 14,000 connections share one core with six busy processes | Answers take [up to 13 s](response-deadline.md), against 8.5 s with three. |
 | A client ignores input on its idle connections, like Python's `http.client` | A request to a stopping node can get a connection error if its connection has been idle for over 4 s. It has not run. |
 | A layer's PUT lands over 5 minutes after the layer's deletion | Its bytes stay until the shard next moves. |

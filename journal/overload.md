@@ -195,26 +195,31 @@ by the probe's speed, and equal variants differ by about 1.5.
 | c: That, and read when accepted | 26.2 | 22.3 | 1 | 192 | 3,758 |
 | d: Half the limit, and 0.3 for forwarded requests | 23.3 | 22.4 | 0 | 185 | 3,607 |
 | d: Half the limit | 25.0 | 22.9 | 1 | 212 | 4,003 |
-| **d, kept: the limit times 40 ms / timer delay, within 0.5-2** (36 runs) | 25.7 | 23.0 | 2 | 276 | 4,301 |
+| d: The limit times 40 ms / timer delay, within 0.5-2 (5fe14e7; 36 runs) | 25.7 | 23.0 | 2 | 276 | 4,301 |
 
 I expected a preference for locally owned cells to serve much more. It serves no more. It passes more often because it also refuses the
 closed loop, which lowers the measured capacity and so the offered load; it is not kept. The cap on accepts breaks
 [the response deadline](response-deadline.md). Half the limit would also apply after a single late timer, as in a deploy. It did best
 on the one VM of constant speed, which sustained 16,000 writes/s: 67-71% in four runs, against 49% and 54%. That VM was lost before
-the kept variant had a result on it.
+5fe14e7 had a result on it.
 
-The kept build includes the refusals of [a starved sweep](response-deadline.md#the-first-pass-over-the-sockets). The first two rows
-alternated, the first of them without the probe. In the other two, an experimental scenario scaled the offered rate by the core's current speed, and expected a quarter of the
-requests to be served.
+5fe14e7 includes the refusals of [a starved sweep](response-deadline.md#the-first-pass-over-the-sockets). The first two rows
+alternated, the first of them without the probe. In the other two, an experimental scenario scaled the offered rate by the core's
+current speed, and expected a quarter of the requests to be served.
 
 | Build | Scenario | Sustainable | Served | Passed | Lowest share | Refusal p99 in ms, median and highest |
 | --- | --- | --- | --- | --- | --- | --- |
 | da1965a | Unchanged | 5,673 | 4,437 | 34 of 38 | 15% | 353; 2,335 |
-| Kept | Unchanged | 5,385 | 4,605 | **52 of 57** | 32% | 277; 811 |
+| 5fe14e7 | Unchanged | 5,385 | 4,605 | **52 of 57** | 32% | 277; 811 |
 | da1965a | Scaled | 5,450 | 4,395 | 37 of 38 | 37% | 348; 1,351 |
-| Kept | Scaled | 5,120 | 4,814 | 38 of 38 | 60% | 250; 567 |
+| 5fe14e7 | Scaled | 5,120 | 4,814 | 38 of 38 | 60% | 250; 567 |
 
 **The unchanged scenario still fails in one run of eleven.** All four old failures had a refusal p99 above 1 s, and none of the five new
 ones, although both in group d did. Those five served 49%, 48%, 44%, 43% and 32%, at 0.79, 0.84, 0.60, 0.65 and 0.74 of the core's
 earlier speed. The narrower limit costs the closed loop about 5% of its rate. In deploys of three nodes at 14,000 requests/s on a shared
 machine, neither build refused anything; write p99.9 was 259 and 257 ms before, and 251 and 284 ms after.
+
+**The narrower limit is removed again.** With it, [the cold start](cold-start.md) took 10.0 and 10.3 s in 2 of 13 runs on those VMs, and
+3.0-6.8 s in the others. On six cores of the shared machine it took 7.7 and 8.2 s, against 6.8 s at da1965a and 5.1 s with only the
+starved sweep's refusals. So few runs prove no harm, but the limit did not change the scenario's pass rate either. The remaining build
+has not run on the VMs.

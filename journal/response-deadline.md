@@ -49,8 +49,8 @@ of 8-16 nodes, in seconds.
 | The listener refuses after 1,024 connections and requests while its sweep is 250 ms overdue | 8.6-10.9; up to 10.0 with one busy process |
 | **The listener refuses once input has delayed its sweep for 100 ms, after 512 connections and requests** | 8.3-10.9; up to 8.5 with one |
 
-With three busy processes, at most 256 accepts per iteration raised 6.6-7.0 s to 15.9-20.5 s. The kept build and da1965a then ran at the
-same time; each figure is one fleet's slowest answer.
+With three busy processes, at most 256 accepts per iteration raised 6.6-7.0 s to 15.9-20.5 s. da1965a and 5fe14e7, which also had
+[a narrower admission limit](overload.md), then ran at the same time; each figure is one fleet's slowest answer.
 
 | Busy processes | Before | After |
 | --- | --- | --- |

@@ -7,7 +7,7 @@ import java.time.Duration;
  *
  * <p>A fixed limit is either too low for a node that waits for the store, or many seconds of work
  * for one that is out of CPU. So this limit applies only in the second case, and is then the number
- * of requests that completed in half a recent period to two. Old requests do not count against it:
+ * of requests that completed in one to two recent periods. Old requests do not count against it:
  * they wait for a load or a failed owner, and use no CPU.
  */
 public final class LoadShedder {
@@ -18,17 +18,10 @@ public final class LoadShedder {
   private static final int MIN_LIMIT = 512;
 
   /**
-   * At this delay of the event loop the limit is one period, and it varies in inverse proportion.
-   * Completions alone would keep it low after a slow period, because the limit in turn bounds the
-   * completions.
+   * Below this delay of the event loop, the limit grows in inverse proportion. Completions alone
+   * would keep it low after a slow period, because the limit in turn bounds the completions.
    */
-  private static final long TARGET_DELAY_NANOS = Duration.ofMillis(40).toNanos();
-
-  /**
-   * Each admitted request occupies a connection. Clients replace those with new ones, which cost
-   * the event loop more than a refusal does.
-   */
-  private static final double MIN_ADMITTED_PERIODS = 0.5;
+  private static final long TARGET_DELAY_NANOS = Duration.ofMillis(80).toNanos();
 
   /**
    * Also applies until late probes prove to be overload. That takes three iterations of the event
@@ -86,7 +79,7 @@ public final class LoadShedder {
 
   private double computeAdmittedPeriods() {
     double delayNanos = Math.max(1, eventLoop.getProbeDelayNanos());
-    return Math.clamp(TARGET_DELAY_NANOS / delayNanos, MIN_ADMITTED_PERIODS, MAX_ADMITTED_PERIODS);
+    return Math.clamp(TARGET_DELAY_NANOS / delayNanos, 1, MAX_ADMITTED_PERIODS);
   }
 
   /** Returns false if a request from {@code arrivalNanos} is too old to be counted. */

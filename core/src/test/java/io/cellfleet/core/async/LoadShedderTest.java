@@ -46,25 +46,19 @@ class LoadShedderTest {
 
   @Test
   void narrowsLimitOfOverloadedNodeAsDelayGrows() {
-    LoadShedder shedder = createShedder(2);
-    long arrivalNanos = scope.readNanos();
-    startRequests(shedder, 511);
+    LoadShedder shedder = startRequests(2);
     assertThat(shedder.isOverloaded()).isTrue();
     assertThat(shedder.isOverLimit()).isFalse();
 
-    stalledNanos = Duration.ofMillis(200).toNanos();
-    for (int inProgressCount = 511; inProgressCount >= 256; inProgressCount--) {
-      assertThat(shedder.isOverLimit()).isTrue();
-      shedder.finishRequest(arrivalNanos);
-    }
-    assertThat(shedder.isOverLimit()).isFalse();
+    stalledNanos = Duration.ofMillis(100).toNanos();
+    assertThat(shedder.isOverLimit()).isTrue();
   }
 
   @Test
   void addsExtraPeriodsToLimit() {
     extraPeriods = 2;
     LoadShedder shedder = startRequests(3);
-    startRequests(shedder, 256 + 2 * 512 - 1_000 - 1);
+    startRequests(shedder, 3 * 512 - 1_000 - 1);
     assertThat(shedder.isOverLimit()).isFalse();
 
     startRequests(shedder, 1);
@@ -86,14 +80,8 @@ class LoadShedderTest {
     assertThat(shedder.isOverLimit()).isTrue();
   }
 
+  /** Starts 1,000 requests on a node whose timers take {@code timerFactor} times their delay. */
   private LoadShedder startRequests(int timerFactor) {
-    LoadShedder shedder = createShedder(timerFactor);
-    startRequests(shedder, 1_000);
-    return shedder;
-  }
-
-  /** Creates the shedder of a node whose timers take {@code timerFactor} times their delay. */
-  private LoadShedder createShedder(int timerFactor) {
     NodeEnvironment services = environment.services;
     scope =
         new TaskScope(
@@ -108,6 +96,7 @@ class LoadShedderTest {
             services.invariantViolationHandler());
     var shedder = new LoadShedder(scope, new EventLoopMonitor(scope), extraPeriods);
     environment.loop.runFor(Duration.ofSeconds(1));
+    startRequests(shedder, 1_000);
     return shedder;
   }
 
