@@ -88,7 +88,7 @@ they were written after the code.
 | A lease is damaged | The logs of retired log writers are no longer deleted. |
 | A shared log is sealed | Its writer's lease keeps one small entry for it until the node restarts. |
 | Two nodes on one core get twice their capacity | `OverloadScenarios` [failed in 4 of 38 runs](overload.md), by serving 15-55% with a refusal p99 of 1.2-2.3 s. |
-| Cold nodes with 14,000 connections share one core with six busy processes | Answers take [up to 13 s](response-deadline.md), against 8.5 s with three. |
+| Cold nodes with 14,000 connections share one core with six busy processes | Answers take [up to 13 s](response-deadline.md), against 9.7 s with three. |
 | A client ignores input on its idle connections, like Python's `http.client` | A request to a stopping node can get a connection error if its connection has been idle for over 4 s. It has not run. |
 | A layer's PUT lands over 5 minutes after the layer's deletion | Its bytes stay until the shard next moves. |
 | Clients query many ids that were never written | Each is resident, and counts towards a split of its shard. |

@@ -58,6 +58,8 @@ With three busy processes, at most 256 accepts per iteration raised 6.6-7.0 s to
 | 3 | 8.8, 9.0, 10.0, **11.9** | 8.2, 8.3, 8.4, 8.5 |
 | 6 | **15.9, 20.2** | **10.5, 13.0** |
 
+At 2caa1f2, without that limit, they took 8.6 and 8.8 s with one busy process, and 7.7 and 9.7 s with three.
+
 ## What remains
 
 With six busy processes, merely accepting and refusing the first requests can take longer than the deadline.
