@@ -52,8 +52,10 @@ class OverloadScenarios extends FleetScenario {
     results.recordValue(
         "writes/s during warm-up", List.of(measureThroughput(), measureThroughput()));
     // On one core, the compiler would outlast the warm-up, and the capacity would be understated.
-    pinNodesToOneCore();
+    var speedProbe = new CoreSpeedProbe(pinNodesToOneCore());
+    resources.register(speedProbe::close);
     long sustainableRate = measureThroughput();
+    double ratePerSpeed = sustainableRate / speedProbe.getMeanSpeed();
     results.recordValue("sustainable writes/s", sustainableRate);
 
     outcomes.clear();
@@ -61,12 +63,17 @@ class OverloadScenarios extends FleetScenario {
     refusalLatencyMs.reset();
     var requests = new ArrayList<CompletableFuture<Outcome>>();
     long startUs = history.getTimeUs();
-    while (requests.size() < 2 * sustainableRate * PHASE_SECONDS) {
-      long scheduledUs = startUs + requests.size() * 1_000_000L / (2 * sustainableRate);
+    // The offered rate follows the core's speed, so that it stays at twice the capacity.
+    for (double seconds = 0;
+        seconds < PHASE_SECONDS;
+        seconds += 1 / (2 * ratePerSpeed * speedProbe.getRecentSpeed())) {
+      long scheduledUs = startUs + (long) (seconds * 1e6);
       LockSupport.parkNanos(1_000 * (scheduledUs - history.getTimeUs()));
       requests.add(sendWrite(scheduledUs));
     }
     long endUs = history.getTimeUs();
+    long capacity = requests.size() / (2L * PHASE_SECONDS);
+    results.recordValue("capacity during the overload, writes/s", capacity);
     runConcurrently(
         64, index -> retryRequest(fleet.getNodes(), node -> probes.writeCell(node, index)));
     results.expectAtMost("ms from the end of the overload to service", getElapsedMs(endUs), 3_000);
@@ -76,7 +83,7 @@ class OverloadScenarios extends FleetScenario {
     results.expectAtMost("p99 of refusals, ms", refusalLatencyMs.getValueAtPercentile(99), 1_000);
     results.expectAtMost("slowest answer, ms", latencyMs.getMaxValue(), SERVICE_DEADLINE_MS);
     results.expectAtLeast(
-        "writes/s during the overload", outcomes.count("200") / PHASE_SECONDS, sustainableRate / 2);
+        "writes/s during the overload", outcomes.count("200") / PHASE_SECONDS, capacity / 2);
     List<Boolean> verdicts =
         runConcurrently(
             CELL_COUNT,
@@ -90,16 +97,15 @@ class OverloadScenarios extends FleetScenario {
         "cells with a lost write or an applied refusal", Collections.frequency(verdicts, false), 0);
   }
 
-  private void pinNodesToOneCore() throws Exception {
+  /** Returns the number of the core. */
+  private String pinNodesToOneCore() throws Exception {
     String affinity =
         Host.runCommand("taskset", "-cp", Long.toString(ProcessHandle.current().pid()));
+    String core = affinity.strip().replaceFirst(".*\\D", "");
     for (NodeMonitor node : fleet.getNodes()) {
-      Host.runCommand(
-          "taskset",
-          "-acp",
-          affinity.strip().replaceFirst(".*\\D", ""),
-          inspector.getProcessId(node));
+      Host.runCommand("taskset", "-acp", core, inspector.getProcessId(node));
     }
+    return core;
   }
 
   private long measureThroughput() throws InterruptedException {
