@@ -43,7 +43,12 @@ public final class CellApi implements HttpApi {
   private static final AsciiString CELL_OWNER = AsciiString.cached("Cell-Owner");
   private static final AsciiString CELL_HANDOFF = AsciiString.cached("Cell-Handoff");
 
-  private final ProblemResponse overloadResponse = ConnectionProblems.CPU_OVERLOAD.toResponse();
+  private final ProblemResponse overloadResponse =
+      new Problem(
+              HttpResponseStatus.TOO_MANY_REQUESTS,
+              "overloaded",
+              "This node has too little CPU time for further requests")
+          .toResponse();
 
   private final Node node;
   private final Application application;
@@ -61,11 +66,20 @@ public final class CellApi implements HttpApi {
 
   @Override
   public Route findRoute(HttpRequest request) {
+    return chooseRoute(request, node.isSheddingLoad());
+  }
+
+  @Override
+  public Route findRouteDuringOverload(HttpRequest request) {
+    return chooseRoute(request, /* overloaded= */ true);
+  }
+
+  private Route chooseRoute(HttpRequest request, boolean overloaded) {
     if (!token.isAuthorized(request)) {
       return BearerToken.UNAUTHORIZED;
     }
     // Before the path is parsed, because every refusal takes CPU time from the admitted requests.
-    if (node.isSheddingLoad() && isCellRequest(request)) {
+    if (overloaded && request.uri().startsWith(PATH_PREFIX)) {
       return overloadResponse;
     }
     var target = RequestTarget.parse(request.uri());
@@ -76,10 +90,6 @@ public final class CellApi implements HttpApi {
       return routeGet(request, target, _ -> encodeInBackground(openApiJson));
     }
     return routeCell(request, target);
-  }
-
-  static boolean isCellRequest(HttpRequest request) {
-    return request.uri().startsWith(PATH_PREFIX);
   }
 
   private static Route routeGet(

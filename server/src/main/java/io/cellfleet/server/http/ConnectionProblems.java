@@ -4,7 +4,6 @@ import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.GATEWAY_TIMEOUT;
 import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_TIMEOUT;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
-import static io.netty.handler.codec.http.HttpResponseStatus.TOO_MANY_REQUESTS;
 
 import io.netty.handler.codec.http.HttpObject;
 import java.time.Duration;
@@ -16,12 +15,6 @@ final class ConnectionProblems {
 
   static final Problem INCOMPLETE_BODY =
       new Problem(BAD_REQUEST, "malformed_request", "The body is incomplete");
-
-  static final Problem CPU_OVERLOAD =
-      new Problem(
-          TOO_MANY_REQUESTS,
-          "overloaded",
-          "This node has too little CPU time for further requests");
 
   static final Problem CLOCK_STEP =
       new Problem(

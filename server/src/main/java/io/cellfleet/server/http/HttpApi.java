@@ -6,4 +6,9 @@ import io.netty.handler.codec.http.HttpRequest;
 public interface HttpApi {
   /** Decides from the request line and headers, before the body is read. */
   Route findRoute(HttpRequest request);
+
+  /** Replaces {@link #findRoute} while the listener has more input than it can handle. */
+  default Route findRouteDuringOverload(HttpRequest request) {
+    return findRoute(request);
+  }
 }

@@ -59,7 +59,6 @@ public final class HttpServer {
   final Observer observer;
   final SweepLag sweepLag = new SweepLag(SWEEP_INTERVAL);
 
-  private final ProblemResponse overloadResponse = ConnectionProblems.CPU_OVERLOAD.toResponse();
   private final HttpApi api;
   private final NodeEventLoop loop;
   private final @Nullable ApiCertificate certificate;
@@ -122,8 +121,8 @@ public final class HttpServer {
 
   Route findRoute(HttpRequest request) {
     sweepLag.recordInput(System.nanoTime());
-    return sweepLag.isSweepStarved() && CellApi.isCellRequest(request)
-        ? overloadResponse
+    return sweepLag.isSweepStarved()
+        ? api.findRouteDuringOverload(request)
         : api.findRoute(request);
   }
 
