@@ -298,3 +298,38 @@ followed the `Date` that was 1 h behind. The suspensions and the other two findi
 
 By reading only: after a suspension of both clocks, an older response that follows a newer one matches the stopped wall clock. Cell
 code then gets the earlier time until the next response.
+
+## Round 10
+
+### At 2caa1f2
+
+One run of the unchanged checks, on 14 cores of the shared machine: **346 of 348 passed**. No history violated a rule, in 333,707
+attempts. Reading the changes since d1ce111 found no lost write and no hang.
+
+| Failed check | Diagnosis |
+| --- | --- |
+| A wrong token gets 401 during an overload | **9 of 60 got 429**, because 0384349 refused before the token check. 1e4cb65 fixes the order, and passed the 9 overload checks. That run had idle cores, so its sweep may never have been starved |
+| A hot shard leaves a slow owner | **It never moved**, although its owner was paused for 60 of every 85 ms. The median round trip was only 3.1 ms, against 1.1 ms. The owner counted as slow after 10.3 s, and the documented rule needs that within 10 s. The slowest recorded request took 234 ms |
+
+By reading only: above about 2,000 requests/s, one pause between two inputs while the sweep is overdue counts as starvation. The rest
+of that pass over the sockets gets 429.
+
+### The replaced overload scenario
+
+The audit recomputed the raw data of [the overload runs](overload.md), and judged a2042ee.
+
+- **The former scenario was wrong on those VMs.** Within a VM, the capacity was proportional to the core's speed (exponent 1.04,
+  correlation 0.85). Over all variants, 22 of 86 runs failed when the core slowed by over 10%, and 10 of 192 at a steady speed.
+- **The replacement is as strict at twice the capacity.** Its limits are the same, and so is its load at a constant speed. In 76 runs,
+  its load averaged 0.99 of the former one. A separate probe put it at 1.5-2.5 times the measured capacity, with a median of 2.0.
+- **It can fail**, as the table shows for one run each on the shared machine.
+- **It does not explain every failure.** With the current admission limit, on builds before 0384349, it passed 73 of 76 runs, half of
+  them with an earlier probe. Two failures had a refusal p99 of 1.4 and 1.8 s. On the VM of constant speed, the nodes served 54% and 49%.
+- Both scenarios often understate the capacity, and then offer less than twice. The overloaded nodes served more than that capacity in
+  22 of 76 runs of the replacement, and in 144 of 395 of the former one.
+
+| Build | Failed checks | Share of the capacity served | Refusal p99, ms |
+| --- | --- | --- | --- |
+| 2caa1f2 | 0 | 66% | 431 |
+| Without the admission limits for a shortage of CPU | 4 | 40% | 2,463 |
+| With 100 µs more per refusal | 3 | 21% | 1,671 |
