@@ -87,7 +87,9 @@ they were written after the code.
 | A shared log's segment is damaged while the writer and its clients have all crashed | All cells of those clients fail with an error that names the object. No command accepts the loss. |
 | A lease is damaged | The logs of retired log writers are no longer deleted. |
 | A shared log is sealed | Its writer's lease keeps one small entry for it until the node restarts. |
-| Two nodes on one core get twice their capacity | `OverloadScenarios` [failed in 4 of 38 runs](overload.md), by serving 15-55% with a refusal p99 of 1.2-2.3 s. |
+| Two nodes on one core get twice their capacity | `OverloadScenarios` [failed in 3 of 122 runs](overload.md), by serving 49% or with a refusal p99 of 1.4-1.8 s. |
+| A whole fleet starts cold under load on one slow machine | Service returns after [up to 22 s](cold-start.md), and the scenario permits 10. |
+| A hot shard's owner counts as slow only after 10 s of its traffic | The shard [stays there](final-audit.md). |
 | Cold nodes with 14,000 connections share one core with six busy processes | Answers take [up to 13 s](response-deadline.md), against 9.7 s with three. |
 | A client ignores input on its idle connections, like Python's `http.client` | A request to a stopping node can get a connection error if its connection has been idle for over 4 s. It has not run. |
 | A layer's PUT lands over 5 minutes after the layer's deletion | Its bytes stay until the shard next moves. |

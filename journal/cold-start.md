@@ -51,3 +51,21 @@ fifth. That was the bug of [the 600-node run](real-machines.md), on one machine.
 
 One later run of each variant, on other VMs, took 6.0 and 9.5 s, so the margin is still thin on some.
 What remains on a slow VM is the backlog: about 20,000 retries reach nodes whose compilers take half of the CPU time.
+
+## Thirty machines
+
+Six VMs had hidden a tail. On 30 VMs of 8 cores, the scenario **exceeds its 10 s in about one run of six**, mostly on the same few
+machines and with at most 7% steal. No run lost a write. In the three logs that I read, the nodes had joined, and then refused
+77,000-360,000 attempts while their shared logs timed out. Rows with the same letter alternated.
+
+| Build | Variants | Failed | Median; slowest, s |
+| --- | --- | --- | --- |
+| a: 2caa1f2 | Both | 9 of 59 | |
+| a: With [the narrower admission limit](overload.md) | Both | 2 of 58 | |
+| b: 1e4cb65 | Clients ignore `/readyz` | 6 of 30 | 7.2; 17.9 |
+| b: Without [the refusals of a starved sweep](response-deadline.md) | The same | 6 of 30 | 6.4; 18.4 |
+| c: 1e4cb65 | The same | 5 of 30 | 6.2; 22.5 |
+| c: With the narrower admission limit | The same | 5 of 30 | 5.9; 15.1 |
+
+After group a, I expected the narrower limit to be the fix. Group c did not confirm that, so it stays removed. The generator ignores
+`Retry-After`, so a longer one would not help. Not tried: leaving the cell port closed until the restore has ended.

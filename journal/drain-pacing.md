@@ -33,3 +33,19 @@ would chase them, and a constant weight makes termination provable.
 
 Drains of 7,000 cells under load took 3.6 s at the median and 7.3 s at most on 2-core VMs, whose target was out of CPU, and 1.5 s
 and 2.5 s on 4-core VMs.
+
+## The longest drain
+
+The median drain of a 60-node deploy took 1.3 s, but the longest 3.6-6.1 s in four runs. Nearly all shards go to the node that has just
+started, three at a time, so I suspected slow targets; I did not profile one. After 1.5 s, the drainer now passes over such a
+target if another with room and the same version is free.
+
+| Setup | Longest drain before, s | After | Moves per cell before; after |
+| --- | --- | --- | --- |
+| `tenth` with cells of three times the size, 8 cores of a shared machine, three alternating runs | 2.0-2.4 | 1.5-1.7 | 1.16-1.20; 1.16-1.18 |
+| `rumbold`, on different VMs and with other changes | 3.6-6.1 | 2.4-3.3 | 1.02-1.06; 1.04-1.06 |
+
+Write p99.9 was 150-175 ms before and 134-207 ms after in the first setup, and 148-192 and 194-204 ms in the second. The store
+counted 262-588 late responses in those three deploys, against 32 in the one before, and one fleet had a p99.9 of 240 ms before its
+deploy. In 25 of the 33 seconds above 230 ms, the slowest write's owner was older than 10 s. So I attribute the rise to the machines,
+without a control run.
