@@ -333,3 +333,22 @@ The audit recomputed the raw data of [the overload runs](overload.md), and judge
 | 2caa1f2 | 0 | 66% | 431 |
 | Without the admission limits for a shortage of CPU | 4 | 40% | 2,463 |
 | With 100 µs more per refusal | 3 | 21% | 1,671 |
+
+## Round 11
+
+### At 1e4cb65
+
+One run of the unchanged checks, on 14 cores of the shared machine: **347 of 348 passed**. No history violated a rule, in 339,855
+attempts. Reading that commit found no fault. All 60 requests with a wrong token got 401 during the overload, but the run does not
+record whether the sweep was starved, and the commit adds no test.
+
+| Failed check | Diagnosis |
+| --- | --- |
+| A hot shard leaves a slow owner | **It never moved, as in round 10.** The owner counted as slow only after 18-19 s, with a median round trip of 3.1 ms against 1.0 ms, and the documented rule needs that within 10 s. No lease was lost, and the slowest recorded request took 235 ms |
+
+**The detection of short pauses is unreliable**, which affects none of promises 1 to 5. By reading, a heartbeat that becomes due during
+a pause starts after it, so its round trip omits the pause. The median of an owner that is paused for 60 of every 85 ms then stays near
+the required 2 ms above that of its peers. Adding the heartbeat timer's lag to each sample might correct that, and was not tried.
+
+The shard moved in all six runs before round 10, and in the last four of them the owner counted as slow after 3-6 s. Placement and the
+detector have not changed since the last of those. The builds were not compared, so an indirect effect of other changes is not excluded.
