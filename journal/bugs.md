@@ -89,7 +89,7 @@ they were written after the code.
 | A shared log is sealed | Its writer's lease keeps one small entry for it until the node restarts. |
 | Two nodes on one core get twice their capacity | `OverloadScenarios` [failed in 3 of 122 runs](overload.md), by serving 49% or with a refusal p99 of 1.4-1.8 s. |
 | A whole fleet starts cold under load on one slow machine | Service returns after [up to 22 s](cold-start.md), and the scenario permits 10. |
-| A hot shard's owner counts as slow only after 10 s of its traffic | The shard [stays there](final-audit.md). |
+| A hot shard's owner counts as slow only after 10 s of its traffic | The shard [stays there](final-audit.md). That happened in the last two audit rounds, with frequent short pauses; a regression is not excluded. |
 | Cold nodes with 14,000 connections share one core with six busy processes | Answers take [up to 13 s](response-deadline.md), against 9.7 s with three. |
 | A client ignores input on its idle connections, like Python's `http.client` | A request to a stopping node can get a connection error if its connection has been idle for over 4 s. It has not run. |
 | A layer's PUT lands over 5 minutes after the layer's deletion | Its bytes stay until the shard next moves. |
