@@ -222,7 +222,7 @@ machine, neither build refused anything; write p99.9 was 259 and 257 ms before, 
 **The narrower limit is removed again.** With it, [the cold start](cold-start.md) took 10.0 and 10.3 s in 2 of 13 runs on those VMs, and
 3.0-6.8 s in the others. On six cores of the shared machine it took 7.7 and 8.2 s, against 6.3 and 6.8 s at da1965a, and 5.1 and 7.0 s with only the
 starved sweep's refusals. So few runs prove no harm, but the limit did not change the scenario's pass rate either. The remaining build
-passed the scenario twice on that machine, and has not run on the VMs.
+passed the scenario twice on that machine.
 
 The scaled scenario has replaced the old one, after [an independent check](final-audit.md). With the wider limit and the starved sweep's
 refusals it passed 46 of 46 runs on 30 VMs. That proves no fix: earlier builds with this limit passed 73 of 76, and on the VM of constant

@@ -32,10 +32,7 @@ public final class Drainer {
    */
   private static final Duration PREFERRED_TARGET_TIMEOUT = Duration.ofMillis(800);
 
-  /**
-   * From then on, shards do not queue for a cold target if another one is as good but for its
-   * share.
-   */
+  /** After this drain duration, an unsaturated target takes precedence over a lower share. */
   private static final Duration COLD_TARGET_DEADLINE = Duration.ofMillis(1_500);
 
   private static final int MAX_MOVES = 6;

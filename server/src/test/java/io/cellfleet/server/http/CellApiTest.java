@@ -9,6 +9,9 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.server.testing.FakeNode;
 import io.cellfleet.server.testing.RawHttpClient.Response;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +100,18 @@ final class CellApiTest extends HttpServerFixture {
     assertProblem(fetchResponse(COMMAND, "", longest + "k"), 400, "invalid_idempotency_key");
     assertProblem(fetchResponse(COMMAND, "", longest, longest), 400, "invalid_idempotency_key");
     assertProblem(fetchResponse(COMMAND, "", "Idempotency-Key:"), 400, "invalid_idempotency_key");
+  }
+
+  @Test
+  void checksTokenBeforeRefusingDuringOverload() {
+    var api = new CellApi(node, FakeNode.APPLICATION, loop, new BearerToken("secret"));
+    var request =
+        new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/cells/cart/c1/add");
+    assertThat(api.findRouteDuringOverload(request)).isEqualTo(BearerToken.UNAUTHORIZED);
+
+    request.headers().set("Authorization", "Bearer secret");
+    var refusal = (ProblemResponse) api.findRouteDuringOverload(request);
+    assertThat(refusal.problem.code()).isEqualTo("overloaded");
   }
 
   @Test
