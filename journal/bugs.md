@@ -88,6 +88,7 @@ they were written after the code.
 | A lease is damaged | The logs of retired log writers are no longer deleted. |
 | A shared log is sealed | Its writer's lease keeps one small entry for it until the node restarts. |
 | Two nodes on one core get twice their capacity | `OverloadScenarios` [failed in 3 of 122 runs](overload.md), by serving 49% or with a refusal p99 of 1.4-1.8 s. |
+| A node with over 2,000 requests/s pauses while its timeout sweep is overdue | The rest of that pass over the sockets can get 429. Found by reading, not reproduced. |
 | A whole fleet starts cold under load on one slow machine | Service returns after [up to 22 s](cold-start.md), and the scenario permits 10. |
 | A hot shard's owner counts as slow only after 10 s of its traffic | The shard [stays there](final-audit.md). That happened in the last two audit rounds, with frequent short pauses; a regression is not excluded. |
 | Cold nodes with 14,000 connections share one core with six busy processes | Answers take [up to 13 s](response-deadline.md), against 9.7 s with three. |

@@ -55,7 +55,6 @@ public final class Router {
 
   private final TaskScope scope;
   private final StoreClock clock;
-
   private final RouteTable routes;
   private final Membership membership;
   private final PeerClient peers;
@@ -79,7 +78,6 @@ public final class Router {
       RouteRepair repair,
       LoadShedder shedder,
       BooleanSupplier fleetDrained) {
-
     this.scope = scope;
     this.clock = clock;
     this.routes = routes;

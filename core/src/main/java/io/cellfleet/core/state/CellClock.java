@@ -7,8 +7,9 @@ import io.cellfleet.core.proto.CellRequest;
 import java.time.Duration;
 
 /**
- * The time of cell code and alarms: the store's date, so that all nodes agree on it. It follows a
- * jump forwards only gradually, so a wrong {@code Date} header cannot fire tomorrow's alarms.
+ * Follows the store's date, but a jump forwards only gradually, so a wrong {@code Date} header
+ * cannot fire tomorrow's alarms. Cell code sees the store's date itself, once this clock confirms
+ * it.
  */
 public final class CellClock {
   /** A date that stays ahead for this many seconds is right, as after a suspension of the host. */

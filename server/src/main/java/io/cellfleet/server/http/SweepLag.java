@@ -30,7 +30,7 @@ final class SweepLag {
 
   private long lastInputNanos;
 
-  /** The first input after the sweep became due, so that a pause alone is no starvation. */
+  /** The first input after the sweep became due, so a pause before it is no starvation. */
   private long firstOverdueInputNanos;
 
   SweepLag(Duration interval) {
