@@ -359,6 +359,7 @@ final class Components {
     LogDescriptor ownLog = LogHost.describeOwnLog(incarnation);
     return Lease.newBuilder()
         .setIncarnation(incarnation)
+        .setProtocolRevision(Membership.PROTOCOL_REVISION)
         .setNodeId(config.nodeId())
         .setHost(config.peerHost())
         .setPort(config.peerPort())

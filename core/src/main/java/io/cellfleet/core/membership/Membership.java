@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * age can be merged in. "Live" may be out of date; "recovered" and "retired" are facts.
  */
 public final class Membership {
+  /** The protocol revision of this release. The leases of the first release have 0. */
+  public static final int PROTOCOL_REVISION = 1;
+
   private static final int MAX_ENDED_LEASES = 2_048;
   private static final int FULL_RATE_NODE_COUNT = 100;
   private static final double MAX_INTERVAL_FACTOR = 5;
@@ -88,6 +91,12 @@ public final class Membership {
   public boolean hasOtherAppVersion(String appVersion) {
     return members.values().stream()
         .anyMatch(member -> !member.lease.getAppVersion().equals(appVersion));
+  }
+
+  /** Returns whether a node of the previous release may still be part of the fleet. */
+  public boolean hasOlderRevision() {
+    return members.values().stream()
+        .anyMatch(member -> member.lease.getProtocolRevision() < PROTOCOL_REVISION);
   }
 
   public Optional<Lease> findEndedLease(String incarnation) {
