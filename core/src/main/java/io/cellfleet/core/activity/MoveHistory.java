@@ -1,9 +1,9 @@
 package io.cellfleet.core.activity;
 
 import io.cellfleet.core.async.Counters;
-import io.cellfleet.core.bucket.StoreClock;
 import io.cellfleet.core.ownership.ShardId;
 import io.cellfleet.core.proto.ShardMove;
+import io.cellfleet.core.time.StoreClock;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

@@ -12,6 +12,7 @@ import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.core.time.StoreClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,8 @@
 package io.cellfleet.core.bucket;
 
 import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.time.DualClockTimer;
+import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -16,7 +16,7 @@ import io.cellfleet.core.proto.ForwardResponse;
 import io.cellfleet.core.proto.Route;
 import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
-import io.cellfleet.core.state.ExpiryHorizon;
+import io.cellfleet.core.time.ExpiryHorizon;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

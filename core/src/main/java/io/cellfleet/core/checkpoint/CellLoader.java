@@ -13,7 +13,7 @@ import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.Shard;
 import io.cellfleet.core.ownership.ShardId;
 import io.cellfleet.core.state.CellState;
-import io.cellfleet.core.state.ExpiryHorizon;
+import io.cellfleet.core.time.ExpiryHorizon;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

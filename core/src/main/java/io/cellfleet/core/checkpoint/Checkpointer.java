@@ -19,7 +19,7 @@ import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.SplitState;
-import io.cellfleet.core.state.ExpiryHorizon;
+import io.cellfleet.core.time.ExpiryHorizon;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

@@ -4,8 +4,8 @@ import io.cellfleet.core.ownership.Shard;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.state.CellChanges;
-import io.cellfleet.core.state.ExpiryHorizon;
 import io.cellfleet.core.state.IdempotencyRecords;
+import io.cellfleet.core.time.ExpiryHorizon;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 

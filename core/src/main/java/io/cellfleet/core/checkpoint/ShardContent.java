@@ -11,7 +11,7 @@ import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.state.CellChanges;
-import io.cellfleet.core.state.ExpiryHorizon;
+import io.cellfleet.core.time.ExpiryHorizon;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -6,7 +6,6 @@ import io.cellfleet.core.activity.MoveHistory;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.CasResult;
 import io.cellfleet.core.bucket.Priority;
-import io.cellfleet.core.bucket.StoreClock;
 import io.cellfleet.core.bucket.Versioned;
 import io.cellfleet.core.checkpoint.Checkpointer;
 import io.cellfleet.core.config.Tuning;
@@ -21,6 +20,7 @@ import io.cellfleet.core.proto.HandoffOffer;
 import io.cellfleet.core.proto.Move;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.PeerRequest;
+import io.cellfleet.core.time.StoreClock;
 import java.util.concurrent.CompletableFuture;
 
 /**

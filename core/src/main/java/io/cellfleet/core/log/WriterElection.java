@@ -1,12 +1,12 @@
 package io.cellfleet.core.log;
 
 import com.google.common.collect.Comparators;
-import io.cellfleet.core.bucket.StoreClock;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.membership.StatusExchange;
 import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

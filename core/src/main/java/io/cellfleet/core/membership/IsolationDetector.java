@@ -1,8 +1,8 @@
 package io.cellfleet.core.membership;
 
 import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.bucket.StoreClock;
 import io.cellfleet.core.lease.LeaseKeeper;
+import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.List;
 

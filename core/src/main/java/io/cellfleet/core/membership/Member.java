@@ -1,9 +1,9 @@
 package io.cellfleet.core.membership;
 
-import io.cellfleet.core.bucket.StoreClock;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.NodeStatus;
 import io.cellfleet.core.spi.PeerAddress;
+import io.cellfleet.core.time.StoreClock;
 import java.util.Comparator;
 
 /** A peer whose lease was live when this node last read it. */

@@ -7,7 +7,7 @@ import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.ResidentCell;
 import io.cellfleet.core.ownership.Shard;
 import io.cellfleet.core.state.CellId;
-import io.cellfleet.core.state.ExpiryHorizon;
+import io.cellfleet.core.time.ExpiryHorizon;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

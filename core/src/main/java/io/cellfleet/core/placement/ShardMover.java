@@ -1,7 +1,6 @@
 package io.cellfleet.core.placement;
 
 import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.bucket.StoreClock;
 import io.cellfleet.core.handoff.HandoffSender;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
@@ -9,6 +8,7 @@ import io.cellfleet.core.ownership.Shard;
 import io.cellfleet.core.proto.HandoffOffer;
 import io.cellfleet.core.proto.Move;
 import io.cellfleet.core.routing.RouteTable;
+import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

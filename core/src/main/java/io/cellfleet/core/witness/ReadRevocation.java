@@ -4,12 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.bucket.DualClockTimer;
-import io.cellfleet.core.bucket.StoreClock;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.membership.PeerClient;
 import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.time.DualClockTimer;
+import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

@@ -3,13 +3,13 @@ package io.cellfleet.core.witness;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.bucket.StoreClock;
 import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.membership.PeerClient;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.PeerResponse;
+import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.testing.TestEnvironment;
+import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

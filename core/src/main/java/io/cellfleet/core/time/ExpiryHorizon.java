@@ -1,7 +1,6 @@
-package io.cellfleet.core.state;
+package io.cellfleet.core.time;
 
 import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.bucket.StoreClock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,4 +1,4 @@
-package io.cellfleet.core.bucket;
+package io.cellfleet.core.time;
 
 /**
  * The latest {@code Date} of the store that this node has seen, directly or in a handoff. It is the
@@ -31,7 +31,7 @@ public final class StoreClock {
     return latestHeaderSeconds < dateSeconds - MAX_LAG_SECONDS ? latestHeaderSeconds : dateSeconds;
   }
 
-  void observeHeader(long headerDateSeconds) {
+  public void observeHeader(long headerDateSeconds) {
     if (headerDateSeconds == 0) {
       return;
     }

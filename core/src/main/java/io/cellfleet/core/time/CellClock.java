@@ -1,8 +1,7 @@
-package io.cellfleet.core.state;
+package io.cellfleet.core.time;
 
 import com.google.common.collect.Comparators;
 import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.bucket.StoreClock;
 import io.cellfleet.core.proto.CellRequest;
 import java.time.Duration;
 

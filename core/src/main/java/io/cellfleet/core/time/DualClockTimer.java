@@ -1,4 +1,4 @@
-package io.cellfleet.core.bucket;
+package io.cellfleet.core.time;
 
 import io.cellfleet.core.async.TaskScope;
 import java.time.Duration;

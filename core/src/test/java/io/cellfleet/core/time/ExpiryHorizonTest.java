@@ -1,4 +1,4 @@
-package io.cellfleet.core.state;
+package io.cellfleet.core.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

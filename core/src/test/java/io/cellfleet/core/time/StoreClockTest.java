@@ -1,9 +1,7 @@
-package io.cellfleet.core.bucket;
+package io.cellfleet.core.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellfleet.core.state.CellClock;
-import io.cellfleet.core.state.ExpiryHorizon;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
