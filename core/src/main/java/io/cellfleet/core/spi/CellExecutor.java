@@ -22,10 +22,11 @@ public interface CellExecutor {
     return execute(commands.getFirst(), state).thenApply(List::of);
   }
 
-
-/**
- * Returns whether no cell can run, because code that ignores its cancellation occupies every worker
- * that the application may use. It becomes false again if that code ends.
- */
-default boolean isExhausted() { return false; }
+  /**
+   * Returns whether no cell can run, because code that ignores its cancellation occupies every
+   * worker that the application may use. It becomes false again if that code ends.
+   */
+  default boolean isExhausted() {
+    return false;
+  }
 }

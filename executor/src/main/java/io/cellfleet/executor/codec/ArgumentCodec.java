@@ -1,11 +1,11 @@
 package io.cellfleet.executor.codec;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import io.cellfleet.api.InvalidArgumentException;
-import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +21,8 @@ import tools.jackson.core.JsonParser;
  * <p>Invalid input causes an {@link InvalidArgumentException} that names the member and the cause.
  */
 public final class ArgumentCodec {
+  private static final ByteString BYTE_ORDER_MARK = ByteString.fromHex("efbbbf");
+
   private final RecordCodec codec;
   private final boolean queryString;
 
@@ -60,13 +62,21 @@ public final class ArgumentCodec {
   private Object decodeFromSource(ByteString argument, TypeCodec.Source source) {
     try {
       return queryString
-          ? codec.readParameters(parseQueryString(argument.toStringUtf8()))
-          : Json.readDocument(argument, parser -> readBody(parser, source));
+          ? codec.readParameters(parseQueryString(argument.toString(ISO_8859_1)))
+          : Json.readDocument(checkEncoding(argument), parser -> readBody(parser, source));
     } catch (DecodingException e) {
       throw new InvalidArgumentException(String.valueOf(e.getMessage()));
     } catch (JacksonException e) {
       throw new InvalidArgumentException("The body is not valid JSON: " + e.getOriginalMessage());
     }
+  }
+
+  /** Returns {@code body} without a byte order mark. The parser alone accepts overlong UTF-8. */
+  private static ByteString checkEncoding(ByteString body) {
+    if (!body.isValidUtf8()) {
+      throw new DecodingException("The body is not valid UTF-8");
+    }
+    return body.startsWith(BYTE_ORDER_MARK) ? body.substring(BYTE_ORDER_MARK.size()) : body;
   }
 
   private Object readBody(JsonParser parser, TypeCodec.Source source) {
@@ -85,10 +95,10 @@ public final class ArgumentCodec {
     for (String parameter : Splitter.on('&').omitEmptyStrings().split(query)) {
       String[] parts = parameter.split("=", 2);
       try {
-        String value = parts.length == 2 ? URLDecoder.decode(parts[1], UTF_8) : "";
-        parameters.add(Map.entry(URLDecoder.decode(parts[0], UTF_8), value));
+        String value = parts.length == 2 ? PercentEncoding.decodeParameter(parts[1]) : "";
+        parameters.add(Map.entry(PercentEncoding.decodeParameter(parts[0]), value));
       } catch (IllegalArgumentException _) {
-        throw DecodingException.forText("valid percent-encoding", parameter);
+        throw DecodingException.forText("valid percent-encoding of UTF-8", parameter);
       }
     }
     return parameters;

@@ -11,6 +11,7 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 
 /** Reads and writes JSON documents of bounded size. */
@@ -20,6 +21,7 @@ public final class Json {
 
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
+          .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
           .streamReadConstraints(
               StreamReadConstraints.builder().maxStringLength(MAX_DOCUMENT_BYTES).build())
           .build();
@@ -114,10 +116,5 @@ public final class Json {
   /** Throws if a parser would refuse the member {@code name} for its length or encoding. */
   static void checkMemberName(String name) {
     FACTORY.streamReadConstraints().validateNameLength(Utf8.encodedLength(name));
-  }
-
-  /** Throws if a parser would refuse the number {@code text} for its length. */
-  static void checkNumberLength(String text) {
-    FACTORY.streamReadConstraints().validateFPLength(text.length());
   }
 }

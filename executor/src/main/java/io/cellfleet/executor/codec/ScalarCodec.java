@@ -2,7 +2,6 @@ package io.cellfleet.executor.codec;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.base.Utf8;
 import com.google.common.primitives.Primitives;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
@@ -37,11 +36,10 @@ record ScalarCodec(
   enum Syntax {
     STRING,
     NUMBER,
+    /** A number that a client may quote, so that its own JSON library does not round it. */
+    NUMBER_OR_STRING,
     BOOLEAN
   }
-
-  /** Arithmetic on a short literal such as {@code 1e999999999} would otherwise take minutes. */
-  private static final int MAX_DECIMAL_SCALE = 1000;
 
   /** Samples are few, so that sample requests meet the keys that earlier ones wrote. */
   private static final Map<Class<?>, ScalarCodec> CODECS =
@@ -51,7 +49,7 @@ record ScalarCodec(
                   Syntax.STRING,
                   "a Unicode string",
                   Map.of("type", "string"),
-                  ScalarCodec::checkUnicode,
+                  ScalarParsers::parseString,
                   "",
                   List.of("a", "sample-1", "sample-2", "échantillon", "sample text ".repeat(20))),
           Boolean.class,
@@ -81,33 +79,34 @@ record ScalarCodec(
           Double.class,
               new ScalarCodec(
                   Syntax.NUMBER,
-                  "a finite number",
+                  "a finite number in the range of a double",
                   Map.of("type", "number", "format", "double"),
-                  ScalarCodec::parseDouble,
+                  ScalarParsers::parseDouble,
                   0.0,
                   List.of(0.5, 2.0)),
           BigDecimal.class,
               new ScalarCodec(
-                  Syntax.NUMBER,
-                  "a decimal with an exponent within ±" + MAX_DECIMAL_SCALE,
+                  Syntax.NUMBER_OR_STRING,
+                  "a decimal with an exponent within ±%d and a length of at most %d"
+                      .formatted(ScalarParsers.MAX_DECIMAL_SCALE, ScalarParsers.MAX_DECIMAL_LENGTH),
                   Map.of("type", "number"),
-                  ScalarCodec::parseDecimal,
+                  ScalarParsers::parseDecimal,
                   BigDecimal.ZERO,
                   List.of(new BigDecimal("9.95"))),
           UUID.class,
               new ScalarCodec(
                   Syntax.STRING,
-                  "a UUID",
+                  "a UUID of 8-4-4-4-12 hexadecimal digits",
                   Map.of("type", "string", "format", "uuid"),
-                  UUID::fromString,
+                  ScalarParsers::parseUuid,
                   null,
                   List.of(new UUID(1, 1), new UUID(2, 2))),
           Instant.class,
               new ScalarCodec(
                   Syntax.STRING,
-                  "an ISO 8601 instant",
+                  "an ISO 8601 instant such as 2027-03-04T09:30:00Z",
                   Map.of("type", "string", "format", "date-time"),
-                  Instant::parse,
+                  ScalarParsers::parseInstant,
                   null,
                   List.of(Instant.EPOCH)),
           LocalDate.class,
@@ -161,6 +160,8 @@ record ScalarCodec(
         switch (syntax) {
           case STRING -> token == JsonToken.VALUE_STRING;
           case NUMBER -> token.isNumeric();
+          case NUMBER_OR_STRING ->
+              token.isNumeric() || (token == JsonToken.VALUE_STRING && source == Source.REQUEST);
           case BOOLEAN -> token.isBoolean();
         };
     if (!matches) {
@@ -185,7 +186,6 @@ record ScalarCodec(
     if (syntax == Syntax.STRING) {
       generator.writeString(text);
     } else {
-      Json.checkNumberLength(text);
       generator.writeNumber(text);
     }
   }
@@ -213,24 +213,6 @@ record ScalarCodec(
 
   private static String formatText(Object value) {
     return value instanceof Enum<?> constant ? constant.name() : value.toString();
-  }
-
-  /** Refuses an unpaired surrogate, which has no UTF-8 form. */
-  private static String checkUnicode(String text) {
-    var _ = Utf8.encodedLength(text);
-    return text;
-  }
-
-  private static double parseDouble(String text) {
-    double value = Double.parseDouble(text);
-    checkArgument(Double.isFinite(value));
-    return value;
-  }
-
-  private static BigDecimal parseDecimal(String text) {
-    BigDecimal value = new BigDecimal(text);
-    checkArgument(value.scale() >= -MAX_DECIMAL_SCALE && value.scale() <= MAX_DECIMAL_SCALE);
-    return value;
   }
 
   private static Function<String, Object> createLookup(Map<String, Object> values) {

@@ -14,6 +14,7 @@ import io.cellfleet.executor.Application;
 import io.cellfleet.executor.CellMethod;
 import io.cellfleet.executor.MethodKind;
 import io.cellfleet.executor.Names;
+import io.cellfleet.executor.codec.PercentEncoding;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
@@ -42,6 +43,17 @@ public final class CellApi implements HttpApi {
   private static final AsciiString CELL_GENERATION = AsciiString.cached("Cell-Generation");
   private static final AsciiString CELL_OWNER = AsciiString.cached("Cell-Owner");
   private static final AsciiString CELL_HANDOFF = AsciiString.cached("Cell-Handoff");
+
+  private static final Problem COMMAND_WITH_QUERY_STRING =
+      new Problem(
+          HttpResponseStatus.BAD_REQUEST,
+          "invalid_argument",
+          "Expected a command's argument in the JSON body, got a query string");
+  private static final Problem QUERY_WITH_BODY =
+      new Problem(
+          HttpResponseStatus.BAD_REQUEST,
+          "invalid_argument",
+          "Expected a query's argument in the query string, got a body");
 
   private final ProblemResponse overloadResponse =
       new Problem(
@@ -127,9 +139,9 @@ public final class CellApi implements HttpApi {
     CellRequest.Builder cellRequest = CellRequest.newBuilder();
     try {
       cellRequest
-          .setType(RequestTarget.decodeSegment(segments.get(0)))
-          .setId(RequestTarget.decodeSegment(segments.get(1)))
-          .setMethod(RequestTarget.decodeSegment(segments.get(2)));
+          .setType(PercentEncoding.decodeSegment(segments.get(0)))
+          .setId(PercentEncoding.decodeSegment(segments.get(1)))
+          .setMethod(PercentEncoding.decodeSegment(segments.get(2)));
     } catch (IllegalArgumentException e) {
       return new Problem(
           HttpResponseStatus.BAD_REQUEST,
@@ -157,9 +169,14 @@ public final class CellApi implements HttpApi {
     if (!request.method().equals(allowed)) {
       return Problem.forWrongMethod(type + "." + method, request.method(), allowed);
     }
-    return isCommand
-        ? routeCommand(request, cellRequest)
-        : (Route.Endpoint) _ -> callCell(cellRequest, ByteString.copyFrom(query, ISO_8859_1));
+    if (isCommand) {
+      return query.isEmpty() ? routeCommand(request, cellRequest) : COMMAND_WITH_QUERY_STRING;
+    }
+    return (Route.Endpoint)
+        body ->
+            body.isEmpty()
+                ? callCell(cellRequest, ByteString.copyFrom(query, ISO_8859_1))
+                : CompletableFuture.completedFuture(QUERY_WITH_BODY.toResponse());
   }
 
   private Problem describeUnknownMethod(String type, String method, boolean retryable) {

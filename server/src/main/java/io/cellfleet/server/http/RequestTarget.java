@@ -1,9 +1,5 @@
 package io.cellfleet.server.http;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import com.google.protobuf.ByteString;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.regex.Pattern;
 
 /**
@@ -23,20 +19,5 @@ record RequestTarget(String path, String query) {
     return new RequestTarget(
         path.endsWith("/") ? path.substring(0, path.length() - 1) : path,
         queryIndex < 0 ? "" : uri.substring(queryIndex + 1));
-  }
-
-  /**
-   * Decodes one path segment, in which a plus sign is literal.
-   *
-   * @throws IllegalArgumentException if an escape or the UTF-8 is malformed. Replacement characters
-   *     would map different ids to one cell.
-   */
-  static String decodeSegment(String segment) {
-    String unescaped = QueryStringDecoder.decodeComponent(segment.replace("+", "%2B"), ISO_8859_1);
-    ByteString bytes = ByteString.copyFrom(unescaped, ISO_8859_1);
-    if (!bytes.isValidUtf8()) {
-      throw new IllegalArgumentException("'%s' is not UTF-8".formatted(segment));
-    }
-    return bytes.toStringUtf8();
   }
 }

@@ -63,6 +63,10 @@ final class CellApiTest extends HttpServerFixture {
   @CsvSource({
     "GET /v1/cells/cart/%FF/get,400,invalid_path",
     "GET /v1/cells/cart/50%/get,400,invalid_path",
+    "GET /v1/cells/cart/%+1/get,400,invalid_path",
+    "GET /v1/cells/cart/%-0/get,400,invalid_path",
+    "GET /v1/cells/cart/%ED%A0%80/get,400,invalid_path",
+    "POST /v1/cells/cart/c1/add?quantity=2,400,invalid_argument",
     "GET /v1/cells/cart//get,400,invalid_id",
     "GET /v1/cells/cart/a/b/get,404,unknown_route",
     "GET /,404,unknown_route",
@@ -73,6 +77,15 @@ final class CellApiTest extends HttpServerFixture {
   void refusesInvalidRequestWithoutCallingNode(String request, int status, String code)
       throws IOException {
     assertProblem(fetchResponse(request, ""), status, code);
+    assertThat(node.clientRequests).isEmpty();
+  }
+
+  @Test
+  void refusesQueryWithBody() throws IOException {
+    assertProblem(
+        fetchResponse("GET /v1/cells/cart/c1/get?sku=a", "{\"quantity\":2}"),
+        400,
+        "invalid_argument");
     assertThat(node.clientRequests).isEmpty();
   }
 
