@@ -1,6 +1,7 @@
 package io.cellfleet.simulator;
 
 import com.google.common.collect.ImmutableMap;
+import io.cellfleet.core.config.MessageLimits;
 import io.cellfleet.core.config.Tuning;
 import io.cellfleet.simulator.environment.FaultKind;
 import io.cellfleet.simulator.environment.Nanos;
@@ -100,8 +101,9 @@ public record Scenario(
             : Integer.MAX_VALUE,
         random.nextBoolean(0.05)
             ? Tuning.DEFAULT
-            : drawTuning(
-                random, mode == Mode.MESSAGING ? Tuning.DEFAULT.maxCellBytes() : maxCellBytes),
+            : mode == Mode.MESSAGING
+                ? drawTuning(random, Tuning.DEFAULT.maxCellBytes(), drawMessageLimits(random))
+                : drawTuning(random, maxCellBytes, MessageLimits.DEFAULT),
         random.nextBoolean() || random.isForced(Choice.SMALL_MEMORY)
             ? (maxCellBytes + 4_096) * random.nextLogUniform(2, 16)
             : 256 << 20,
@@ -116,7 +118,19 @@ public record Scenario(
         !targeted && random.nextBoolean(0.02));
   }
 
-  private static Tuning drawTuning(SeededRandom random, long maxCellBytes) {
+  /** Scripts multiply their messages, so the limit for handlers must stay out of their reach. */
+  private static MessageLimits drawMessageLimits(SeededRandom random) {
+    return random.drawChoice(Choice.SMALL_MESSAGE_LIMITS, 0.3)
+        ? new MessageLimits(
+            random.nextLogUniform(64, 512),
+            MessageLimits.DEFAULT.handlerOutboxBytes(),
+            random.nextLogUniform(32, 256),
+            random.nextLogUniform(16 << 10, 256 << 10))
+        : MessageLimits.DEFAULT;
+  }
+
+  private static Tuning drawTuning(
+      SeededRandom random, long maxCellBytes, MessageLimits messageLimits) {
     int shardsPerNode = (int) random.nextLogUniform(1, 4);
     int maxShardCells = (int) random.nextLogUniform(2, 64);
     return new Tuning(
@@ -129,7 +143,8 @@ public record Scenario(
         random.nextLogUniform(256, 64 << 10),
         Duration.ofMillis(random.nextLogUniform(200, 30_000)),
         random.nextLogUniform(256, 64 << 10),
-        /* hotShardRequestRate= */ maxShardCells);
+        /* hotShardRequestRate= */ maxShardCells,
+        messageLimits);
   }
 
   private static Set<FaultKind> drawFaultKinds(Mode mode, SeededRandom random) {

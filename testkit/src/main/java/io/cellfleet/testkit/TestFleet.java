@@ -6,6 +6,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.cell.SystemCommands;
+import io.cellfleet.core.config.Tuning;
 import io.cellfleet.core.proto.Acknowledgement;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellRequest;
@@ -14,6 +15,7 @@ import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.state.Alarms;
 import io.cellfleet.core.state.CellId;
+import io.cellfleet.core.state.CellLimits;
 import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.state.Inbox;
 import io.cellfleet.core.state.Outbox;
@@ -39,7 +41,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>Invariant: nothing happens in the background. Messages wait for {@link #deliverMessages} and
  * alarms for {@link #advanceTime}, so a test is deterministic and can examine the states in
- * between. A node's limits on time, memory and cell size do not apply.
+ * between. A node's limits on time and allocation do not apply.
  *
  * <p>Not thread-safe. Cell code runs on the calling thread.
  */
@@ -152,7 +154,13 @@ public final class TestFleet {
             .setMethod(message.getMethod())
             .setArgument(message.getArgument())
             .setIdempotencyKey(Inbox.getMessageKey(sender, message))
-            .setDelivery(Delivery.getDefaultInstance()));
+            .setDelivery(
+                Delivery.newBuilder()
+                    .setSenderOutboxBytes(Outbox.countBytes(getState(sender).data()))));
+    executeRequest(
+        createCommand(message.getType(), message.getId())
+            .setIdempotencyKey(Inbox.getMessageKey(sender, message))
+            .setReleaseReceipt(true));
     executeRequest(
         createCommand(sender.type(), sender.id())
             .setAcknowledgement(
@@ -215,10 +223,14 @@ public final class TestFleet {
             : runner.runTransaction(request, state.data());
     if (result instanceof ExecutionResult.Returned returned) {
       if (!returned.mutations().isEmpty()) {
-        states.put(
-            cell,
+        CellState newState =
             state.applyChange(
-                state.createChange(cell, request, returned, request.getDateSeconds())));
+                state.createChange(cell, request, returned, request.getDateSeconds()));
+        CellLimits.findViolation(Tuning.DEFAULT, request, state.data(), newState.data())
+            .ifPresent(error -> {
+              throw new IllegalStateException(error.getDetail());
+            });
+        states.put(cell, newState);
       }
       return returned.body();
     }

@@ -206,7 +206,8 @@ final class NodeOptions extends OptionGroup {
         defaults.checkpointBytes(),
         defaults.checkpointInterval(),
         defaults.sharedLogBytesPerSecond(),
-        defaults.hotShardRequestRate());
+        defaults.hotShardRequestRate(),
+        defaults.messageLimits());
   }
 
   private Path findExamplesJar() {

@@ -23,6 +23,7 @@ import io.cellfleet.core.proto.StoredReply;
 import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.state.CellId;
+import io.cellfleet.core.state.CellLimits;
 import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.state.IdempotencyRecords;
 import io.cellfleet.core.time.CellClock;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 
 /**
  * Runs commands and queries on owned cells.
@@ -189,26 +191,31 @@ public final class CellRunner {
       CellState state,
       long observedSequence,
       ExecutionResult.Returned result) {
-    CellChange change =
-        state.createChange(
-            invocation.cellId(), invocation.request(), result, horizon.getStampSeconds());
-    CellState newState = state.applyChange(change);
-    long cellBytes = newState.data().getEncodedBytes();
-    if (cellBytes > config.tuning().maxCellBytes()
-        && cellBytes > state.data().getEncodedBytes()
-        && !SystemCommands.isBookkeeping(invocation.request(), result)) {
+    long stampSeconds = horizon.getStampSeconds();
+    Supplier<PendingWrite> buildWrite =
+        () -> {
+          CellChange change =
+              state.createChange(invocation.cellId(), invocation.request(), result, stampSeconds);
+          return new PendingWrite(
+              invocation, result, state.version(), change, state.applyChange(change));
+        };
+    return (result.isLarge() ? scope.compute(buildWrite) : completedFuture(buildWrite.get()))
+        .thenCompose(write -> appendIfWithinLimits(write, state, observedSequence));
+  }
+
+  private CompletableFuture<Void> appendIfWithinLimits(
+      PendingWrite write, CellState state, long observedSequence) {
+    Optional<CellError> violation =
+        CellLimits.findViolation(
+            config.tuning(), write.invocation().request(), state.data(), write.newState().data());
+    if (violation.isPresent()) {
       gate.releaseObservation(
-          invocation,
+          write.invocation(),
           observedSequence,
-          CellErrors.buildResponse(
-              ErrorKind.TOO_LARGE,
-              "cell_too_large",
-              "The command would grow the cell to %d bytes, above the limit of %d"
-                  .formatted(cellBytes, config.tuning().maxCellBytes())));
+          CellResponse.newBuilder().setError(violation.get()).build());
       return completedFuture(null);
     }
-    var write = new PendingWrite(invocation, result, state.version(), change, newState);
-    return prepareRecord(change).thenCompose(record -> appendIfOwned(write, record));
+    return prepareRecord(write.change()).thenCompose(record -> appendIfOwned(write, record));
   }
 
   /** The shard may have been frozen while the cell code ran, so access is checked again. */

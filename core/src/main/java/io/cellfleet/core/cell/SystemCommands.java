@@ -1,7 +1,10 @@
 package io.cellfleet.core.cell;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellRequest;
@@ -13,9 +16,6 @@ import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.state.Inbox;
 import io.cellfleet.core.state.Outbox;
 import io.cellfleet.core.state.Transaction;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,15 +74,6 @@ public final class SystemCommands {
     return completedFuture(toResult(transaction));
   }
 
-  /**
-   * Returns whether no handler wrote anything. A full cell must still be able to reject a message,
-   * and to empty its outbox.
-   */
-  static boolean isBookkeeping(CellRequest request, ExecutionResult result) {
-    return request.hasAcknowledgement()
-        || (request.hasDelivery() && result.mutations().size() == 1);
-  }
-
   /** The alarm may have been rescheduled or replaced since {@code request} was made from it. */
   private static boolean isTriggeredBy(Alarm alarm, CellRequest request) {
     return alarm.getDateSeconds() <= request.getDateSeconds()
@@ -100,12 +91,7 @@ public final class SystemCommands {
         .execute(request, state.data().applyResult(consumption))
         .thenApply(result ->
             switch (result) {
-              case ExecutionResult.Returned returned -> {
-                Map<ByteString, Optional<ByteString>> mutations =
-                    new LinkedHashMap<>(consumption.mutations());
-                mutations.putAll(returned.mutations());
-                yield new ExecutionResult.Returned(ByteString.EMPTY, mutations);
-              }
+              case ExecutionResult.Returned returned -> combineResults(consumption, returned);
               case ExecutionResult.Rejected(ByteString problem) -> {
                 logger
                     .atInfo()
@@ -119,6 +105,15 @@ public final class SystemCommands {
               }
               case ExecutionResult.Failed _ -> result;
             });
+  }
+
+  /** Returns a view, because a copy would occupy the event loop for each of the handler's keys. */
+  private static ExecutionResult combineResults(ExecutionResult older, ExecutionResult newer) {
+    return new ExecutionResult.Returned(
+        ByteString.EMPTY,
+        Maps.asMap(
+            Sets.union(newer.mutations().keySet(), older.mutations().keySet()),
+            key -> requireNonNullElse(newer.mutations().get(key), older.mutations().get(key))));
   }
 
   private static ExecutionResult toResult(Transaction transaction) {

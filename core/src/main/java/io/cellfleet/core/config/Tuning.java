@@ -30,7 +30,8 @@ public record Tuning(
     long checkpointBytes,
     Duration checkpointInterval,
     long sharedLogBytesPerSecond,
-    long hotShardRequestRate) {
+    long hotShardRequestRate,
+    MessageLimits messageLimits) {
   public static final Tuning DEFAULT =
       new Tuning(
           16,
@@ -42,5 +43,6 @@ public record Tuning(
           1 << 20,
           Duration.ofSeconds(30),
           2 << 20,
-          800);
+          800,
+          MessageLimits.DEFAULT);
 }

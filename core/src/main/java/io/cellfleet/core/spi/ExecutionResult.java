@@ -13,6 +13,21 @@ public sealed interface ExecutionResult {
   }
 
   /**
+   * Returns whether encoding and applying {@link #mutations} is too much work for the event loop.
+   */
+  default boolean isLarge() {
+    long remainingBytes = 256 << 10;
+    for (var mutation : mutations().entrySet()) {
+      // Each key can cost the copy of a page.
+      remainingBytes -= (2 << 10) + mutation.getValue().orElse(ByteString.EMPTY).size();
+      if (remainingBytes < 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
    * The method returned.
    *
    * @param mutations the written keys, in any order; an empty value deletes its key

@@ -1,5 +1,6 @@
 package io.cellfleet.core.state;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.Acknowledgement;
 import io.cellfleet.core.proto.OutboxEntry;
@@ -11,6 +12,9 @@ import java.util.List;
  * that fails delays only its own. {@link Inbox} describes their life cycle.
  */
 public final class Outbox {
+  /** Above what one wakeup selects, except on a node of protocol revision 0. */
+  private static final int MAX_ACKNOWLEDGED_KEYS = 2_048;
+
   private Outbox() {}
 
   /** Gives {@code message} the cell's next sequence number and stores it. */
@@ -50,11 +54,12 @@ public final class Outbox {
 
   /**
    * Advances the entries that {@code acknowledgement} names. A repeated or late one changes
-   * nothing.
+   * nothing. A later wakeup repeats the steps of the keys beyond {@link #MAX_ACKNOWLEDGED_KEYS}.
    */
   public static void applyAcknowledgement(
       Transaction transaction, Acknowledgement acknowledgement) {
-    for (ByteString key : acknowledgement.getDeliveredKeysList()) {
+    for (ByteString key :
+        Iterables.limit(acknowledgement.getDeliveredKeysList(), MAX_ACKNOWLEDGED_KEYS)) {
       ByteString value = transaction.readKey(key);
       if (value != null) {
         transaction.writeKey(
@@ -66,7 +71,8 @@ public final class Outbox {
                 .toByteString());
       }
     }
-    acknowledgement.getReleasedKeysList().forEach(transaction::deleteKey);
+    Iterables.limit(acknowledgement.getReleasedKeysList(), MAX_ACKNOWLEDGED_KEYS)
+        .forEach(transaction::deleteKey);
   }
 
   /** Returns all entries, ordered by receiver and then by sequence. */
@@ -76,6 +82,11 @@ public final class Outbox {
         .stream()
         .map(entry -> SystemKeys.parseValue(entry.getValue(), OutboxEntry.parser()))
         .toList();
+  }
+
+  /** Returns the encoded size of all entries. */
+  public static long countBytes(Table data) {
+    return data.countBytes(SystemKeys.OUTBOX_PREFIX, SystemKeys.RECEIPT_PREFIX);
   }
 
   static boolean isEmpty(StateSnapshot state) {

@@ -2,6 +2,7 @@ package io.cellfleet.core.state;
 
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.cellfleet.core.spi.StateSnapshot;
@@ -55,9 +56,12 @@ final class SystemKeys {
         .toList();
   }
 
+  /** The byte fields of the result share the memory of {@code value}, so none is copied. */
   static <T> T parseValue(ByteString value, Parser<T> parser) {
+    CodedInputStream input = value.newCodedInput();
+    input.enableAliasing(true);
     try {
-      return parser.parseFrom(value);
+      return parser.parseFrom(input);
     } catch (InvalidProtocolBufferException failure) {
       throw new IllegalStateException(
           "Cannot parse a system value that passed its checksum", failure);

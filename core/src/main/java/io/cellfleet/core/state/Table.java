@@ -60,6 +60,24 @@ public final class Table implements StateSnapshot {
     return encodedBytes;
   }
 
+  /** Returns the encoded size of the entries in {@code [fromKey, toKey)}, in logarithmic time. */
+  long countBytes(ByteString fromKey, ByteString toKey) {
+    return countBytesBelow(SortedRun.encodeBound(toKey))
+        - countBytesBelow(SortedRun.encodeBound(fromKey));
+  }
+
+  private long countBytesBelow(byte[] bound) {
+    if (children.length == 0) {
+      return seek(bound).getOffset();
+    }
+    int boundIndex = findChildIndex(new SortedRun.Cursor(bound));
+    long byteCount = children[boundIndex].countBytesBelow(bound);
+    for (int index = 0; index < boundIndex; index++) {
+      byteCount += children[index].encodedBytes;
+    }
+    return byteCount;
+  }
+
   long getHeapBytes() {
     return encodedBytes + (long) nodeCount * NODE_OVERHEAD_BYTES;
   }
@@ -153,6 +171,15 @@ public final class Table implements StateSnapshot {
 
   /** Returns the zero or more nodes of this node's height that replace it. */
   private List<Table> applyMutations(SortedRun.Cursor mutations) {
+    if (children.length == 0 && page.length > MAX_PAGE_BYTES) {
+      // This page is one large entry, which a write to an adjacent key must not copy.
+      List<Table> leaves = new ArrayList<>(EMPTY.applyMutations(mutations.advanceTo(page)));
+      if (!mutations.hasEntry() || mutations.compareKey(page, 0) != 0) {
+        leaves.add(this);
+      }
+      leaves.addAll(EMPTY.applyMutations(mutations));
+      return leaves;
+    }
     if (children.length == 0) {
       return splitIntoLeaves(
           page.length == 0 && !mutations.containsDeletion()

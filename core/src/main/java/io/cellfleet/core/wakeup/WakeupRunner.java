@@ -151,13 +151,14 @@ public final class WakeupRunner {
   private CompletableFuture<List<CellResponse>> advanceOutbox(
       CellId cell, CellState state, WakeupRound round, CommandSender sender) {
     List<QueueStep> steps = new ArrayList<>();
+    long outboxBytes = Outbox.countBytes(state.data());
     for (List<OutboxEntry> queue : round.selectQueues(state)) {
       Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder();
       steps.add(
           new QueueStep(
               Outbox.getReceiverHash(queue.getFirst()),
               acknowledgement,
-              advanceQueue(cell, queue, sender, acknowledgement)));
+              advanceQueue(cell, outboxBytes, queue, sender, acknowledgement)));
     }
     if (steps.isEmpty()) {
       return completedFuture(List.of());
@@ -211,6 +212,7 @@ public final class WakeupRunner {
    */
   private CompletableFuture<List<CellResponse>> advanceQueue(
       CellId cell,
+      long outboxBytes,
       List<OutboxEntry> queue,
       CommandSender sender,
       Acknowledgement.Builder acknowledgement) {
@@ -229,7 +231,10 @@ public final class WakeupRunner {
         command
             .setMethod(entry.getMethod())
             .setArgument(entry.getArgument())
-            .setDelivery(Delivery.newBuilder().setPreviousKey(previousKey));
+            .setDelivery(
+                Delivery.newBuilder()
+                    .setPreviousKey(previousKey)
+                    .setSenderOutboxBytes(outboxBytes));
         steps.add(
             runOnSuccess(
                 sender.sendCommand(command),

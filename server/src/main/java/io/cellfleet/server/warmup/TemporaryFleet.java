@@ -53,7 +53,8 @@ final class TemporaryFleet implements AutoCloseable {
           /* checkpointBytes= */ 64 << 10,
           /* checkpointInterval= */ Duration.ofMillis(200),
           Tuning.DEFAULT.sharedLogBytesPerSecond(),
-          Tuning.DEFAULT.hotShardRequestRate());
+          Tuning.DEFAULT.hotShardRequestRate(),
+          Tuning.DEFAULT.messageLimits());
 
   private final Deque<NodeServer> servers = new ArrayDeque<>();
   private final Application application;

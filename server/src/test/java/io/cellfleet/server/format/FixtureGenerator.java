@@ -41,7 +41,8 @@ final class FixtureGenerator {
           /* checkpointBytes= */ 32 << 10,
           /* checkpointInterval= */ Duration.ofHours(1),
           Tuning.DEFAULT.sharedLogBytesPerSecond(),
-          Tuning.DEFAULT.hotShardRequestRate());
+          Tuning.DEFAULT.hotShardRequestRate(),
+          Tuning.DEFAULT.messageLimits());
 
   /** Long enough for balancing, a roll-up and the truncation of the logs. */
   private static final Duration BACKGROUND_WORK_DELAY = Duration.ofSeconds(8);

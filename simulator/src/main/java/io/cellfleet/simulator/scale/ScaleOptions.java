@@ -53,6 +53,7 @@ final class ScaleOptions {
         defaults.checkpointBytes(),
         defaults.checkpointInterval(),
         defaults.sharedLogBytesPerSecond() * requestRate / FULL_REQUEST_RATE,
-        defaults.hotShardRequestRate());
+        defaults.hotShardRequestRate(),
+        defaults.messageLimits());
   }
 }

@@ -1,0 +1,15 @@
+package io.cellfleet.core.config;
+
+/**
+ * The budgets of alarms and messages.
+ *
+ * @param outboxBytes the size up to which any command may fill a cell's outbox
+ * @param handlerOutboxBytes the size up to which a handler may fill it, so that cycles can drain
+ * @param receiptBytes the limit of a cell's receipts that their senders have not yet released
+ * @param wakeupBytes the limit of a node's unanswered commands for alarms and messages
+ */
+public record MessageLimits(
+    long outboxBytes, long handlerOutboxBytes, long receiptBytes, long wakeupBytes) {
+  public static final MessageLimits DEFAULT =
+      new MessageLimits(16 << 20, 48 << 20, 4 << 20, 32 << 20);
+}
