@@ -10,6 +10,7 @@ import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.DeletionQueue;
 import io.cellfleet.core.cell.AdmissionControl;
+import io.cellfleet.core.cell.BacklogBudget;
 import io.cellfleet.core.cell.CellAccess;
 import io.cellfleet.core.cell.CellRunner;
 import io.cellfleet.core.cell.ResponseGate;
@@ -17,6 +18,7 @@ import io.cellfleet.core.checkpoint.CellLoader;
 import io.cellfleet.core.checkpoint.CheckpointScheduler;
 import io.cellfleet.core.checkpoint.Checkpointer;
 import io.cellfleet.core.checkpoint.LayerSweeper;
+import io.cellfleet.core.checkpoint.TransferBuilder;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.handoff.HandoffReceiver;
 import io.cellfleet.core.handoff.HandoffSender;
@@ -59,6 +61,7 @@ import io.cellfleet.core.recovery.LogRecovery;
 import io.cellfleet.core.recovery.OrphanScanner;
 import io.cellfleet.core.recovery.PeerProber;
 import io.cellfleet.core.recovery.RecoveryFailures;
+import io.cellfleet.core.recovery.RecoveryResultWriter;
 import io.cellfleet.core.recovery.ShardClaimer;
 import io.cellfleet.core.routing.RouteTable;
 import io.cellfleet.core.routing.Router;
@@ -215,6 +218,7 @@ final class Components {
     loader = new CellLoader(scope, layers, shards, horizon, memory, counters);
     checkpointer =
         new Checkpointer(scope, layers, shards, commitLog, deletions, horizon, memory, counters);
+    var transfers = new TransferBuilder(scope, config.tuning(), layers, horizon, memory);
 
     // Failover.
     recovery =
@@ -223,6 +227,8 @@ final class Components {
             bucket,
             leases,
             layers,
+            new RecoveryResultWriter(
+                scope, layers, config.getMaxUncheckpointedBytes(), membership::hasOlderRevision),
             peers,
             logClient,
             new ReadRevocation(scope, clock, membership, peers),
@@ -234,7 +240,15 @@ final class Components {
             scope, clock, bucket, lease, membership, prober, recovery, recoveryFailures);
     claimer =
         new ShardClaimer(
-            scope, ownership, layers, shards, routes, membership, this::isReady, statuses, moves);
+            transfers,
+            ownership,
+            layers,
+            shards,
+            routes,
+            membership,
+            this::isReady,
+            statuses,
+            moves);
     orphans = new OrphanScanner(scope, routes, membership, shards, claimer, detector, prober);
     coldStart = new ColdStart(scope, membership, statuses, routes, loader);
 
@@ -250,10 +264,8 @@ final class Components {
     // A refusal by the owner has already cost a forward, so its limit exceeds any router's.
     admission =
         new AdmissionControl(
-            scope,
             config,
-            shards,
-            commitLog,
+            new BacklogBudget(scope, config, shards, commitLog, rollUps),
             new LoadShedder(scope, eventLoop, /* extraPeriods= */ 2),
             activity);
     runner =
@@ -286,7 +298,7 @@ final class Components {
         new HandoffReceiver(scope, clock, shards, memory, this::isReady, claimer::resolveShard);
     var sender =
         new HandoffSender(
-            scope, config.tuning(), clock, shards, checkpointer, memory, peers, moves);
+            scope, config.tuning(), clock, shards, checkpointer, transfers, memory, peers, moves);
     mover = new ShardMover(scope, clock, membership, routes, sender);
     drainer = new Drainer(scope, bucket, lease, membership, shards, mover, this::isReleasingShards);
     objections = new GateObjections(scope, config, shards, loader, commitLog);

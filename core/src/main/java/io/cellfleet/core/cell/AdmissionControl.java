@@ -2,47 +2,30 @@ package io.cellfleet.core.cell;
 
 import io.cellfleet.core.activity.ActivityMonitor;
 import io.cellfleet.core.async.LoadShedder;
-import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.config.NodeConfig;
-import io.cellfleet.core.log.CommitLog;
-import io.cellfleet.core.ownership.OwnedShards;
-import io.cellfleet.core.ownership.Shard;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
-import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds the work that an owner has accepted, so that overload gets a quick refusal. */
 public final class AdmissionControl {
   private static final int MAX_INVOCATIONS = 20_000;
 
-  private static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
-  private static final Duration BACKLOG_SAMPLE_INTERVAL = Duration.ofMillis(20);
-
-  private final TaskScope scope;
-  private final OwnedShards shards;
-  private final CommitLog commitLog;
+  private final BacklogBudget backlog;
   private final LoadShedder shedder;
   private final ActivityMonitor activity;
-  private final long maxUncheckpointedBytes;
+  private final long maxArgumentBytes;
   private int invocationCount;
   private long argumentBytes;
-  private long uncheckpointedBytes;
-  private long backlogSampleNanos;
 
   public AdmissionControl(
-      TaskScope scope,
-      NodeConfig config,
-      OwnedShards shards,
-      CommitLog commitLog,
-      LoadShedder shedder,
-      ActivityMonitor activity) {
+      NodeConfig config, BacklogBudget backlog, LoadShedder shedder, ActivityMonitor activity) {
     this.activity = activity;
-    this.scope = scope;
-    this.shards = shards;
-    this.commitLog = commitLog;
+    this.backlog = backlog;
     this.shedder = shedder;
-    this.maxUncheckpointedBytes = config.getMaxUncheckpointedBytes();
+    this.maxArgumentBytes = config.getMaxUncheckpointedBytes() / 2;
   }
 
   public int getInvocationCount() {
@@ -78,30 +61,31 @@ public final class AdmissionControl {
     return true;
   }
 
+  /**
+   * Runs {@code append}, which logs or drops the change of {@code invocation}, with {@code
+   * changeBytes} of the backlog reserved. Refuses the invocation if they do not fit.
+   */
+  CompletableFuture<Void> admitChange(
+      Invocation invocation, int changeBytes, Supplier<CompletableFuture<Void>> append) {
+    String exhausted = backlog.findExhaustedResource(changeBytes);
+    if (exhausted != null) {
+      invocation.refuse(CellErrors.buildOverloadResponse(exhausted));
+      return CompletableFuture.completedFuture(null);
+    }
+    return backlog.runWithReservation(changeBytes, append);
+  }
+
   private @Nullable String findExhaustedResource(CellRequest request, boolean queueFull) {
 
     if (invocationCount >= MAX_INVOCATIONS || shedder.isOverLimit()) {
       return "requests in progress";
     } else if (!request.getCommand()) {
       return null;
-    } else if (argumentBytes + request.getArgument().size() > maxUncheckpointedBytes / 2) {
+    } else if (argumentBytes + request.getArgument().size() > maxArgumentBytes) {
       return "request bytes in progress";
     } else if (queueFull) {
       return "queued commands for this cell";
-    } else if (commitLog.getPendingBytes() >= MAX_UNCOMMITTED_BYTES) {
-      return "uncommitted bytes";
     }
-    return sampleUncheckpointedBytes() >= maxUncheckpointedBytes ? "uncheckpointed bytes" : null;
-  }
-
-  private long sampleUncheckpointedBytes() {
-    if (scope.hasElapsed(backlogSampleNanos, BACKLOG_SAMPLE_INTERVAL)) {
-      backlogSampleNanos = scope.readNanos();
-      uncheckpointedBytes =
-          Math.max(
-              shards.sumOverShards(Shard::getUncheckpointedBytes),
-              commitLog.countBytesFrom(shards.getFirstUncheckpointedSequence()));
-    }
-    return uncheckpointedBytes;
+    return backlog.findExhaustedResource(0);
   }
 }

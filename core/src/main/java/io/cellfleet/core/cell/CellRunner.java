@@ -215,7 +215,10 @@ public final class CellRunner {
           CellResponse.newBuilder().setError(violation.get()).build());
       return completedFuture(null);
     }
-    return prepareRecord(write.change()).thenCompose(record -> appendIfOwned(write, record));
+    return admission.admitChange(
+        write.invocation(),
+        write.change().getSerializedSize(),
+        () -> prepareRecord(write.change()).thenCompose(record -> appendIfOwned(write, record)));
   }
 
   /** The shard may have been frozen while the cell code ran, so access is checked again. */

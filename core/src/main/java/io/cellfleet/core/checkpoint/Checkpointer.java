@@ -9,6 +9,7 @@ import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.bucket.DeletionQueue;
 import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.layer.LayerStore;
+import io.cellfleet.core.layer.LogRecords;
 import io.cellfleet.core.log.CommitLog;
 import io.cellfleet.core.memory.MemoryBudget;
 import io.cellfleet.core.ownership.OwnedShards;
@@ -196,7 +197,7 @@ public final class Checkpointer {
     List<LogRecord> records =
         changes.stream()
             .filter(change -> shard.containsHash(change.getHash()))
-            .map(change -> LogRecord.newBuilder().setChange(change).build())
+            .map(LogRecords::wrapChange)
             .toList();
     return records.isEmpty()
         ? completedFuture(List.of())

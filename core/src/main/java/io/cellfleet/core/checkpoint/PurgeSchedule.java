@@ -6,6 +6,7 @@ import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.state.CellChanges;
 import io.cellfleet.core.state.IdempotencyRecords;
 import io.cellfleet.core.time.ExpiryHorizon;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
@@ -29,13 +30,25 @@ final class PurgeSchedule {
    * Returns the shard's record with the purge dates that remain after a checkpoint that starts now.
    */
   static OwnershipRecord updateDates(Shard shard, boolean mergesAllLayers, ExpiryHorizon horizon) {
-    OwnershipRecord record = shard.getRecord().value();
-    NavigableSet<Long> dates = new TreeSet<>(record.getPurgeDatesSecondsList());
+    OwnershipRecord.Builder record = shard.getRecord().value().toBuilder();
     if (mergesAllLayers) {
-      dates.headSet(horizon.getDateSeconds(), true).clear();
+      long horizonDateSeconds = horizon.getDateSeconds();
+      List<Long> laterDates =
+          record.getPurgeDatesSecondsList().stream()
+              .filter(date -> date > horizonDateSeconds)
+              .toList();
+      record.clearPurgeDatesSeconds().addAllPurgeDatesSeconds(laterDates);
     }
+    addDates(record, shard.listUncheckpointedChanges(Long.MAX_VALUE), horizon);
+    return record.build();
+  }
+
+  /** Adds to {@code record} the purge dates of the deletions among {@code changes}. */
+  static void addDates(
+      OwnershipRecord.Builder record, List<CellChange> changes, ExpiryHorizon horizon) {
+    NavigableSet<Long> dates = new TreeSet<>(record.getPurgeDatesSecondsList());
     long stampSeconds = horizon.getStampSeconds();
-    for (CellChange change : shard.listUncheckpointedChanges(Long.MAX_VALUE)) {
+    for (CellChange change : changes) {
       if (CellChanges.deletesCell(change)) {
         // Any of these dates may be far ahead, and must not postpone what the others can erase.
         dates.add(getPeriodEnd(stampSeconds));
@@ -44,7 +57,7 @@ final class PurgeSchedule {
             .forEach(dates::add);
       }
     }
-    return record.toBuilder().clearPurgeDatesSeconds().addAllPurgeDatesSeconds(dates).build();
+    record.clearPurgeDatesSeconds().addAllPurgeDatesSeconds(dates);
   }
 
   private static long getPeriodEnd(long dateSeconds) {

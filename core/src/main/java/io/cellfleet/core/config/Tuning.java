@@ -45,4 +45,17 @@ public record Tuning(
           2 << 20,
           800,
           MessageLimits.DEFAULT);
+
+  /**
+   * Returns the limit of an ownership record's inline changes. It leaves room for the writes that
+   * arrive during a checkpoint or a handoff.
+   */
+  public long getMaxInlineBytes() {
+    return 4 * checkpointBytes;
+  }
+
+  /** Returns how many bytes of a shard's backlog a handoff or a claim merges at a time. */
+  public long getMergeBatchBytes() {
+    return 16 * checkpointBytes;
+  }
 }

@@ -8,19 +8,23 @@ import io.cellfleet.core.bucket.CasResult;
 import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.bucket.Versioned;
 import io.cellfleet.core.checkpoint.Checkpointer;
+import io.cellfleet.core.checkpoint.TransferBuilder;
 import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.layer.LogRecords;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.PeerClient;
 import io.cellfleet.core.memory.MemoryBudget;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.ownership.Shard;
+import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.HandoffCompletion;
 import io.cellfleet.core.proto.HandoffOffer;
 import io.cellfleet.core.proto.Move;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.time.StoreClock;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -34,6 +38,9 @@ import java.util.concurrent.CompletableFuture;
  *       shard.
  *   <li>The target replays those changes on the snapshot, and the waiting requests are redirected.
  * </ol>
+ *
+ * <p>Changes that are too large for the record are merged first, and spilled into a layer if
+ * necessary. The target cannot replay those, so it discards the snapshot and loads cells on demand.
  *
  * <p>Invariant: a frozen shard never serves again, so a delayed write cannot leave it with two
  * owners.
@@ -54,10 +61,11 @@ public final class HandoffSender {
   private final StoreClock clock;
   private final OwnedShards shards;
   private final Checkpointer checkpointer;
+  private final TransferBuilder transfers;
   private final MemoryBudget memory;
   private final PeerClient peers;
   private final MoveHistory moves;
-  private final long maxInlineBytes;
+  private final long checkpointBytes;
 
   public HandoffSender(
       TaskScope scope,
@@ -65,6 +73,7 @@ public final class HandoffSender {
       StoreClock clock,
       OwnedShards shards,
       Checkpointer checkpointer,
+      TransferBuilder transfers,
       MemoryBudget memory,
       PeerClient peers,
       MoveHistory moves) {
@@ -72,10 +81,11 @@ public final class HandoffSender {
     this.clock = clock;
     this.shards = shards;
     this.checkpointer = checkpointer;
+    this.transfers = transfers;
     this.memory = memory;
     this.peers = peers;
     this.moves = moves;
-    this.maxInlineBytes = tuning.checkpointBytes();
+    this.checkpointBytes = tuning.checkpointBytes();
   }
 
   /**
@@ -115,7 +125,7 @@ public final class HandoffSender {
   }
 
   private CompletableFuture<Void> checkpointIfLarge(Shard shard) {
-    return shard.getUncheckpointedBytes() > maxInlineBytes
+    return shard.getUncheckpointedBytes() > checkpointBytes
         ? checkpointer.checkpointWithoutCompaction(shard)
         : completedFuture(null);
   }
@@ -136,18 +146,28 @@ public final class HandoffSender {
                 : cancelHandoff(target, offer));
   }
 
-  /** A completion without a record releases the target's reservation. */
   private CompletableFuture<Outcome> cancelHandoff(Member target, HandoffOffer offer) {
-    scope.spawn(sendCompletion(target, offer, HandoffCompletion.newBuilder()));
+    cancelReservation(target, offer);
     return completedFuture(new Outcome.Refused(0));
+  }
+
+  /** A completion without a record releases the target's reservation. */
+  private void cancelReservation(Member target, HandoffOffer offer) {
+    scope.spawn(sendCompletion(target, offer.getHandoffId(), HandoffCompletion.newBuilder()));
   }
 
   private CompletableFuture<Outcome> commitHandoff(
       Shard shard, Member target, HandoffOffer offer, ShardSnapshot snapshot) {
+    boolean replayable = transfers.fitsInline(shard.listUncheckpointedChanges(Long.MAX_VALUE));
+    // A completion that matches no reservation makes the target start without resident cells.
+    long handoffId = replayable ? offer.getHandoffId() : scope.getRandom().nextLong();
     return freezeAndWriteOwner(shard, target.getIncarnation())
         .thenCompose(result ->
-            sendCompletion(target, offer, buildCompletion(result, snapshot))
+            sendCompletion(target, handoffId, buildCompletion(result, snapshot))
                 .thenApply(_ -> {
+                  if (!replayable) {
+                    cancelReservation(target, offer);
+                  }
                   shards.removeShard(shard, OwnershipStore.toRoute(result.current().value()));
                   moves.recordHandoff(
                       shard.getId(), target.getLease().getNodeId(), offer.getReason());
@@ -170,8 +190,8 @@ public final class HandoffSender {
   }
 
   private CompletableFuture<?> sendCompletion(
-      Member target, HandoffOffer offer, HandoffCompletion.Builder completion) {
-    completion.setHandoffId(offer.getHandoffId());
+      Member target, long handoffId, HandoffCompletion.Builder completion) {
+    completion.setHandoffId(handoffId);
     return peers.sendControl(target, PeerRequest.newBuilder().setHandoffCompletion(completion));
   }
 
@@ -179,16 +199,26 @@ public final class HandoffSender {
       Shard shard, String newOwner) {
     shard.freeze();
     OwnershipRecord current = shard.getRecord().value();
-    OwnershipRecord.Builder transferred =
-        OwnershipStore.buildTransfer(
-                current, newOwner, shard.listUncheckpointedChanges(Long.MAX_VALUE))
-            .addMoves(
-                Move.newBuilder()
-                    .setSourceIncarnation(current.getOwner())
-                    .setDateSeconds(clock.getDateSeconds()));
-    if (transferred.getMovesCount() > MAX_RECORDED_MOVES) {
-      transferred.removeMoves(0);
-    }
-    return shards.writeRecord(shard, transferred, Priority.OWNERSHIP);
+    List<CellChange> changes = shard.listUncheckpointedChanges(Long.MAX_VALUE);
+    CompletableFuture<OwnershipRecord.Builder> transfer =
+        transfers.fitsInline(changes)
+            ? completedFuture(OwnershipStore.buildTransfer(current, newOwner, changes))
+            : transfers.buildTransfer(
+                current,
+                newOwner,
+                changes.stream()
+                    .skip(current.getInlineChangesCount())
+                    .map(LogRecords::wrapChange)
+                    .toList());
+    return transfer.thenCompose(transferred -> {
+      transferred.addMoves(
+          Move.newBuilder()
+              .setSourceIncarnation(current.getOwner())
+              .setDateSeconds(clock.getDateSeconds()));
+      if (transferred.getMovesCount() > MAX_RECORDED_MOVES) {
+        transferred.removeMoves(0);
+      }
+      return shards.writeRecord(shard, transferred, Priority.OWNERSHIP);
+    });
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.Frames;
@@ -16,6 +17,7 @@ import io.cellfleet.core.proto.RecordBlock;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -28,6 +30,12 @@ import java.util.stream.Stream;
  * one GET. Encoding and decoding run off the event loop.
  */
 public final class LayerStore {
+  /**
+   * Precedes the frame of an indexed block that has a reference. A node of protocol revision 0
+   * would skip that record, and rejects the block instead.
+   */
+  private static final ByteString REFERENCE_MARKER = ByteString.copyFromUtf8("REFS");
+
   private record EncodedLayer(Layer layer, ByteString body) {}
 
   private final TaskScope scope;
@@ -43,13 +51,13 @@ public final class LayerStore {
   /** Writes changes that are in hash order, so that {@link #readRange} can read a part of them. */
   public CompletableFuture<Layer> writeIndexed(
       String key, List<LogRecord> records, Priority priority) {
-    return writeBlocks(key, () -> groupIntoBlocks(records), priority);
+    return writeBlocks(key, () -> groupIntoBlocks(records), /* indexed= */ true, priority);
   }
 
   /** Writes records in any order, for {@link #readAll}. */
   public CompletableFuture<Layer> writeUnindexed(
       String key, List<LogRecord> records, Priority priority) {
-    return writeBlocks(key, () -> List.of(records), priority);
+    return writeBlocks(key, () -> List.of(records), /* indexed= */ false, priority);
   }
 
   public CompletableFuture<List<LogRecord>> readAll(Layer layer, Priority priority) {
@@ -61,8 +69,38 @@ public final class LayerStore {
     return readBlocks(
         layer.getKey(),
         selectBlocks(layer, hashes),
-        record -> hashes.contains(record.getChange().getHash()),
+        record -> hashes.contains(LogRecords.getHash(record)),
         priority);
+  }
+
+  /**
+   * Returns the lowest hash of an indexed layer from {@code minHash} on. Reads at most one block.
+   */
+  public CompletableFuture<Optional<Long>> findFirstHash(
+      Layer layer, long minHash, Priority priority) {
+    List<BlockHandle> blocks = selectBlocks(layer, Range.closedOpen(minHash, Long.MAX_VALUE));
+    if (blocks.isEmpty() || blocks.getFirst().getFirstHash() >= minHash) {
+      return completedFuture(blocks.stream().findFirst().map(BlockHandle::getFirstHash));
+    }
+    return readBlocks(
+            layer.getKey(),
+            blocks.subList(0, 1),
+            record -> LogRecords.getHash(record) >= minHash,
+            priority)
+        .thenApply(records -> records.stream().findFirst().map(LogRecords::getHash));
+  }
+
+  /** Returns {@code records} with each reference replaced by the change that it names. */
+  public CompletableFuture<List<LogRecord>> resolveReferences(
+      List<LogRecord> records, Priority priority) {
+    return Futures.mapAll(
+        records,
+        record ->
+            record.hasReference()
+                ? readAll(record.getReference(), priority)
+                    .thenApply(stored ->
+                        record.toBuilder().setChange(stored.getFirst().getChange()).build())
+                : completedFuture(record));
   }
 
   /** Returns the number of bytes that {@link #readRange} would fetch. */
@@ -104,20 +142,24 @@ public final class LayerStore {
   }
 
   private CompletableFuture<Layer> writeBlocks(
-      String key, Supplier<List<List<LogRecord>>> blocks, Priority priority) {
+      String key, Supplier<List<List<LogRecord>>> blocks, boolean indexed, Priority priority) {
     return scope
-        .compute(() -> encodeLayer(key, blocks.get()))
+        .compute(() -> encodeLayer(key, blocks.get(), indexed))
         .thenCompose(encoded ->
             bucket.createUnique(key, encoded.body(), priority).thenApply(_ -> encoded.layer()));
   }
 
-  private static EncodedLayer encodeLayer(String key, List<List<LogRecord>> blocks) {
+  private static EncodedLayer encodeLayer(
+      String key, List<List<LogRecord>> blocks, boolean indexed) {
     Layer.Builder layer = Layer.newBuilder().setKey(key);
     List<ByteString> frames = new ArrayList<>();
     long offset = 0;
     for (List<LogRecord> records : blocks) {
       ByteString frame =
           Frames.encode(key, RecordBlock.newBuilder().addAllRecords(records).build());
+      if (indexed && records.stream().anyMatch(LogRecord::hasReference)) {
+        frame = REFERENCE_MARKER.concat(frame);
+      }
       frames.add(frame);
       layer.addBlocks(
           BlockHandle.newBuilder()
@@ -129,8 +171,8 @@ public final class LayerStore {
                       .filter(dateSeconds -> dateSeconds > 0)
                       .min()
                       .orElse(0))
-              .setFirstHash(records.getFirst().getChange().getHash())
-              .setLastHash(records.getLast().getChange().getHash()));
+              .setFirstHash(LogRecords.getHash(records.getFirst()))
+              .setLastHash(LogRecords.getHash(records.getLast())));
       offset += frame.size();
     }
     return new EncodedLayer(layer.build(), ByteString.copyFrom(frames));
@@ -153,8 +195,9 @@ public final class LayerStore {
     return blocks.stream()
         .flatMap(block -> {
           int start = (int) (block.getOffset() - blocks.getFirst().getOffset());
-          return Frames.decode(
-              key, body.substring(start, start + block.getLength()), RecordBlock.parser())
+          ByteString stored = body.substring(start, start + block.getLength());
+          int frameOffset = stored.startsWith(REFERENCE_MARKER) ? REFERENCE_MARKER.size() : 0;
+          return Frames.decode(key, stored.substring(frameOffset), RecordBlock.parser())
               .getRecordsList()
               .stream();
         });

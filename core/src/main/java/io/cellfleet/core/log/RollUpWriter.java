@@ -7,6 +7,7 @@ import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.DeletionQueue;
 import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.layer.LayerStore;
+import io.cellfleet.core.layer.LogRecords;
 import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.membership.Membership;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Bounds what a recovery must read. Every few seconds it copies the newly committed records into
@@ -52,6 +54,12 @@ public final class RollUpWriter {
 
   private long committedSequence;
 
+  /** The size of {@code newRecords}. */
+  private long newRecordBytes;
+
+  /** The size of the published roll-ups and of the one that is being written. */
+  private long rollUpBytes;
+
   public RollUpWriter(
       TaskScope scope,
       LayerStore layers,
@@ -68,12 +76,16 @@ public final class RollUpWriter {
         () -> Comparators.min(membership.scaleInterval(INTERVAL), MAX_INTERVAL), this::writeRollUp);
   }
 
+  /** Returns the bytes of committed records that a recovery would read, large changes aside. */
+  public long getRetainedBytes() {
+    return rollUpBytes + newRecordBytes;
+  }
+
   /**
    * Stores a change that is too large to repeat in overlapping segments, for a record to reference.
    */
   public CompletableFuture<Layer> writeLargeChange(CellChange change) {
-    return writeRecords(
-        List.of(LogRecord.newBuilder().setChange(change).build()), Priority.RESTORE);
+    return writeRecords(List.of(LogRecords.wrapChange(change)), Priority.RESTORE);
   }
 
   /** Deletes a result of {@link #writeLargeChange} that no record references. */
@@ -97,6 +109,7 @@ public final class RollUpWriter {
   void addCommittedRecord(LogRecord record) {
     committedSequence = record.getSequence();
     newRecords.add(record);
+    newRecordBytes += record.getSerializedSize();
     if (record.hasReference()) {
       referenceRecords.add(record);
     }
@@ -108,6 +121,8 @@ public final class RollUpWriter {
     List<LogRecord> records =
         newRecords.stream().filter(record -> record.getSequence() > baseSequence).toList();
     newRecords.clear();
+    rollUpBytes += newRecordBytes;
+    newRecordBytes = 0;
     CompletableFuture<List<RollUp>> added =
         records.isEmpty()
             ? completedFuture(List.of())
@@ -131,6 +146,10 @@ public final class RollUpWriter {
                 .addAllRollUps(retained)
                 .addAllRollUps(added))
         .thenRun(() -> {
+          rollUpBytes =
+              Stream.concat(retained.stream(), added.stream())
+                  .mapToLong(rollUp -> LayerStore.countBytes(rollUp.getLayer()))
+                  .sum();
           obsolete.forEach(rollUp -> deletions.add(rollUp.getLayer().getKey()));
           while (!referenceRecords.isEmpty()
               && referenceRecords.element().getSequence() <= baseSequence) {

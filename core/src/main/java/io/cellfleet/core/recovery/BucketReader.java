@@ -137,6 +137,7 @@ public final class BucketReader {
                     layers,
                     current,
                     log -> completedFuture(logged.getOrDefault(log, List.of()))))
+        .thenCompose(records -> layers.resolveReferences(records, PRIORITY))
         .thenApply(OwnerLog::new);
   }
 
@@ -147,7 +148,8 @@ public final class BucketReader {
         record.getLayersList(),
         Stream.concat(
                 record.getInlineChangesList().stream(),
-                ShardClaimer.selectMissingChanges(record, log.records()).stream())
+                ShardClaimer.selectMissingChanges(record, log.records()).stream()
+                    .map(LogRecord::getChange))
             .filter(change -> shard.containsHash(change.getHash()))
             .toList());
   }

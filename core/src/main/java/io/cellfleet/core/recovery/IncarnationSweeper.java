@@ -2,7 +2,6 @@ package io.cellfleet.core.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Lists;
 import io.cellfleet.core.async.ConcurrencyLimiter;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
@@ -26,8 +25,6 @@ import io.cellfleet.core.routing.RouteTable;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -101,7 +98,7 @@ public final class IncarnationSweeper {
   private CompletableFuture<Void> advanceCleanup(Versioned<Lease> lease) {
     return switch (lease.value().getState()) {
       case RECOVERED ->
-          checkRecordsClaimed(lease.value())
+          checkRecordsClaimed(lease.value(), 0)
               .thenCompose(claimed -> claimed ? retireLease(lease) : completedFuture(null));
       case RETIRED ->
           checkSharedLogsUnused(lease.value())
@@ -110,28 +107,23 @@ public final class IncarnationSweeper {
     };
   }
 
-  private CompletableFuture<Boolean> checkRecordsClaimed(Lease lease) {
+  /** Returns whether no shard with a recovered record from {@code minHash} on names the lease. */
+  private CompletableFuture<Boolean> checkRecordsClaimed(Lease lease, long minHash) {
     return layers
-        .readAll(lease.getRecoveredRecords(), PRIORITY)
-        .thenCompose(records ->
-            checkHashesClaimed(
-                lease.getIncarnation(),
-                new TreeSet<>(Lists.transform(records, record -> record.getChange().getHash()))));
+        .findFirstHash(lease.getRecoveredRecords(), minHash, PRIORITY)
+        .thenCompose(
+            hash -> hash.isEmpty() ? completedFuture(true) : checkShardsClaimed(lease, hash.get()));
   }
 
-  private CompletableFuture<Boolean> checkHashesClaimed(
-      String incarnation, NavigableSet<Long> hashes) {
-    if (hashes.isEmpty()) {
-      return completedFuture(true);
-    }
+  private CompletableFuture<Boolean> checkShardsClaimed(Lease lease, long firstHash) {
+    String incarnation = lease.getIncarnation();
     return ownership
-        .readLeaf(ShardId.of(routes.findRoute(hashes.first())), hashes.first(), PRIORITY)
+        .readLeaf(ShardId.of(routes.findRoute(firstHash)), firstHash, PRIORITY)
         .thenCompose(record -> {
           routes.updateRoute(OwnershipStore.toRoute(record));
           return record.getOwner().equals(incarnation)
               ? completedFuture(false)
-              : checkHashesClaimed(
-                  incarnation, hashes.tailSet(ShardId.of(record).getEndHash(), true));
+              : checkRecordsClaimed(lease, ShardId.of(record).getEndHash());
         });
   }
 

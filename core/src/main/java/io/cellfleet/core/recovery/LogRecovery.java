@@ -16,7 +16,6 @@ import io.cellfleet.core.bucket.Versioned;
 import io.cellfleet.core.layer.LayerStore;
 import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.log.LogClient;
-import io.cellfleet.core.log.LogKeys;
 import io.cellfleet.core.log.LogSealer;
 import io.cellfleet.core.membership.PeerClient;
 import io.cellfleet.core.proto.Lease;
@@ -24,7 +23,6 @@ import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.witness.ReadRevocation;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +43,9 @@ import org.slf4j.LoggerFactory;
 public final class LogRecovery {
   private static final Logger logger = LoggerFactory.getLogger(LogRecovery.class);
 
-  /** Each recovery holds at most one node's uncheckpointed bytes in memory. */
+  /**
+   * Each recovery holds one node's roll-ups and log records in memory, without its large changes.
+   */
   private static final int MAX_CONCURRENT_RECOVERIES = 8;
 
   private static final long MAX_RECOVERING_BYTES = 48 << 20;
@@ -54,6 +54,7 @@ public final class LogRecovery {
   private final Bucket bucket;
   private final LeaseStore leases;
   private final LayerStore layers;
+  private final RecoveryResultWriter results;
   private final PeerClient peers;
   private final LogClient logClient;
   private final ReadRevocation revocation;
@@ -67,6 +68,7 @@ public final class LogRecovery {
       Bucket bucket,
       LeaseStore leases,
       LayerStore layers,
+      RecoveryResultWriter results,
       PeerClient peers,
       LogClient logClient,
       ReadRevocation revocation,
@@ -75,6 +77,7 @@ public final class LogRecovery {
     this.bucket = bucket;
     this.leases = leases;
     this.layers = layers;
+    this.results = results;
     this.peers = peers;
     this.logClient = logClient;
     this.revocation = revocation;
@@ -157,9 +160,7 @@ public final class LogRecovery {
     return rolledUp
         .thenCombine(logged, Iterables::concat)
         .thenCompose(
-            records -> scope.compute(() -> selectGaplessRun(records, lease.getBaseSequence())))
-        .thenCompose(
-            records -> Futures.mapAll(records, record -> resolveReference(layers, record)));
+            records -> scope.compute(() -> selectGaplessRun(records, lease.getBaseSequence())));
   }
 
   /**
@@ -182,16 +183,6 @@ public final class LogRecovery {
         .toList();
   }
 
-  private static CompletableFuture<LogRecord> resolveReference(
-      LayerStore layers, LogRecord record) {
-    return record.hasReference()
-        ? layers
-            .readAll(record.getReference(), Priority.RECOVERY)
-            .thenApply(
-                stored -> record.toBuilder().setChange(stored.getFirst().getChange()).build())
-        : completedFuture(record);
-  }
-
   /** Stores {@code records}, and returns the lease that references them. */
   private CompletableFuture<Lease.Builder> writeResult(Lease fenced, List<LogRecord> records) {
     Lease.Builder recovered =
@@ -199,17 +190,8 @@ public final class LogRecovery {
     if (records.isEmpty()) {
       return completedFuture(recovered);
     }
-    // The sort is stable, so each cell's records stay in sequence order.
-    return scope
-        .compute(() ->
-            records.stream()
-                .sorted(Comparator.comparingLong(record -> record.getChange().getHash()))
-                .toList())
-        .thenCompose(sorted ->
-            layers.writeIndexed(
-                LogKeys.getRecordPrefix(fenced.getIncarnation()) + scope.generateId(),
-                sorted,
-                Priority.RECOVERY))
+    return results
+        .writeRecords(fenced.getIncarnation(), records)
         .thenApply(recovered::setRecoveredRecords);
   }
 

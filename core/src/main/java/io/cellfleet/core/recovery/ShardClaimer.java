@@ -2,13 +2,12 @@ package io.cellfleet.core.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Iterables;
 import io.cellfleet.core.activity.MoveHistory;
-import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.CasResult;
 import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.bucket.Versioned;
+import io.cellfleet.core.checkpoint.TransferBuilder;
 import io.cellfleet.core.layer.LayerStore;
 import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.membership.Membership;
@@ -16,16 +15,14 @@ import io.cellfleet.core.membership.StatusExchange;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.ownership.ShardId;
-import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.routing.RouteTable;
-import io.cellfleet.core.state.CellChanges;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
 /**
  * Reads a shard's record and acts on it: learns the route, serves the shard if the record names
@@ -36,7 +33,7 @@ import java.util.function.Supplier;
  */
 public final class ShardClaimer {
 
-  private final TaskScope scope;
+  private final TransferBuilder transfers;
   private final OwnershipStore store;
   private final LayerStore layers;
   private final OwnedShards shards;
@@ -48,7 +45,7 @@ public final class ShardClaimer {
   private int claimCount;
 
   public ShardClaimer(
-      TaskScope scope,
+      TransferBuilder transfers,
       OwnershipStore store,
       LayerStore layers,
       OwnedShards shards,
@@ -57,7 +54,7 @@ public final class ShardClaimer {
       BooleanSupplier acceptingShards,
       StatusExchange statuses,
       MoveHistory moves) {
-    this.scope = scope;
+    this.transfers = transfers;
     this.store = store;
     this.layers = layers;
     this.shards = shards;
@@ -100,18 +97,27 @@ public final class ShardClaimer {
     if (membership.findMember(owner) != null) {
       return completedFuture(null);
     }
-    Supplier<CompletableFuture<Void>> claimWithCurrentLease =
-        () ->
-            membership
-                .refreshLease(owner, Priority.OWNERSHIP)
-                .thenCompose(lease -> claimIfRecovered(record, lease.value()));
-    // A known lease may reference a result that was deleted when the incarnation retired.
     return membership
         .findEndedLease(owner)
-        .map(lease ->
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> readLease(owner))
+        .thenCompose(lease ->
             CorruptObjectException.recoverWith(
-                claimIfRecovered(record, lease), _ -> claimWithCurrentLease.get()))
-        .orElseGet(claimWithCurrentLease);
+                claimIfRecovered(record, lease), corruption -> retryIfRetired(record, corruption)));
+  }
+
+  /** An incarnation's records are deleted once it has retired, which can happen during a claim. */
+  private CompletableFuture<Void> retryIfRetired(
+      Versioned<OwnershipRecord> record, CorruptObjectException corruption) {
+    return readLease(record.value().getOwner())
+        .thenCompose(lease ->
+            lease.getState() == LeaseState.RETIRED
+                ? claimIfRecovered(record, lease)
+                : CompletableFuture.failedFuture(corruption));
+  }
+
+  private CompletableFuture<Lease> readLease(String incarnation) {
+    return membership.refreshLease(incarnation, Priority.OWNERSHIP).thenApply(Versioned::value);
   }
 
   private CompletableFuture<Void> claimIfRecovered(
@@ -129,30 +135,22 @@ public final class ShardClaimer {
             recovered -> claimShard(record, selectMissingChanges(record.value(), recovered)));
   }
 
-  static List<CellChange> selectMissingChanges(OwnershipRecord record, List<LogRecord> recovered) {
+  static List<LogRecord> selectMissingChanges(OwnershipRecord record, List<LogRecord> recovered) {
     return recovered.stream()
         .filter(logged -> logged.getGeneration() == record.getGeneration())
         .filter(logged -> logged.getSequence() > record.getCheckpointSequence())
-        .map(LogRecord::getChange)
         .toList();
   }
 
   private CompletableFuture<Void> claimShard(
-      Versioned<OwnershipRecord> record, List<CellChange> missingChanges) {
+      Versioned<OwnershipRecord> record, List<LogRecord> missingChanges) {
     if (!acceptingShards.getAsBoolean()) {
       return completedFuture(null);
     }
     claimCount++;
-    return scope
-        .compute(() ->
-            CellChanges.mergeByCell(
-                Iterables.concat(record.value().getInlineChangesList(), missingChanges), 0))
-        .thenCompose(changes ->
-            store.replaceRecord(
-                record,
-                OwnershipStore.buildTransfer(
-                    record.value(), membership.getOwnIncarnation(), changes),
-                Priority.OWNERSHIP))
+    return transfers
+        .buildTransfer(record.value(), membership.getOwnIncarnation(), missingChanges)
+        .thenCompose(transfer -> store.replaceRecord(record, transfer, Priority.OWNERSHIP))
         .thenCompose(result -> {
           if (result instanceof CasResult.Applied<OwnershipRecord>) {
             moves.recordClaim(
