@@ -161,7 +161,13 @@ record ProbeClient(HttpClient http, HistoryWriter history) {
     Reply reply =
         response.status() == 200
             ? new Reply(
-                response.version(), response.generation(), response.owner(), false, response.body())
+                response.version(),
+                response.generation(),
+                response.owner(),
+                false,
+                false,
+                false,
+                response.body())
             : null;
     var attempt =
         new AttemptRecord(

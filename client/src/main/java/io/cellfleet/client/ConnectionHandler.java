@@ -71,6 +71,8 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpRespon
             Long.parseLong(headers.get("Cell-Generation", "-1")),
             headers.get("Cell-Owner", ""),
             headers.contains("Cell-Handoff", "true", true),
+            headers.contains("Idempotent-Replayed", "true", true),
+            headers.contains("Cell-Rejection-Recorded", "true", true),
             response.content().toString(UTF_8)));
   }
 

@@ -12,9 +12,18 @@ public sealed interface Outcome {
    * @param generation {@code Cell-Generation}, or -1 likewise
    * @param owner {@code Cell-Owner}, or empty likewise
    * @param metHandoff the request waited for a handoff of its cell
+   * @param replayed an earlier attempt produced the response
+   * @param rejectionRecorded the status is 409, and no other attempt of the command takes effect
    */
   record Response(
-      int status, long version, long generation, String owner, boolean metHandoff, String body)
+      int status,
+      long version,
+      long generation,
+      String owner,
+      boolean metHandoff,
+      boolean replayed,
+      boolean rejectionRecorded,
+      String body)
       implements Outcome {
     @Override
     public boolean isRetryable() {

@@ -6,5 +6,7 @@ package io.cellfleet.client;
  * @param version the number of commands that have written to the cell, this one included
  * @param generation the ownership generation that served the request
  * @param owner the node id of the cell's owner
+ * @param replayed whether an earlier attempt with the idempotency key produced the result. {@code
+ *     generation} and {@code owner} are then those of the replay.
  */
-public record Reply<T>(T value, long version, long generation, String owner) {}
+public record Reply<T>(T value, long version, long generation, String owner, boolean replayed) {}

@@ -30,10 +30,17 @@ final class ReplyDecoder<T> {
   Reply<T> decodeReply(Outcome outcome) {
     if (outcome instanceof Response response && response.status() == 200) {
       return new Reply<>(
-          decodeValue(response), response.version(), response.generation(), response.owner());
+          decodeValue(response),
+          response.version(),
+          response.generation(),
+          response.owner(),
+          response.replayed());
     }
     CellException failure = createException(outcome);
-    // A refusal records no idempotency key, so it does not stop a delayed earlier attempt.
+    if (outcome instanceof Response response && response.rejectionRecorded()) {
+      throw failure;
+    }
+    // Any other refusal records no idempotency key, so it does not stop a delayed earlier attempt.
     throw attempts.stream().anyMatch(ReplyDecoder::mayBeApplied) ? wrapIfCommand(failure) : failure;
   }
 

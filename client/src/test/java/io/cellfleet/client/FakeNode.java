@@ -30,6 +30,7 @@ final class FakeNode implements AutoCloseable {
   final List<Request> requests = new CopyOnWriteArrayList<>();
   final AtomicInteger routeRequestCount = new AtomicInteger();
   volatile String owner = "a";
+  volatile Headers extraHeaders = Headers.of();
   private volatile String routes = "{\"nodes\":[]}";
   private volatile List<Response> responses = List.of(Response.OK);
   private final HttpServer server;
@@ -59,6 +60,7 @@ final class FakeNode implements AutoCloseable {
           exchange
               .getResponseHeaders()
               .putAll(Headers.of("Cell-Owner", owner, "Cell-Version", "7", "Cell-Generation", "3"));
+          exchange.getResponseHeaders().putAll(extraHeaders);
           sendResponse(exchange, response);
         });
     server.start();

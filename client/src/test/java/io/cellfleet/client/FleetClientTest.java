@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.Headers;
 import io.cellfleet.client.FakeNode.Response;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -49,7 +50,7 @@ class FleetClientTest {
     node.setResponses(new Response(200, "{\"sku\":\"tea\",\"addedMember\":1}"));
 
     assertThat(cart.sendCommand("addItem", ARGUMENT, Line.class, "order-17"))
-        .isEqualTo(new Reply<>(new Line("tea", 0, Optional.empty()), 7, 3, "a"));
+        .isEqualTo(new Reply<>(new Line("tea", 0, Optional.empty()), 7, 3, "a", false));
     FakeNode.Request request = node.requests.getFirst();
     assertThat(request.body())
         .isEqualTo(
@@ -99,7 +100,23 @@ class FleetClientTest {
   }
 
   @Test
-  void reportsUnknownOutcomeForRejectionAfterAttemptThatMayStillApply() {
+  void reportsRecordedRejectionAfterAttemptWithoutAnswer() {
+    node.setResponses(new Response(502, "<html>"), createProblem(409, "slot_taken"));
+    node.extraHeaders = Headers.of("Cell-Rejection-Recorded", "true");
+
+    assertThatThrownBy(() -> cart.sendCommand("addItem", Map.of(), Void.class))
+        .isInstanceOf(CellRejectedException.class);
+  }
+
+  @Test
+  void marksReplayedReply() {
+    node.extraHeaders = Headers.of("Idempotent-Replayed", "true");
+
+    assertThat(cart.sendCommand("addItem", Map.of(), Void.class).replayed()).isTrue();
+  }
+
+  @Test
+  void reportsUnknownOutcomeForUnrecordedRejectionAfterAttemptThatMayStillApply() {
     node.setResponses(new Response(502, "<html>"), createProblem(409, "slot_taken"));
 
     assertThatThrownBy(() -> cart.sendCommand("addItem", Map.of(), Void.class, "order-17"))

@@ -279,7 +279,8 @@ final class Components {
             commitLog,
             rollUps,
             horizon,
-            cellClock);
+            cellClock,
+            membership::hasOlderRevision);
     evictor = new CellEvictor(scope, shards, memory, horizon, runner::isBusy, counters);
     router =
         new Router(

@@ -68,7 +68,10 @@ final class FleetIntegrationTest {
       Response response = addStock(server, 0, "key" + ++version);
       assertStock(response, version);
       owners.add(response.headers().get("Cell-Owner"));
-      assertStock(addStock(server, 0, "key1"), 1);
+      assertThat(response.headers()).doesNotContainKey("Idempotent-Replayed");
+      Response repeat = addStock(server, 0, "key1");
+      assertStock(repeat, 1);
+      assertThat(repeat.headers()).containsEntry("Idempotent-Replayed", "true");
     }
     assertThat(NODE_IDS).containsAll(owners);
 
@@ -114,6 +117,10 @@ final class FleetIntegrationTest {
 
   @Test
   void recoversWritesAfterOwnerCrashesAndAfterWholeFleetCrashes() throws IOException {
+    Response rejection = reserveStock(servers.get("n1"));
+    assertThat(rejection.headers())
+        .containsEntry("Cell-Rejection-Recorded", "true")
+        .doesNotContainKey("Idempotent-Replayed");
     addStockToEveryCell(1);
     servers.remove(getStock(servers.get("n1"), 0).headers().get("Cell-Owner")).close();
     assertRecoveredStock(1);
@@ -123,6 +130,19 @@ final class FleetIntegrationTest {
     servers.clear();
     bindServer("n4", "v1").startNode().join();
     assertRecoveredStock(2);
+
+    Response repeat = reserveStock(servers.get("n4"));
+    assertThat(repeat.status()).isEqualTo(409);
+    assertThat(repeat.body()).isEqualTo(rejection.body());
+    assertThat(repeat.headers())
+        .containsEntry("Cell-Version", "0")
+        .containsEntry("Idempotent-Replayed", "true");
+  }
+
+  private static Response reserveStock(NodeServer server) throws IOException {
+    String request = "POST /v1/cells/inventory/0/reserveStock";
+    return fetchResponse(
+        server.getCellAddress(), request, "{\"quantity\":1}", "Idempotency-Key: reservation");
   }
 
   private NodeServer bindServer(String nodeId, String appVersion) throws IOException {

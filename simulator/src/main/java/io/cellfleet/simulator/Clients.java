@@ -186,7 +186,7 @@ public final class Clients {
                   if (!HistoryChecker.isRetryable(response)) {
                     retry.cancel();
                   }
-                  if (operation.isAcknowledgedBy(response)
+                  if (response.hasReply()
                       && !operation.idempotencyKey().isEmpty()
                       && random.nextBoolean(0.2)) {
                     world
@@ -198,15 +198,15 @@ public final class Clients {
                 }));
   }
 
-  private void repeatKey(Operation acknowledged) {
+  private void repeatKey(Operation answered) {
     boolean reuseKey =
         random.nextBoolean(0.1)
-            && getAgeNanos(acknowledged) < MAX_OPERATION_AGE_NANOS - MAX_SOCKET_PAUSE_NANOS;
+            && getAgeNanos(answered) < MAX_OPERATION_AGE_NANOS - MAX_SOCKET_PAUSE_NANOS;
     sendWithRetries(
         reuseKey
             ? generator.createOperation(
-                acknowledged.cell(), Operation.Kind.KEY_REUSE, acknowledged.idempotencyKey())
-            : acknowledged,
+                answered.cell(), Operation.Kind.KEY_REUSE, answered.idempotencyKey())
+            : answered,
         0);
   }
 

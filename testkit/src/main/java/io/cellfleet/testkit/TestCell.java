@@ -32,27 +32,40 @@ public final class TestCell<C> {
   private final TestFleet fleet;
   private final String cellId;
 
-  TestCell(TestFleet fleet, String cellId) {
+  /** Empty for none. */
+  private final String idempotencyKey;
+
+  TestCell(TestFleet fleet, String cellId, String idempotencyKey) {
     this.fleet = fleet;
     this.cellId = cellId;
+    this.idempotencyKey = idempotencyKey;
+  }
+
+  /**
+   * Returns a handle whose commands have {@code key}. For 2 minutes of the fleet's time, a repeat
+   * gets the first result or rejection and does not run, and another command throws {@link
+   * IllegalArgumentException}.
+   */
+  public TestCell<C> withIdempotencyKey(String key) {
+    return new TestCell<>(fleet, cellId, key);
   }
 
   @SuppressWarnings("unchecked") // R is the return type of the method.
   public <A extends Record, R extends Record> R callMethod(
       ResultReference<C, A, R> method, A argument) {
-    return (R) fleet.callMethod(cellId, method, argument);
+    return (R) fleet.callMethod(cellId, idempotencyKey, method, argument);
   }
 
   @SuppressWarnings("unchecked") // R is the return type of the method.
   public <R extends Record> R callMethod(ResultReference.WithoutArgument<C, R> method) {
-    return (R) fleet.callMethod(cellId, method, new Empty());
+    return (R) fleet.callMethod(cellId, idempotencyKey, method, new Empty());
   }
 
   public <A extends Record> void callMethod(MethodReference<C, A> method, A argument) {
-    fleet.callMethod(cellId, method, argument);
+    fleet.callMethod(cellId, idempotencyKey, method, argument);
   }
 
   public void callMethod(MethodReference.WithoutArgument<C> method) {
-    fleet.callMethod(cellId, method, new Empty());
+    fleet.callMethod(cellId, idempotencyKey, method, new Empty());
   }
 }

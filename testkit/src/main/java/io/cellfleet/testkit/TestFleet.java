@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
+import io.cellfleet.api.RejectionException;
 import io.cellfleet.core.cell.SystemCommands;
 import io.cellfleet.core.config.Tuning;
 import io.cellfleet.core.proto.Acknowledgement;
@@ -12,11 +13,13 @@ import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.Delivery;
 import io.cellfleet.core.proto.OutboxEntry;
+import io.cellfleet.core.proto.StoredReply;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.state.Alarms;
 import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellLimits;
 import io.cellfleet.core.state.CellState;
+import io.cellfleet.core.state.IdempotencyRecords;
 import io.cellfleet.core.state.Inbox;
 import io.cellfleet.core.state.Outbox;
 import io.cellfleet.executor.Application;
@@ -30,8 +33,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -48,10 +53,13 @@ import java.util.concurrent.CompletableFuture;
 public final class TestFleet {
   private static final Instant START_TIME = Instant.parse("2030-01-01T00:00:00Z");
 
+  private static final Duration DEDUPLICATION_WINDOW = Duration.ofMinutes(2);
+
   /** Fails a test whose alarms or messages cause each other without end. */
   private static final int MAX_STEP_COUNT = 100_000;
 
   private final Map<CellId, CellState> states = new TreeMap<>();
+  private final Map<ByteString, RejectionException> rejectionsByBody = new HashMap<>();
   private Application application;
   private Instant currentTime = START_TIME;
 
@@ -75,7 +83,7 @@ public final class TestFleet {
   public <C> TestCell<C> getCell(Class<C> cellClass, String cellId) {
     var _ = application.getTypeName(cellClass);
     Names.checkId("cell id", cellId);
-    return new TestCell<>(this, cellId);
+    return new TestCell<>(this, cellId, /* idempotencyKey= */ "");
   }
 
   /** Returns the clock's time. Cells see it in whole seconds. */
@@ -118,13 +126,15 @@ public final class TestFleet {
     currentTime = endTime;
   }
 
-  Object callMethod(String cellId, Serializable reference, Record argument) {
+  Object callMethod(String cellId, String idempotencyKey, Serializable reference, Record argument) {
     CellMethod method = application.resolveReference(reference);
     checkArgument(
         method.getKind() != MethodKind.HANDLER,
         "%s is a @Handler, which only an alarm or message can call",
         method);
-    ByteString result = executeRequest(method.createRequest(cellId, argument));
+    CellRequest.Builder request = method.createRequest(cellId, argument);
+    ByteString result =
+        executeRequest(request.setIdempotencyKey(request.getCommand() ? idempotencyKey : ""));
     return new ValueCodec<>(method.getResultType()).decodeValue(result, "result");
   }
 
@@ -209,7 +219,14 @@ public final class TestFleet {
             CellId.computeHash(request.getType(), request.getId()),
             request.getType(),
             request.getId());
-    CellState state = getState(cell);
+    CellState state =
+        getState(cell).expireReplies(currentTime.minus(DEDUPLICATION_WINDOW).getEpochSecond());
+    boolean hasClientKey =
+        !request.getIdempotencyKey().isEmpty() && !SystemCommands.isSystemCommand(request);
+    Optional<StoredReply> earlierReply = IdempotencyRecords.findReply(state, request);
+    if (hasClientKey && earlierReply.isPresent()) {
+      return replayReply(request, earlierReply.get());
+    }
     List<Throwable> thrown = new ArrayList<>(1);
     var runner = new TransactionRunner(application, (_, exception) -> thrown.add(exception));
     ExecutionResult result =
@@ -221,24 +238,38 @@ public final class TestFleet {
                         CompletableFuture.completedFuture(runner.runTransaction(command, data)))
                 .join()
             : runner.runTransaction(request, state.data());
+    if (result instanceof ExecutionResult.Answered answered
+        && (hasClientKey || !answered.mutations().isEmpty())) {
+      CellState newState =
+          state.applyChange(state.createChange(cell, request, answered, request.getDateSeconds()));
+      CellLimits.findViolation(Tuning.DEFAULT, request, state.data(), newState.data())
+          .ifPresent(error -> {
+            throw new IllegalStateException(error.getDetail());
+          });
+      states.put(cell, newState);
+    }
     if (result instanceof ExecutionResult.Returned returned) {
-      if (!returned.mutations().isEmpty()) {
-        CellState newState =
-            state.applyChange(
-                state.createChange(cell, request, returned, request.getDateSeconds()));
-        CellLimits.findViolation(Tuning.DEFAULT, request, state.data(), newState.data())
-            .ifPresent(error -> {
-              throw new IllegalStateException(error.getDetail());
-            });
-        states.put(cell, newState);
-      }
       return returned.body();
+    }
+    if (hasClientKey && result instanceof ExecutionResult.Rejected(ByteString body)) {
+      rejectionsByBody.put(body, (RejectionException) thrown.getFirst());
     }
     if (thrown.isEmpty()) {
       throw new IllegalStateException(((ExecutionResult.Failed) result).error().getDetail());
     }
     Throwables.throwIfUnchecked(thrown.getFirst());
     throw new IllegalStateException(thrown.getFirst());
+  }
+
+  private ByteString replayReply(CellRequest request, StoredReply reply) {
+    checkArgument(
+        reply.getFingerprint() == IdempotencyRecords.computeFingerprint(request),
+        "idempotencyKey=%s was already used with another method or argument",
+        request.getIdempotencyKey());
+    if (reply.getRejected()) {
+      throw Objects.requireNonNull(rejectionsByBody.get(reply.getBody()));
+    }
+    return reply.getBody();
   }
 
   private CellState getState(CellId cell) {

@@ -3,6 +3,7 @@ package io.cellfleet.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cellfleet.api.RejectionException;
 import io.cellfleet.examples.Calendar;
 import io.cellfleet.examples.Cart;
 import io.cellfleet.examples.Inventory;
@@ -24,6 +25,24 @@ class ExamplesTest {
   private final TestFleet fleet = new TestFleet(Cart.class, Inventory.class, Calendar.class);
   private final TestCell<Cart> cart = fleet.getCell(Cart.class, "alice");
   private final TestCell<Calendar> calendar = fleet.getCell(Calendar.class, "room");
+
+  @Test
+  void replaysRejectionUntilItsIdempotencyKeyExpires() {
+    TestCell<Cart> retrying = cart.withIdempotencyKey("key");
+    assertThatThrownBy(() -> retrying.callMethod(Cart::startCheckout, ORDER_ID))
+        .isInstanceOf(RejectionException.class);
+    addItem(cart, "tea", 2);
+
+    fleet.advanceTime(Duration.ofMinutes(2));
+    assertThatThrownBy(() -> retrying.callMethod(Cart::startCheckout, ORDER_ID))
+        .isInstanceOf(RejectionException.class);
+    assertThatThrownBy(() -> retrying.callMethod(Cart::deleteCart))
+        .hasMessageContaining("already used");
+
+    fleet.advanceTime(Duration.ofMinutes(1));
+    assertThat(retrying.callMethod(Cart::startCheckout, ORDER_ID).status())
+        .isEqualTo(Order.Status.PENDING);
+  }
 
   @Test
   void checkoutReleasesReservedStockIfOneSkuIsUnavailable() {

@@ -31,6 +31,11 @@ record CellHistory(
     long firstRefusedStartUs = Long.MAX_VALUE;
     @Nullable Observation firstAcknowledgement;
 
+    /** The start of the first attempt that cell code may have rejected. */
+    long firstRejectableStartUs = Long.MAX_VALUE;
+
+    @Nullable Observation recordedRejection;
+
     Command(Operation operation) {
       this.operation = operation;
     }
@@ -40,6 +45,12 @@ record CellHistory(
         firstApplicableStartUs = Math.min(firstApplicableStartUs, attempt.startUs());
       } else if (observation == null) {
         firstRefusedStartUs = Math.min(firstRefusedStartUs, attempt.startUs());
+      }
+      if (attempt.mayHaveApplied() || observation != null) {
+        firstRejectableStartUs = Math.min(firstRejectableStartUs, attempt.startUs());
+      }
+      if (observation != null && observation.reply().rejectionRecorded()) {
+        recordedRejection = observation;
       }
       if (attempt.status() == 200
           && (firstAcknowledgement == null || attempt.endUs() < firstAcknowledgement.getEndUs())) {
@@ -72,12 +83,17 @@ record CellHistory(
     }
     var order = new ArrayList<>(replies);
     order.removeIf(Observation::isWrite);
+    // A replayed rejection reports the state that an earlier attempt saw.
+    order.replaceAll(read -> {
+      Command command = commands.get(read.operation().key());
+      return command != null && read.reply().replayed()
+          ? read.withStartUs(command.firstRejectableStartUs)
+          : read;
+    });
     for (Command command : commands.values()) {
       Observation first = command.firstAcknowledgement;
       if (first != null) {
-        order.add(
-            new Observation(
-                first.operation(), first.attempt(), first.reply(), command.firstApplicableStartUs));
+        order.add(first.withStartUs(command.firstApplicableStartUs));
       }
     }
     order.sort(Observation.VERSION_ORDER);

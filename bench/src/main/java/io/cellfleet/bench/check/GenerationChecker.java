@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Verifies that no former owner served a cell.
  *
- * <p>The generation of a write's reply is only an upper bound on the generation that applied it:
- * the entry node may have forwarded it twice, and received a deduplicated reply from the next
- * owner. Along the version order only reads therefore raise the minimum; in real time every reply
- * does.
+ * <p>The generation of a replay is only an upper bound on the generation that ran the command: the
+ * entry node may have forwarded it twice, and received the replay from the next owner. Nodes of
+ * protocol revision 0 replay writes without marking them. Along the version order only reads that
+ * were not replayed therefore raise the minimum; in real time every reply does.
  */
 record GenerationChecker(CellHistory history, Findings findings) {
   void checkGenerations() {
@@ -44,7 +44,7 @@ record GenerationChecker(CellHistory history, Findings findings) {
         newestReadOfLowerVersion = newestRead;
       }
       compareGenerations(Rule.GENERATION_ORDER, newestReadOfLowerVersion, current);
-      if (!current.isWrite()) {
+      if (!current.isWrite() && !current.reply().replayed()) {
         newestRead = selectNewer(newestRead, current);
       }
     }

@@ -38,7 +38,8 @@ final class ModelChecker {
     this.findings = findings;
     unacknowledgedCommands =
         history.commands().values().stream()
-            .filter(command -> command.firstAcknowledgement == null)
+            .filter(command ->
+                command.firstAcknowledgement == null && command.recordedRejection == null)
             .toList();
   }
 

@@ -7,14 +7,15 @@ import io.cellfleet.bench.history.AttemptRecord.Reply;
 import io.cellfleet.bench.history.Json;
 import io.cellfleet.bench.history.Operation;
 import java.util.Comparator;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
  * A response that reveals a cell's version: an acknowledged write, a query or a rejection.
  *
- * @param startUs the earliest time at which it can have taken effect. For a write that is the start
- *     of the first attempt with its key that was not definitely refused.
+ * @param startUs the earliest time at which it can have taken effect. For a write or a replay that
+ *     is the start of the first attempt with its key that was not definitely refused.
  */
 record Observation(Operation operation, AttemptRecord attempt, Reply reply, long startUs) {
   /** The cell's total order: each write precedes the reads of its version. */
@@ -22,8 +23,16 @@ record Observation(Operation operation, AttemptRecord attempt, Reply reply, long
       Comparator.comparingLong(Observation::getVersion)
           .thenComparing(observation -> !observation.isWrite());
 
+  Observation withStartUs(long newStartUs) {
+    return new Observation(operation, attempt, reply, newStartUs);
+  }
+
   boolean isWrite() {
     return operation.key() != null && attempt.status() == 200;
+  }
+
+  boolean hasSameResult(Observation other) {
+    return getVersion() == other.getVersion() && Objects.equals(getOutput(), other.getOutput());
   }
 
   boolean isReadBack() {

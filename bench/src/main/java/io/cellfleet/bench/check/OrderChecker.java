@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.cellfleet.bench.check.CellHistory.Command;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +31,7 @@ record OrderChecker(CellHistory history, Findings findings) {
       }
     }
     history.replies().forEach(this::checkRepeat);
+    history.replies().forEach(this::checkRecordedRejection);
   }
 
   private void checkUniqueVersion(Observation write, @Nullable Observation previous) {
@@ -72,18 +72,30 @@ record OrderChecker(CellHistory history, Findings findings) {
         () -> "%s does not reflect %s, which ended before it began".formatted(read, newer));
   }
 
+  /** A command whose rejection was recorded never succeeds, and has no other recorded rejection. */
+  private void checkRecordedRejection(Observation other) {
+    Command command = history.commands().get(other.operation().key());
+    Observation rejection = command == null ? null : command.recordedRejection;
+    if (rejection != null
+        && !rejection.equals(other)
+        && (other.isWrite() || other.reply().rejectionRecorded())) {
+      recordRepeat(other, rejection, !other.isWrite() && other.hasSameResult(rejection));
+    }
+  }
+
   private void checkRepeat(Observation repeat) {
     Command command = history.commands().get(repeat.operation().key());
     Observation first = command == null ? null : command.firstAcknowledgement;
     if (first == null || first.attempt().equals(repeat.attempt())) {
       return;
     }
-    // A rejection is not remembered, so it is legal until the command has taken effect.
+    // A rejection that was not recorded is legal until the command has taken effect.
     boolean isConsistent =
-        repeat.isWrite()
-            ? repeat.getVersion() == first.getVersion()
-                && Objects.equals(repeat.getOutput(), first.getOutput())
-            : repeat.getVersion() < first.getVersion();
+        repeat.isWrite() ? repeat.hasSameResult(first) : repeat.getVersion() < first.getVersion();
+    recordRepeat(repeat, first, isConsistent);
+  }
+
+  private void recordRepeat(Observation repeat, Observation first, boolean isConsistent) {
     findings.recordCheck(
         Rule.EXACTLY_ONCE,
         isConsistent,

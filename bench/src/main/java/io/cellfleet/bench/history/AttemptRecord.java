@@ -28,6 +28,8 @@ public record AttemptRecord(
   /**
    * The parts of a response that cell code produced.
    *
+   * @param replayed an earlier attempt produced the version and the output
+   * @param rejectionRecorded no attempt of the rejected command may take effect
    * @param output the body of a 200 response
    */
   public record Reply(
@@ -35,6 +37,8 @@ public record AttemptRecord(
       @JsonProperty(required = true) long generation,
       @JsonProperty(required = true) String owner,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean handoff,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean replayed,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean rejectionRecorded,
       @Nullable JsonNode output) {}
 
   public AttemptRecord {

@@ -229,6 +229,8 @@ public final class RecordingClient implements AutoCloseable {
                     response.generation(),
                     response.owner(),
                     response.metHandoff(),
+                    response.replayed(),
+                    response.rejectionRecorded(),
                     status == 200 ? digestLongText(body) : null)
                 : null;
         yield new AttemptRecord(

@@ -89,6 +89,36 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsReplayedRejectionOfEarlierVersionFromLaterGeneration() throws Exception {
+    addStock("a", 5, createSuccess(2, 3, 1, 5));
+    generation = 2;
+    reserveStock(createError(0, 1, 504), createRecordedRejection(4, 5, /* replayed= */ true));
+    assertViolations();
+  }
+
+  @Test
+  void detectsStaleRejectionThatIsNoReplay() throws Exception {
+    addStock("a", 5, createSuccess(2, 3, 1, 5));
+    reserveStock(createError(0, 1, 504), createRecordedRejection(4, 5, /* replayed= */ false));
+    assertViolations(Rule.READ_ORDER);
+  }
+
+  @Test
+  void detectsDelayedAttemptThatIsAppliedAfterRecordedRejection() throws Exception {
+    reserveStock(createError(0, 1, 504), createRecordedRejection(2, 3, /* replayed= */ false));
+    addStock("a", 5, createSuccess(4, 5, 1, 5));
+    getStock(Origin.LOAD, createSuccess(6, 7, 2, 4));
+    assertViolations(Rule.GAPLESS_VERSIONS);
+  }
+
+  @Test
+  void detectsRepeatThatSucceedsAfterRecordedRejection() throws Exception {
+    addStock("a", 5, createSuccess(2, 3, 1, 5));
+    reserveStock(createRecordedRejection(0, 1, /* replayed= */ false), createSuccess(4, 5, 2, 4));
+    assertViolations(Rule.EXACTLY_ONCE);
+  }
+
+  @Test
   void detectsWritesOrderedAgainstRealTime() throws Exception {
     addStock("a", 5, createSuccess(0, 1, 2, 12));
     addStock("b", 7, createSuccess(2, 3, 1, 7));
@@ -328,7 +358,13 @@ class HistoryCheckerTest {
       long startSeconds, long endSeconds, long version, long available) {
     var reply =
         new Reply(
-            version, generation, owner, false, Json.createObject().put("available", available));
+            version,
+            generation,
+            owner,
+            false,
+            false,
+            false,
+            Json.createObject().put("available", available));
     return new AttemptRecord(
         "node0", startSeconds * SECOND_US, endSeconds * SECOND_US, 200, null, null, reply);
   }
@@ -338,11 +374,32 @@ class HistoryCheckerTest {
         "node0", startSeconds * SECOND_US, endSeconds * SECOND_US, status, null, "error", null);
   }
 
+  private AttemptRecord createRecordedRejection(
+      long startSeconds, long endSeconds, boolean replayed) {
+    var reply = new Reply(0, generation, owner, false, replayed, true, null);
+    return new AttemptRecord(
+        "node0",
+        startSeconds * SECOND_US,
+        endSeconds * SECOND_US,
+        409,
+        null,
+        "insufficient_stock",
+        reply);
+  }
+
+  private void reserveStock(AttemptRecord... attempts) {
+    addCommand("reserveStock", "reservation", 1, attempts);
+  }
+
   private void addStock(String key, long quantity, AttemptRecord... attempts) {
+    addCommand("addStock", key, quantity, attempts);
+  }
+
+  private void addCommand(String method, String key, long quantity, AttemptRecord... attempts) {
     operations.add(
         new Operation(
             "inventory/i1",
-            "addStock",
+            method,
             key,
             Json.createObject().put("quantity", quantity),
             Origin.LOAD,

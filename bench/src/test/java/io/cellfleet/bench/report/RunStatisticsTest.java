@@ -216,6 +216,6 @@ class RunStatisticsTest {
         200,
         null,
         null,
-        new Reply(1, generation, owner, false, null));
+        new Reply(1, generation, owner, false, false, false, null));
   }
 }

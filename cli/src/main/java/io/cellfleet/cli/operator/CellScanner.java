@@ -1,5 +1,6 @@
 package io.cellfleet.cli.operator;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import io.cellfleet.cli.operator.ShardTree.Assignment;
 import io.cellfleet.core.bucket.CorruptObjectException;
@@ -164,7 +165,10 @@ final class CellScanner {
   private Map<CellId, CellState> readCells(
       OwnershipRecord record, ShardContent content, Range<Long> range) {
     try {
-      return connection.callReader(reader -> reader.readCells(content, range));
+      Map<CellId, CellState> cells =
+          connection.callReader(reader -> reader.readCells(content, range));
+      // A cell at version 0 has only idempotency records, and does not exist yet.
+      return Maps.filterValues(cells, state -> state.version() > 0);
     } catch (IllegalStateException | IllegalArgumentException failure) {
       throw new CorruptObjectException(
           OwnershipStore.getKey(ShardId.of(record)), "is inconsistent: " + failure.getMessage());

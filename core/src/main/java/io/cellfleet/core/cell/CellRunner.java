@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -42,12 +43,15 @@ import java.util.function.Supplier;
  * commits. Cell code sees an immutable snapshot, and its result takes effect in a single event loop
  * task that appends the record and replaces the state. Until then the result can simply be dropped,
  * which is all that a rollback or a handoff needs.
+ *
+ * <p>A client's command that returns or rejects is logged even if it wrote nothing, because only
+ * its idempotency record stops a delayed attempt from running on a later state.
  */
 public final class CellRunner {
   /** The result of a command that is not yet in the log. */
   private record PendingWrite(
       Invocation invocation,
-      ExecutionResult.Returned result,
+      ExecutionResult.Answered result,
       long previousVersion,
       CellChange change,
       CellState newState) {}
@@ -62,6 +66,7 @@ public final class CellRunner {
   private final RollUpWriter rollUps;
   private final ExpiryHorizon horizon;
   private final CellClock clock;
+  private final BooleanSupplier hasOlderRevision;
 
   private final Map<CellId, CommandQueue> commandQueues = new HashMap<>();
 
@@ -75,7 +80,8 @@ public final class CellRunner {
       CommitLog commitLog,
       RollUpWriter rollUps,
       ExpiryHorizon horizon,
-      CellClock clock) {
+      CellClock clock,
+      BooleanSupplier hasOlderRevision) {
     this.scope = scope;
     this.config = config;
     this.executor = executor;
@@ -86,6 +92,7 @@ public final class CellRunner {
     this.rollUps = rollUps;
     this.horizon = horizon;
     this.clock = clock;
+    this.hasOlderRevision = hasOlderRevision;
   }
 
   public CompletableFuture<ForwardResponse> handleAttempt(ForwardRequest attempt) {
@@ -165,9 +172,9 @@ public final class CellRunner {
     return queue
         .executeFirst(state, scope, executor, clock)
         .thenCompose(result -> {
-          if (result instanceof ExecutionResult.Returned returned
-              && !returned.mutations().isEmpty()) {
-            return applyWrite(invocation, state, observedSequence, returned);
+          if (result instanceof ExecutionResult.Answered answered
+              && needsRecord(invocation, answered)) {
+            return applyWrite(invocation, state, observedSequence, answered);
           }
           gate.releaseObservation(
               invocation, observedSequence, buildResponse(invocation, result, state.version()));
@@ -175,10 +182,29 @@ public final class CellRunner {
         });
   }
 
+  private boolean needsRecord(Invocation invocation, ExecutionResult.Answered result) {
+    if (!result.mutations().isEmpty()) {
+      return true;
+    }
+    // A system command checks the state for its own repeats, and its record would count as a
+    // receipt.
+    if (invocation.attempt().getSoleAttempt()
+        || SystemCommands.isSystemCommand(invocation.request())) {
+      return false;
+    }
+    // An owner of the older revision ignores a recorded rejection, which would thus not be final.
+    return result instanceof ExecutionResult.Returned || !hasOlderRevision.getAsBoolean();
+  }
+
   private void answerRepeat(Invocation invocation, long observedSequence, StoredReply reply) {
     CellResponse response =
         reply.getFingerprint() == IdempotencyRecords.computeFingerprint(invocation.request())
-            ? buildReply(invocation, false, reply.getBody(), reply.getVersion())
+            ? CellResponse.newBuilder()
+                .setReply(
+                    buildReply(invocation, reply.getRejected(), reply.getBody(), reply.getVersion())
+                        .setRecorded(true)
+                        .setReplayed(true))
+                .build()
             : CellErrors.buildResponse(
                 ErrorKind.KEY_REUSED,
                 "idempotency_key_reused",
@@ -190,7 +216,7 @@ public final class CellRunner {
       Invocation invocation,
       CellState state,
       long observedSequence,
-      ExecutionResult.Returned result) {
+      ExecutionResult.Answered result) {
     long stampSeconds = horizon.getStampSeconds();
     Supplier<PendingWrite> buildWrite =
         () -> {
@@ -243,7 +269,11 @@ public final class CellRunner {
     long sequence = commitLog.appendRecord(record.setGeneration(shard.getGeneration()));
     shard.applyChange(cell, write.newState(), write.change(), sequence);
     CellResponse response =
-        buildResponse(write.invocation(), write.result(), write.newState().version());
+        CellResponse.newBuilder()
+            .setReply(
+                buildReply(write.invocation(), write.result(), write.newState().version())
+                    .setRecorded(true))
+            .build();
     gate.releaseWrite(write.invocation(), sequence, cell, response);
     return completedFuture(null);
   }
@@ -261,24 +291,26 @@ public final class CellRunner {
 
   private CellResponse buildResponse(Invocation invocation, ExecutionResult result, long version) {
     return switch (result) {
-      case ExecutionResult.Returned returned ->
-          buildReply(invocation, false, returned.body(), version);
-      case ExecutionResult.Rejected(ByteString body) -> buildReply(invocation, true, body, version);
+      case ExecutionResult.Answered answered ->
+          CellResponse.newBuilder().setReply(buildReply(invocation, answered, version)).build();
       case ExecutionResult.Failed(CellError error) ->
           CellResponse.newBuilder().setError(error).build();
     };
   }
 
-  private CellResponse buildReply(
+  private CellReply.Builder buildReply(
+      Invocation invocation, ExecutionResult.Answered result, long version) {
+    return buildReply(
+        invocation, result instanceof ExecutionResult.Rejected, result.body(), version);
+  }
+
+  private CellReply.Builder buildReply(
       Invocation invocation, boolean rejected, ByteString body, long version) {
-    return CellResponse.newBuilder()
-        .setReply(
-            CellReply.newBuilder()
-                .setRejected(rejected)
-                .setBody(body)
-                .setVersion(version)
-                .setGeneration(invocation.attempt().getGeneration())
-                .setOwnerNodeId(config.nodeId()))
-        .build();
+    return CellReply.newBuilder()
+        .setRejected(rejected)
+        .setBody(body)
+        .setVersion(version)
+        .setGeneration(invocation.attempt().getGeneration())
+        .setOwnerNodeId(config.nodeId());
   }
 }

@@ -117,22 +117,32 @@ public final class CellCache {
     return hashes.asRanges();
   }
 
+  /** Drops expired idempotency records, and each unwritten cell that loses its last one. */
   public void expireReplies(long horizonDateSeconds) {
-    for (ResidentCell cell : cells.values()) {
+    for (var iterator = cells.values().iterator(); iterator.hasNext(); ) {
+      ResidentCell cell = iterator.next();
       if (cell.getAppliedState().replies().getEncodedBytes() > 0) {
         updateCell(
             cell,
             () -> cell.replaceCommittedState(state -> state.expireReplies(horizonDateSeconds)));
+        CellState remaining = cell.getAppliedState();
+        if (remaining.version() == 0 && remaining.replies().getEncodedBytes() == 0) {
+          iterator.remove();
+          heapBytes -= cell.getHeapBytes();
+        }
       }
     }
   }
 
-  /** Applies a durable change, unless the cell has it already or will get it when it is loaded. */
+  /**
+   * Applies a durable change, unless the cell has it already or will get it when it is loaded. A
+   * cell with uncommitted changes has all earlier ones.
+   */
   void replayChange(CellChange change) {
     ResidentCell cell = findCell(CellId.of(change));
     if (cell == null) {
       wakeups.setWakeup(CellId.of(change), change.getWakeupDateSeconds());
-    } else if (change.getVersion() > cell.getAppliedState().version()) {
+    } else if (cell.getAppliedSequence() == 0 && cell.getAppliedState().mayLackChange(change)) {
       updateCell(cell, () -> cell.replaceCommittedState(state -> state.applyChange(change)));
     }
   }

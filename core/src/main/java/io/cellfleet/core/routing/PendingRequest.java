@@ -22,6 +22,9 @@ final class PendingRequest {
   final long arrivalNanos;
   private final ForwardRequest.Builder template;
 
+  /** Whether the client chose the idempotency key, and so may send attempts through other nodes. */
+  private final boolean hasClientKey;
+
   /** The route of the attempt in flight, or null while the request waits for a usable one. */
   private @Nullable Route attemptRoute;
 
@@ -32,7 +35,9 @@ final class PendingRequest {
 
   private boolean metHandoff;
 
-  PendingRequest(CellRequest request, long arrivalNanos, long deadlineDateSeconds) {
+  PendingRequest(
+      CellRequest request, boolean hasClientKey, long arrivalNanos, long deadlineDateSeconds) {
+    this.hasClientKey = hasClientKey;
     this.arrivalNanos = arrivalNanos;
     this.template =
         ForwardRequest.newBuilder()
@@ -57,7 +62,10 @@ final class PendingRequest {
     endAttempt(true);
     attemptRoute = route;
     attemptCount++;
-    return template.setGeneration(route.getGeneration()).build();
+    return template
+        .setGeneration(route.getGeneration())
+        .setSoleAttempt(!hasClientKey && !hasUncertainAttempt())
+        .build();
   }
 
   void endAttempt(boolean outcomeUnknown) {
@@ -65,6 +73,10 @@ final class PendingRequest {
       uncertainGeneration = attemptRoute.getGeneration();
     }
     attemptRoute = null;
+  }
+
+  private boolean hasUncertainAttempt() {
+    return uncertainGeneration != 0;
   }
 
   void recordRedirect(ForwardResponse redirect) {
@@ -91,7 +103,7 @@ final class PendingRequest {
   void completeWithResponse(CellResponse definiteResponse) {
     endAttempt(true);
     CellResponse outcome =
-        uncertainGeneration == 0
+        !hasUncertainAttempt()
             ? definiteResponse
             : CellErrors.buildResponse(
                 ErrorKind.OUTCOME_UNKNOWN,

@@ -109,7 +109,11 @@ public final class Router {
       return completedFuture(OVERLOADED);
     }
     var pending =
-        new PendingRequest(prepareRequest(request), scope.readNanos(), deadlineDateSeconds);
+        new PendingRequest(
+            prepareRequest(request),
+            !request.getIdempotencyKey().isEmpty(),
+            scope.readNanos(),
+            deadlineDateSeconds);
     shedder.startRequest(pending.arrivalNanos);
     pendingRequests.add(pending);
     scope.runGuarded(() -> startAttempt(pending));

@@ -12,6 +12,11 @@ public sealed interface ExecutionResult {
     return Map.of();
   }
 
+  /** A result that cell code chose, and that a repeat of its command therefore gets again. */
+  sealed interface Answered extends ExecutionResult {
+    ByteString body();
+  }
+
   /**
    * Returns whether encoding and applying {@link #mutations} is too much work for the event loop.
    */
@@ -33,10 +38,10 @@ public sealed interface ExecutionResult {
    * @param mutations the written keys, in any order; an empty value deletes its key
    */
   record Returned(ByteString body, Map<ByteString, Optional<ByteString>> mutations)
-      implements ExecutionResult {}
+      implements Answered {}
 
   /** The method rejected the request. {@code body} is the complete problem document. */
-  record Rejected(ByteString body) implements ExecutionResult {}
+  record Rejected(ByteString body) implements Answered {}
 
   /** The argument is invalid, or the method is unknown, threw or timed out. */
   record Failed(CellError error) implements ExecutionResult {}

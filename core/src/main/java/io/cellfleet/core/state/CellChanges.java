@@ -13,7 +13,8 @@ public final class CellChanges {
 
   /**
    * Returns one change per cell, in cell order, without idempotency records that were written
-   * before {@code horizonDateSeconds}. Each cell's changes must appear in version order.
+   * before {@code horizonDateSeconds}. Each cell's changes must appear in version order. A cell
+   * whose changes held nothing but such records is omitted.
    */
   public static List<CellChange> mergeByCell(
       Iterable<CellChange> changes, long horizonDateSeconds) {
@@ -24,7 +25,13 @@ public final class CellChanges {
     byte[] lowestReply = SortedRun.encodeBound(IdempotencyRecords.getLowestKey(horizonDateSeconds));
     return byCell.values().stream()
         .map(cellChanges -> removeRepliesBelow(mergeChanges(cellChanges), lowestReply))
+        .filter(change -> advancesVersion(change) || !change.getReplies().isEmpty())
         .toList();
+  }
+
+  /** Returns false for a change that only adds idempotency records. */
+  public static boolean advancesVersion(CellChange change) {
+    return change.getVersion() != change.getPreviousVersion();
   }
 
   public static boolean deletesCell(CellChange change) {

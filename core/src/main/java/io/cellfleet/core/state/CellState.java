@@ -32,6 +32,15 @@ public record CellState(long version, Table data, Table replies, long wakeupDate
     return states;
   }
 
+  /**
+   * Returns false if this state includes {@code change}, which is from the same cell's history. The
+   * version cannot tell that of a change that only adds records, but applying one twice is
+   * harmless.
+   */
+  public boolean mayLackChange(CellChange change) {
+    return change.getVersion() > version || change.getPreviousVersion() == version;
+  }
+
   /** Returns the state after {@code change}, which must start at this version. */
   public CellState applyChange(CellChange change) {
     CellChanges.checkSuccessor(version, change);
@@ -44,13 +53,13 @@ public record CellState(long version, Table data, Table replies, long wakeupDate
 
   /**
    * Returns the change that a command makes to this state: its mutations and its idempotency
-   * record.
+   * record. Without mutations it keeps the version.
    */
   public CellChange createChange(
-      CellId cellId, CellRequest command, ExecutionResult.Returned result, long dateSeconds) {
+      CellId cellId, CellRequest command, ExecutionResult.Answered result, long dateSeconds) {
+    long newVersion = result.mutations().isEmpty() ? version : version + 1;
     ByteString mutations = UnsafeByteOperations.unsafeWrap(SortedRun.encode(result.mutations()));
-    ByteString records =
-        IdempotencyRecords.encodeRecord(command, version + 1, result.body(), dateSeconds);
+    ByteString records = IdempotencyRecords.encodeRecord(command, newVersion, result, dateSeconds);
     if (result.mutations().containsKey(SystemKeys.RANGE_TOMBSTONE)) {
       // The purge must wait for every record, even one that was stamped with a date in the future.
       records = IdempotencyRecords.addFutureRecords(records, replies, dateSeconds);
@@ -58,7 +67,7 @@ public record CellState(long version, Table data, Table replies, long wakeupDate
     return newChangeBuilder(cellId)
         .setWakeupDateSeconds(computeWakeupAfter(result))
         .setPreviousVersion(version)
-        .setVersion(version + 1)
+        .setVersion(newVersion)
         .setData(mutations)
         .setReplies(records)
         .build();

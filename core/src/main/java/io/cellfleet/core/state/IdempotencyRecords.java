@@ -7,6 +7,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.StoredReply;
+import io.cellfleet.core.spi.ExecutionResult;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -19,27 +20,32 @@ import java.util.stream.LongStream;
  *
  * <p>A record's key is the epoch of the store date at which it was written, then a hash of the
  * idempotency key. Expiry therefore removes a key prefix, and a lookup seeks once per live epoch.
+ * The key of a rejection has a suffix, which hides it from protocol revision 0: that revision looks
+ * up exact keys, and would replay a rejection as a success.
  */
 public final class IdempotencyRecords {
   private static final int EPOCH_SECONDS = 30;
   static final int KEY_HASH_BYTES = 16;
+  private static final ByteString REJECTION_SUFFIX = ByteString.copyFrom(new byte[] {1});
 
   private IdempotencyRecords() {}
 
   /**
-   * Returns the reply to the command that took effect with the idempotency key of {@code command}.
+   * Returns the recorded reply for the idempotency key of {@code command}. If an owner of protocol
+   * revision 0 has missed one record and run the command again, the latest one counts.
    */
   public static Optional<StoredReply> findReply(CellState state, CellRequest command) {
     byte[] keyHash = hashKey(command.getIdempotencyKey());
+    Optional<StoredReply> latest = Optional.empty();
     int epoch = 0;
     while (true) {
       ByteString key = encodeKey(epoch, keyHash);
       Map.Entry<ByteString, ByteString> entry = state.replies().findCeiling(key);
       if (entry == null) {
-        return Optional.empty();
+        return latest;
       }
-      if (entry.getKey().equals(key)) {
-        return Optional.of(SystemKeys.parseValue(entry.getValue(), StoredReply.parser()));
+      if (entry.getKey().startsWith(key)) {
+        latest = Optional.of(SystemKeys.parseValue(entry.getValue(), StoredReply.parser()));
       }
       epoch = Math.max(epoch + 1, decodeEpoch(entry.getKey()));
     }
@@ -57,15 +63,17 @@ public final class IdempotencyRecords {
   }
 
   static ByteString encodeRecord(
-      CellRequest command, long version, ByteString body, long dateSeconds) {
+      CellRequest command, long version, ExecutionResult.Answered result, long dateSeconds) {
     StoredReply reply =
         StoredReply.newBuilder()
             .setFingerprint(computeFingerprint(command))
             .setVersion(version)
-            .setBody(body)
+            .setBody(result.body())
+            .setRejected(result instanceof ExecutionResult.Rejected)
             .build();
     ByteString key =
-        encodeKey((int) (dateSeconds / EPOCH_SECONDS), hashKey(command.getIdempotencyKey()));
+        encodeKey((int) (dateSeconds / EPOCH_SECONDS), hashKey(command.getIdempotencyKey()))
+            .concat(reply.getRejected() ? REJECTION_SUFFIX : ByteString.EMPTY);
     return UnsafeByteOperations.unsafeWrap(
         SortedRun.encode(Map.of(key, Optional.of(reply.toByteString()))));
   }

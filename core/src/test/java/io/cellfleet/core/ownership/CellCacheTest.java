@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.bucket.Versioned;
 import io.cellfleet.core.proto.CellChange;
+import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
+import io.cellfleet.core.state.IdempotencyRecords;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -22,6 +26,24 @@ import org.junit.jupiter.api.Test;
 class CellCacheTest {
   /** A shard of 16 hashes, so that cells collide and lie on its boundaries. */
   private static final ShardId SHARD = new ShardId((1L << (CellId.HASH_BITS - 4)) + 5);
+
+  @Test
+  void holdsRejectionOfUnwrittenCellOnlyUntilItExpires() {
+    var cache = new CellCache(SHARD, List.of());
+    var id = new CellId(SHARD.getStartHash(), "cart", "a");
+    CellRequest command = CellRequest.newBuilder().setIdempotencyKey("key").build();
+
+    cache.replayChange(
+        CellState.EMPTY.createChange(
+            id, command, new ExecutionResult.Rejected(ByteString.EMPTY), 600));
+    cache.expireReplies(600);
+    assertThat(IdempotencyRecords.findReply(cache.findCell(id).getAppliedState(), command))
+        .isPresent();
+
+    cache.expireReplies(900);
+    assertThat(cache.getCells()).isEmpty();
+    assertThat(cache.getHeapBytes()).isZero();
+  }
 
   @Property(seed = "1", tries = 300)
   void neverMistakesWrittenCellForNewOne(@ForAll long seed) {

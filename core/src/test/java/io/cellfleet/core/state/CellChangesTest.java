@@ -88,6 +88,7 @@ class CellChangesTest {
             CELL, command, new ExecutionResult.Returned(ByteString.EMPTY, Map.of()), 0);
     changes.add(
         change.toBuilder()
+            .setVersion(state.version() + 1)
             .setData(TableModel.encodeRun(mutations))
             .setWakeupDateSeconds(mutations.size())
             .build());

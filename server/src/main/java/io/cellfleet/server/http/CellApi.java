@@ -43,6 +43,9 @@ public final class CellApi implements HttpApi {
   private static final AsciiString CELL_GENERATION = AsciiString.cached("Cell-Generation");
   private static final AsciiString CELL_OWNER = AsciiString.cached("Cell-Owner");
   private static final AsciiString CELL_HANDOFF = AsciiString.cached("Cell-Handoff");
+  private static final AsciiString IDEMPOTENT_REPLAYED = AsciiString.cached("Idempotent-Replayed");
+  private static final AsciiString REJECTION_RECORDED =
+      AsciiString.cached("Cell-Rejection-Recorded");
 
   private static final Problem COMMAND_WITH_QUERY_STRING =
       new Problem(
@@ -232,6 +235,12 @@ public final class CellApi implements HttpApi {
         .add(CELL_VERSION, Long.toString(reply.getVersion()))
         .add(CELL_GENERATION, Long.toString(reply.getGeneration()))
         .add(CELL_OWNER, reply.getOwnerNodeId());
+    if (reply.getReplayed()) {
+      response.headers().add(IDEMPOTENT_REPLAYED, "true");
+    }
+    if (reply.getRejected() && reply.getRecorded()) {
+      response.headers().add(REJECTION_RECORDED, "true");
+    }
     return response;
   }
 }

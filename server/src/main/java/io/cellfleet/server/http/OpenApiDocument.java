@@ -63,7 +63,8 @@ final class OpenApiDocument {
   private static void describeResponses(
       ObjectNode responses, CellMethod method, SchemaRegistry schemas) {
     ObjectNode success = responses.putObject("200").put("description", "The method's result.");
-    for (String header : List.of("Cell-Version", "Cell-Generation", "Cell-Owner")) {
+    for (String header :
+        List.of("Cell-Version", "Cell-Generation", "Cell-Owner", "Idempotent-Replayed")) {
       success.withObjectProperty("headers").putPOJO(header, createReference("headers/" + header));
     }
     putContent(success, schemas.describeType(method.getResultType()));

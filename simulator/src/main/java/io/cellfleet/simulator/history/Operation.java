@@ -32,7 +32,7 @@ public record Operation(
     FAILING_COMMAND,
     /** A write that exceeds the size limit of a cell. */
     OVERSIZED_WRITE,
-    /** A write with the idempotency key of a different, acknowledged write. */
+    /** A write with the idempotency key of a different command that got a reply. */
     KEY_REUSE
   }
 

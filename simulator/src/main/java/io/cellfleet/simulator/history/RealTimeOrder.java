@@ -5,8 +5,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * A reply reflects every version that any client saw before the request started. A write is ordered
- * after every version that was seen before its first attempt.
+ * A reply reflects every version that any client saw before its attempt started, or, if it is a
+ * replay, before the first attempt of its operation. A write is ordered after those versions.
  */
 final class RealTimeOrder implements HistoryInvariant {
   private final Map<Integer, Attempt> firstAttempts = new HashMap<>();
@@ -18,10 +18,12 @@ final class RealTimeOrder implements HistoryInvariant {
 
   @Override
   public void checkResponse(Attempt attempt, CellResponse response) {
+    Attempt origin =
+        response.getReply().getReplayed()
+            ? firstAttempts.getOrDefault(attempt.operation().id(), attempt)
+            : attempt;
     long minVersion =
-        attempt.operation().isAcknowledgedBy(response)
-            ? firstAttempts.getOrDefault(attempt.operation().id(), attempt).priorVersion() + 1
-            : attempt.priorVersion();
+        origin.priorVersion() + (attempt.operation().isAcknowledgedBy(response) ? 1 : 0);
     if (response.hasReply() && response.getReply().getVersion() < minVersion) {
       throw new InvariantViolation(
           getClass(),

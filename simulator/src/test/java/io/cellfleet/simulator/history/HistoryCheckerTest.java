@@ -36,7 +36,11 @@ class HistoryCheckerTest {
               checker.checkResponse(lost, createError(ErrorKind.OUTCOME_UNKNOWN));
               owner.execute(startAttempt(Kind.WRITE));
               owner.serve(Kind.QUERY);
-              checker.checkResponse(checker.startAttempt(lost.operation()), recorded);
+              checker.checkResponse(
+                  checker.startAttempt(lost.operation()),
+                  recorded.toBuilder()
+                      .setReply(recorded.getReply().toBuilder().setReplayed(true))
+                      .build());
             })
         .doesNotThrowAnyException();
   }
@@ -72,6 +76,24 @@ class HistoryCheckerTest {
     owner.execute(attempt);
     owner.execute(checker.startAttempt(attempt.operation()));
     assertViolation(ExactlyOnce.class, () -> owner.serve(Kind.QUERY));
+  }
+
+  @Test
+  void detectsDelayedAttemptThatIsAppliedAfterRejection() {
+    Attempt delayed = startAttempt(Kind.WRITE);
+    CellResponse.Builder rejection = owner.execute(startAttempt(Kind.QUERY)).toBuilder();
+    rejection.getReplyBuilder().setRejected(true);
+    checker.checkResponse(checker.startAttempt(delayed.operation()), rejection.build());
+    owner.execute(delayed);
+    assertViolation(ExactlyOnce.class, () -> owner.serve(Kind.QUERY));
+  }
+
+  @Test
+  void detectsEmptyCommandThatRunsAgain() {
+    Attempt first = startAttempt(Kind.EMPTY_COMMAND);
+    checker.checkResponse(first, owner.execute(first));
+    Attempt repeat = checker.startAttempt(first.operation());
+    assertViolation(ExactlyOnce.class, () -> checker.checkResponse(repeat, owner.execute(repeat)));
   }
 
   @Test
