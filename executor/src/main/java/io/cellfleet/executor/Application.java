@@ -1,5 +1,7 @@
 package io.cellfleet.executor;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellfleet.api.Cell;
 import io.cellfleet.core.proto.CellRequest;
 import java.io.Serializable;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** The cell types that a node serves. Immutable and thread-safe. */
@@ -46,7 +49,10 @@ public final class Application {
   public static Application fromClasses(List<Class<?>> cellClasses) {
     Map<String, CellType> types = new TreeMap<>();
     for (Class<?> cellClass : cellClasses) {
-      CellType type = CellType.fromClass(cellClass);
+      CellType type;
+      try (var _ = new ContextClassLoaderScope(cellClass.getClassLoader())) {
+        type = CellType.fromClass(cellClass);
+      }
       CellType duplicate = types.put(type.name(), type);
       if (duplicate != null) {
         throw new ApplicationLoadException(
@@ -119,9 +125,20 @@ public final class Application {
             .formatted(cellClass.getName(), types.keySet()));
   }
 
+  /** Returns the class loader of the existing cell type {@code type}. */
+  ClassLoader getClassLoader(String type) {
+    return requireNonNull(types.get(type)).cellClass().getClassLoader();
+  }
+
+  /** Loads and links the classes that the cell classes use. It runs none of their code. */
+  public void preloadClasses(BooleanSupplier stopRequested) {
+    ClassPreloader.preloadClasses(
+        types.values().stream().<Class<?>>map(CellType::cellClass).toList(), stopRequested);
+  }
+
   /**
-   * Returns one synthetic request per command and query, for JVM warm-up on temporary state. Each
-   * call draws new ids and arguments. Cell code may reject them.
+   * Returns one synthetic request per command and query, with new ids and arguments. They are for
+   * the runtime's own warm-up cells: a user's cell code must run only for a real request.
    */
   public List<CellRequest> createSampleRequests(RandomGenerator random) {
     return listClientMethods().stream()

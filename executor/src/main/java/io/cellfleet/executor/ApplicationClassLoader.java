@@ -34,8 +34,6 @@ final class ApplicationClassLoader extends URLClassLoader {
     registerAsParallelCapable();
   }
 
-  private final CancellationInstrumenter instrumenter = new CancellationInstrumenter(this);
-
   /**
    * Class files by entry name, complete before the first class is loaded. Classes load on first
    * use, which can follow a deploy's replacement of the JAR, and must still be of the version that
@@ -90,7 +88,7 @@ final class ApplicationClassLoader extends URLClassLoader {
   }
 
   private Class<?> initializeClass(String name) {
-    try {
+    try (var _ = new ContextClassLoaderScope(this)) {
       return Class.forName(name, true, this);
     } catch (ClassNotFoundException | LinkageError e) {
       throw new ApplicationLoadException(
@@ -113,7 +111,7 @@ final class ApplicationClassLoader extends URLClassLoader {
       if (input == null) {
         throw new ClassNotFoundException(name);
       }
-      byte[] bytes = instrumenter.instrumentClass(input.readAllBytes());
+      byte[] bytes = CancellationInstrumenter.instrumentClass(input.readAllBytes());
       return defineClass(name, bytes, 0, bytes.length);
     } catch (IOException | IllegalArgumentException e) {
       throw new ClassNotFoundException(name, e);

@@ -1,13 +1,16 @@
 package io.cellfleet.executor;
 
+import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassHierarchyResolver;
-import java.lang.classfile.ClassHierarchyResolver.ClassHierarchyInfo;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Label;
+import java.lang.classfile.MethodBuilder;
+import java.lang.classfile.MethodElement;
+import java.lang.classfile.attribute.CodeAttribute;
+import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
@@ -16,35 +19,53 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Inserts {@link WorkerThread#checkCancellation} at each method entry, backward branch and switch,
- * so that every loop and recursion in application code passes a check. Thread-safe.
+ * so that every loop and recursion in application code passes a check.
+ *
+ * <p>Invariant: a class that the JVM verifies is still verified afterwards. A check changes neither
+ * the operand stack nor a local variable, so each method keeps its compiler's stack map frames.
+ * Computing new ones would need the superclasses of every type, including absent ones.
  */
 final class CancellationInstrumenter {
   private static final ClassDesc WORKER_THREAD = ClassDesc.of(WorkerThread.class.getName());
+  private static final ClassFile CLASS_FILE =
+      ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
 
-  private final ClassFile classFile;
+  /** The instruction, and the padding that a switch after it can gain. */
+  private static final int MAX_CHECK_BYTES = 6;
 
-  CancellationInstrumenter(ClassLoader loader) {
-    // Stack maps are recomputed from the class hierarchy. A library may refer to an optional
-    // dependency that is absent, which then counts as a direct subclass of Object.
-    ClassHierarchyResolver resolver =
-        ClassHierarchyResolver.ofResourceParsing(loader)
-            .orElse(_ -> ClassHierarchyInfo.ofClass(ConstantDescs.CD_Object))
-            .cached(ConcurrentHashMap::new);
-    classFile = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(resolver));
+  private CancellationInstrumenter() {}
+
+  static byte[] instrumentClass(byte[] bytes) {
+    return CLASS_FILE.transformClass(
+        CLASS_FILE.parse(bytes),
+        ClassTransform.transformingMethods(CancellationInstrumenter::instrumentMethod));
   }
 
-  byte[] instrumentClass(byte[] bytes) {
-    return classFile.transformClass(
-        classFile.parse(bytes),
-        ClassTransform.transformingMethodBodies(CodeTransform.ofStateful(CheckInserter::new)));
+  private static void instrumentMethod(MethodBuilder method, MethodElement element) {
+    if (element instanceof CodeAttribute code && keepsShortBranches(code)) {
+      method.transformCode(code, new CheckInserter(code));
+    } else {
+      method.with(element);
+    }
+  }
+
+  /** A branch over more than 32 KiB would be split in two, which needs a further frame. */
+  private static boolean keepsShortBranches(CodeAttribute code) {
+    long checkCount =
+        1 + code.elementStream().filter(new CheckInserter(code)::visitElement).count();
+    return code.codeLength() + checkCount * MAX_CHECK_BYTES <= Short.MAX_VALUE;
   }
 
   private static final class CheckInserter implements CodeTransform {
+    private final CodeAttribute code;
     private final Set<Label> precedingLabels = new HashSet<>();
+
+    CheckInserter(CodeAttribute code) {
+      this.code = code;
+    }
 
     @Override
     public void atStart(CodeBuilder builder) {
@@ -53,14 +74,29 @@ final class CancellationInstrumenter {
 
     @Override
     public void accept(CodeBuilder builder, CodeElement element) {
-      switch (element) {
-        case LabelTarget target -> precedingLabels.add(target.label());
-        case BranchInstruction branch when precedingLabels.contains(branch.target()) ->
-            insertCheck(builder);
-        case LookupSwitchInstruction _, TableSwitchInstruction _ -> insertCheck(builder);
-        default -> {}
+      if (visitElement(element)) {
+        insertCheck(builder);
       }
       builder.with(element);
+    }
+
+    @Override
+    public void atEnd(CodeBuilder builder) {
+      // The frames refer to labels, so a new attribute gets the new offsets.
+      code.findAttribute(Attributes.stackMapTable())
+          .ifPresent(frames -> builder.with(StackMapTableAttribute.of(frames.entries())));
+    }
+
+    /** Returns whether a check must precede {@code element}. Called with each element in order. */
+    boolean visitElement(CodeElement element) {
+      if (element instanceof LabelTarget target) {
+        precedingLabels.add(target.label());
+      }
+      return switch (element) {
+        case BranchInstruction branch -> precedingLabels.contains(branch.target());
+        case LookupSwitchInstruction _, TableSwitchInstruction _ -> true;
+        default -> false;
+      };
     }
 
     private static void insertCheck(CodeBuilder builder) {

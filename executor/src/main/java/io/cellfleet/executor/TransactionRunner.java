@@ -37,7 +37,7 @@ public final class TransactionRunner {
     }
     Transaction transaction = new Transaction(state);
     ExecutionResult result;
-    try {
+    try (var _ = new ContextClassLoaderScope(application.getClassLoader(request.getType()))) {
       ByteString body = method.invokeMethod(application, request, transaction);
       result = new ExecutionResult.Returned(body, transaction.takeMutations());
     } catch (TimeUnavailableError _) {
