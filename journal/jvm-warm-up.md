@@ -42,6 +42,7 @@ the chosen variant was ready after 3.9, 4.4 and 4.1 s; joining takes 1.0-1.8 s o
 | Decision | Alternative, and why not |
 | --- | --- |
 | Complete nodes that replace each other under load | Calling the executor alone leaves HTTP, peer transport, log and handoff interpreted. |
+| A built-in cell type takes the load; the application's classes are loaded and linked, not initialized | The first design called the application's methods with synthetic arguments, and the tables above measure it. A command that called a mock payment service charged it 2,160 times from one starting node. Exercising only the application's codecs would still run its record constructors and accessors. Blocking I/O in cell code needs a complete list of the JDK's entry points, since JDK 24 has removed the security manager. The cost: the application's own methods start in the interpreter. |
 | The real S3 client against the embedded local store | An in-memory `ObjectStore` would be a second implementation, leave the client cold and enter the type profiles. |
 | A thread group identifies the temporary fleet | Its log events and failures would otherwise need a flag throughout the core. |
 | The cache's name holds a checksum of the jar, the JDK and the collector | The JVM compares only the jar's size and modification time. |

@@ -44,6 +44,9 @@ record LanguageCell(CellContext context) {
 
   @Query
   public Count mergeInConditional(Count argument) {
+    if (argument.count() == 0) {
+      return argument;
+    }
     throw argument.count() < 0
         ? new InvalidArgumentException("negative")
         : new RejectionException("merged", "conditional");

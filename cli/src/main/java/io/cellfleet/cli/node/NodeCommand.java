@@ -56,7 +56,7 @@ final class NodeCommand implements Callable<Integer> {
       paramLabel = "DURATION",
       defaultValue = "2s",
       description =
-          "How long to run sample requests on temporary state before joining. 0 disables the warm-up.")
+          "How long to warm up the JVM on built-in cells before joining. 0 disables the warm-up.")
   Duration warmUpDuration;
 
   @Override

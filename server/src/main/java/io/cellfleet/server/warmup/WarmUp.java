@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -21,6 +22,9 @@ import org.slf4j.LoggerFactory;
  * <p>Invariant: the temporary fleet shares only classes and the peer TLS contexts with the real
  * node. It has its own store, credentials, meters and threads, and its failure ends nothing but the
  * warm-up.
+ *
+ * <p>Invariant: none of the application's code runs, because it could have effects outside the
+ * process. The fleet runs {@link SampleCell}, and the application's classes are only loaded.
  *
  * <p>Thread-safe. No method blocks.
  */
@@ -47,11 +51,11 @@ public final class WarmUp implements AutoCloseable {
     var warmUp = new WarmUp();
     if (timeout.isPositive()) {
       var _ = warmUp.stopSignal.completeOnTimeout(null, NANOSECONDS.convert(timeout), NANOSECONDS);
-      Thread.ofPlatform()
-          .group(warmUp.new WarmUpThreads())
-          .name("warm-up")
-          .daemon()
-          .start(() -> warmUp.runFleet(application, stores));
+      Thread.Builder threads = Thread.ofPlatform().group(warmUp.new WarmUpThreads()).daemon();
+      threads.name("warm-up").start(() -> warmUp.runFleet(stores));
+      threads
+          .name("class-preloader")
+          .start(() -> application.preloadClasses(warmUp.stopSignal::isDone));
     } else {
       warmUp.completion.complete(null);
     }
@@ -79,7 +83,9 @@ public final class WarmUp implements AutoCloseable {
     stopSignal.complete(null);
   }
 
-  private void runFleet(Application application, StoreFactory stores) {
+  private void runFleet(StoreFactory stores) {
+    Application application = Application.fromClasses(List.of(SampleCell.class));
+
     // As the bucket's name and the bearer token, it excludes this machine's other processes.
     String secret = UUID.randomUUID().toString();
     try {

@@ -4,10 +4,13 @@ import static io.cellfleet.server.testing.RawHttpClient.ANY_PORT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.cellfleet.examples.Calendar;
-import io.cellfleet.examples.Cart;
-import io.cellfleet.examples.Inventory;
+import io.cellfleet.api.Cell;
+import io.cellfleet.api.CellContext;
+import io.cellfleet.api.Command;
+import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.state.CellState;
 import io.cellfleet.executor.Application;
+import io.cellfleet.executor.TransactionRunner;
 import io.cellfleet.store.FaultSettings;
 import io.cellfleet.store.LatencyDistribution;
 import io.cellfleet.store.LocalStore;
@@ -15,20 +18,42 @@ import io.cellfleet.store.LocalStoreConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 
 final class WarmUpTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final Duration UNLIMITED = Duration.ofDays(1);
 
-  private final Application application =
-      Application.fromClasses(List.of(Calendar.class, Cart.class, Inventory.class));
+  private static final LongAdder APPLICATION_CALLS = new LongAdder();
+
+  @Cell("payment")
+  record Payment(CellContext context) {
+    record Charge(long cents) {
+      Charge {
+        APPLICATION_CALLS.increment();
+      }
+    }
+
+    Payment {
+      APPLICATION_CALLS.increment();
+    }
+
+    @Command
+    public void chargeCard(Charge charge) {
+      APPLICATION_CALLS.increment();
+    }
+  }
+
+  private final Application application = Application.fromClasses(List.of(Payment.class));
 
   private final CompletableFuture<ThreadGroup> threadGroup = new CompletableFuture<>();
 
   @Test
-  void runsCellCodeUntilClosedAndThenEndsEveryThread() {
+  void runsOnlyItsOwnCellCodeUntilClosedAndThenEndsEveryThread() {
+    APPLICATION_CALLS.reset();
     WarmUp warmUp = WarmUp.start(application, this::startStore, UNLIMITED);
     try (warmUp) {
       await().atMost(TIMEOUT).until(() -> warmUp.getAnswerCount() >= 5000);
@@ -38,6 +63,18 @@ final class WarmUpTest {
 
     assertThat(warmUp.getCompletion()).succeedsWithin(TIMEOUT);
     await().atMost(TIMEOUT).untilAsserted(() -> assertThat(listThreadNames()).isEmpty());
+    assertThat(APPLICATION_CALLS.sum()).isZero();
+  }
+
+  @Test
+  void noSampleRequestFails() {
+    Application samples = Application.fromClasses(List.of(SampleCell.class));
+    var runner = new TransactionRunner(samples, (_, _) -> {});
+
+    assertThat(samples.createSampleRequests(new SplittableRandom(1)))
+        .map(request -> runner.runTransaction(request, CellState.EMPTY.data()))
+        .isNotEmpty()
+        .noneMatch(ExecutionResult.Failed.class::isInstance);
   }
 
   @Test
