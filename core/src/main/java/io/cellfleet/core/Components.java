@@ -335,10 +335,11 @@ final class Components {
             cellClock,
             shards,
             new WakeupRunner(scope, cellClock, access, router, counters),
+            config.tuning().messageLimits(),
             this::isReady,
             counters)
         .startScheduling();
-    new WakeupScanner(scope, cellClock, shards, layers, horizon, memory).startScanning();
+    new WakeupScanner(scope, cellClock, shards, layers, horizon, memory, config).startScanning();
     new LateObjectSweeper(bucket, leases, membership).startSweeping(scope);
     new IncarnationSweeper(bucket, leases, layers, ownership, membership, routes)
         .startSweeping(scope);

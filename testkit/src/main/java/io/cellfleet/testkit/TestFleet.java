@@ -22,6 +22,7 @@ import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.state.IdempotencyRecords;
 import io.cellfleet.core.state.Inbox;
 import io.cellfleet.core.state.Outbox;
+import io.cellfleet.core.state.Table;
 import io.cellfleet.executor.Application;
 import io.cellfleet.executor.CellMethod;
 import io.cellfleet.executor.MethodKind;
@@ -142,17 +143,17 @@ public final class TestFleet {
   private boolean deliverNextMessages(List<IllegalStateException> failures) {
     boolean delivered = false;
     for (CellId sender : List.copyOf(states.keySet())) {
-      List<OutboxEntry> queue = Outbox.readNextQueue(getState(sender).data(), 0, 1);
-      while (!queue.isEmpty()) {
-        OutboxEntry message = queue.getFirst();
+      Table data = getState(sender).data();
+      for (long hash = Outbox.findReceiverHash(data, 0);
+          hash < Long.MAX_VALUE;
+          hash = Outbox.findReceiverHash(data, hash + 1)) {
+        OutboxEntry message = Outbox.streamQueue(data, hash).findFirst().orElseThrow();
         try {
           deliverMessage(sender, message);
           delivered = true;
         } catch (IllegalStateException e) {
           failures.add(e);
         }
-        queue =
-            Outbox.readNextQueue(getState(sender).data(), Outbox.getReceiverHash(message) + 1, 1);
       }
     }
     return delivered;

@@ -154,6 +154,15 @@ public final class CellCache {
     wakeups.setWakeup(cell);
   }
 
+  /** Reduces the index to the resident cells and those in {@code uncheckpointedChanges}. */
+  void trimWakeups(List<CellChange> uncheckpointedChanges) {
+    wakeups.clearEntries(unloadedHashes);
+    for (CellChange unstored : uncheckpointedChanges) {
+      wakeups.setWakeup(CellId.of(unstored), unstored.getWakeupDateSeconds());
+    }
+    cells.values().forEach(wakeups::setWakeup);
+  }
+
   CellCache extractChild(ShardId childId) {
     var child =
         new CellCache(childId, unloadedHashes.subRangeSet(childId.getHashRange()).asRanges());

@@ -93,6 +93,11 @@ public final class Shard {
         .toList();
   }
 
+  /** Drops the wakeups that can be found again through the block handles of the layers. */
+  public void trimWakeups() {
+    cache.trimWakeups(listUncheckpointedChanges(Long.MAX_VALUE));
+  }
+
   /** Adopts the record that a checkpoint has published. */
   public void adoptCheckpoint(Versioned<OwnershipRecord> checkpointed) {
     record = checkpointed;

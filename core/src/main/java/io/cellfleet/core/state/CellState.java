@@ -19,7 +19,8 @@ import java.util.Map;
  * @param wakeupDateSeconds when an alarm or the outbox next needs the owner to act, or 0
  */
 public record CellState(long version, Table data, Table replies, long wakeupDateSeconds) {
-  private static final long IMMEDIATE_WAKEUP = 1;
+  /** The {@link #wakeupDateSeconds} of a cell whose outbox has an entry. */
+  public static final long IMMEDIATE_WAKEUP = 1;
 
   public static final CellState EMPTY = new CellState(0, Table.EMPTY, Table.EMPTY, 0);
 
@@ -102,7 +103,9 @@ public record CellState(long version, Table data, Table replies, long wakeupDate
       return wakeupDateSeconds;
     }
     Table newData = data.applyResult(result);
-    return Outbox.isEmpty(newData) ? Alarms.getEarliestDateSeconds(newData) : IMMEDIATE_WAKEUP;
+    return Outbox.countBytes(newData) == 0
+        ? Alarms.getEarliestDateSeconds(newData)
+        : IMMEDIATE_WAKEUP;
   }
 
   private static CellChange.Builder newChangeBuilder(CellId cellId) {

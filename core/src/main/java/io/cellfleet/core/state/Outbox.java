@@ -6,6 +6,8 @@ import io.cellfleet.core.proto.Acknowledgement;
 import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.spi.StateSnapshot;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The messages that a cell has sent, ordered by receiver and then by sequence, so that a receiver
@@ -37,19 +39,17 @@ public final class Outbox {
     return CellId.computeHash(entry.getType(), entry.getId());
   }
 
-  /**
-   * Returns the first {@code limit} entries for the first receiver whose hash is at least {@code
-   * minReceiverHash}.
-   */
-  public static List<OutboxEntry> readNextQueue(
-      StateSnapshot state, long minReceiverHash, int limit) {
-    return SystemKeys.scanPrefix(
-            state, SystemKeys.OUTBOX_PREFIX, getQueuePrefix(minReceiverHash), 1)
-        .stream()
-        .map(first -> first.getKey().substring(0, first.getKey().size() - Long.BYTES))
-        .flatMap(prefix -> SystemKeys.scanPrefix(state, prefix, prefix, limit).stream())
-        .map(entry -> SystemKeys.parseValue(entry.getValue(), OutboxEntry.parser()))
-        .toList();
+  /** Returns the lowest hash of a receiver from {@code minHash} on, or {@link Long#MAX_VALUE}. */
+  public static long findReceiverHash(Table data, long minHash) {
+    Map.Entry<ByteString, ByteString> first = data.findCeiling(getQueuePrefix(minHash));
+    return first != null && first.getKey().startsWith(SystemKeys.OUTBOX_PREFIX)
+        ? SystemKeys.decodeLong(first.getKey().substring(SystemKeys.OUTBOX_PREFIX.size()))
+        : Long.MAX_VALUE;
+  }
+
+  /** Reads the entries for one receiver lazily, in the order of their sequence numbers. */
+  public static Stream<OutboxEntry> streamQueue(Table data, long receiverHash) {
+    return streamEntries(data, getQueuePrefix(receiverHash));
   }
 
   /**
@@ -77,21 +77,17 @@ public final class Outbox {
 
   /** Returns all entries, ordered by receiver and then by sequence. */
   public static List<OutboxEntry> listEntries(StateSnapshot state) {
-    return SystemKeys.scanPrefix(
-            state, SystemKeys.OUTBOX_PREFIX, SystemKeys.OUTBOX_PREFIX, Integer.MAX_VALUE)
-        .stream()
-        .map(entry -> SystemKeys.parseValue(entry.getValue(), OutboxEntry.parser()))
-        .toList();
+    return streamEntries(state, SystemKeys.OUTBOX_PREFIX).toList();
+  }
+
+  private static Stream<OutboxEntry> streamEntries(StateSnapshot state, ByteString prefix) {
+    return SystemKeys.streamPrefix(state, prefix, prefix)
+        .map(entry -> SystemKeys.parseValue(entry.getValue(), OutboxEntry.parser()));
   }
 
   /** Returns the encoded size of all entries. */
   public static long countBytes(Table data) {
     return data.countBytes(SystemKeys.OUTBOX_PREFIX, SystemKeys.RECEIPT_PREFIX);
-  }
-
-  static boolean isEmpty(StateSnapshot state) {
-    return SystemKeys.scanPrefix(state, SystemKeys.OUTBOX_PREFIX, SystemKeys.OUTBOX_PREFIX, 1)
-        .isEmpty();
   }
 
   private static ByteString getQueuePrefix(long receiverHash) {

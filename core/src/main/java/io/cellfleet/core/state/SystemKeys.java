@@ -9,6 +9,7 @@ import io.cellfleet.core.spi.StateSnapshot;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The keys that the runtime stores beside those of a cell's code, which all sort after them. They
@@ -50,10 +51,13 @@ final class SystemKeys {
    */
   static List<Map.Entry<ByteString, ByteString>> scanPrefix(
       StateSnapshot state, ByteString prefix, ByteString fromKey, int limit) {
+    return streamPrefix(state, prefix, fromKey).limit(limit).toList();
+  }
+
+  static Stream<Map.Entry<ByteString, ByteString>> streamPrefix(
+      StateSnapshot state, ByteString prefix, ByteString fromKey) {
     return Streams.stream(state.scanFrom(fromKey))
-        .takeWhile(entry -> entry.getKey().startsWith(prefix))
-        .limit(limit)
-        .toList();
+        .takeWhile(entry -> entry.getKey().startsWith(prefix));
   }
 
   /** The byte fields of the result share the memory of {@code value}, so none is copied. */

@@ -17,11 +17,14 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>Invariant: an alarm or receiver that has failed is not selected again in the same round, so it
  * backs off while the cell's other work proceeds. Nor is a receiver whose commands from an earlier
- * wakeup are still in flight. The node's event loop owns each instance.
+ * wakeup are still in flight.
+ *
+ * <p>A wakeup takes one page of alarms and one of messages, so its cost does not depend on the
+ * cell's backlog. The node's event loop owns each instance.
  */
 final class WakeupRound {
-  private static final int MAX_ALARMS = 1_024;
-  private static final int MAX_MESSAGES_PER_RECEIVER = 1_024;
+  /** After this many failed alarms or receivers, the others wait for the next round. */
+  private static final int MAX_FAILURES = 1_024;
 
   /** Receivers whose commands have outlived their wakeup. */
   private record SlowReceivers(Set<Long> hashes, CompletableFuture<List<CellError>> errors) {
@@ -30,6 +33,7 @@ final class WakeupRound {
     }
   }
 
+  private final CommandBudget.Share budget;
   private final Alarm firstAlarm;
 
   /** Passed on to the next round. */
@@ -43,32 +47,65 @@ final class WakeupRound {
   /** Where the next round starts, so that alarms that keep failing do not hide later ones. */
   private Alarm nextFirstAlarm;
 
+  /** Where the next page of messages starts, so that all receivers get a turn. */
+  private long firstReceiverHash;
+
+  /** Whether the next page of messages starts at the same receiver as the previous one. */
+  private boolean pageRepeated;
+
+  /** Whether the latest wakeup left work that did not fit in its pages. */
+  private boolean truncated;
+
   private long readVersion = Long.MAX_VALUE;
   private long nextAlarmDateSeconds = Long.MAX_VALUE;
 
-  WakeupRound() {
-    this(Alarm.getDefaultInstance(), new ArrayList<>());
+  WakeupRound(CommandBudget.Share budget, long firstReceiverHash) {
+    this(budget, Alarm.getDefaultInstance(), firstReceiverHash, new ArrayList<>());
   }
 
-  private WakeupRound(Alarm firstAlarm, List<SlowReceivers> slowReceivers) {
+  private WakeupRound(
+      CommandBudget.Share budget,
+      Alarm firstAlarm,
+      long firstReceiverHash,
+      List<SlowReceivers> slowReceivers) {
+    this.budget = budget;
     this.slowReceivers = slowReceivers;
     this.firstAlarm = firstAlarm;
     this.nextFirstAlarm = firstAlarm;
+    this.firstReceiverHash = firstReceiverHash;
   }
 
   WakeupRound createNextRound() {
-    return new WakeupRound(nextFirstAlarm, slowReceivers);
+    Alarm first = failedAlarms.isEmpty() ? Alarm.getDefaultInstance() : nextFirstAlarm;
+    var next = new WakeupRound(budget, first, firstReceiverHash, slowReceivers);
+    next.pageRepeated = pageRepeated;
+    return next;
+  }
+
+  CommandBudget.Share getBudget() {
+    return budget;
+  }
+
+  boolean isTruncated() {
+    return truncated;
+  }
+
+  /** Returns the number of failed alarms and receivers that this round keeps in memory. */
+  int countFailures() {
+    return failedAlarms.size() + failedReceiverHashes.size();
   }
 
   /** Returns whether the cell may have work that the latest wakeup did not see. */
   boolean hasNewWork(long version, long dateSeconds) {
-    return version > readVersion
+    return truncated
+        || version > readVersion
         || dateSeconds >= nextAlarmDateSeconds
         || (readVersion != Long.MAX_VALUE
             && slowReceivers.stream().anyMatch(SlowReceivers::hasSucceeded));
   }
 
   void recordRead(CellState state, long dateSeconds) {
+    truncated = false;
     readVersion = state.version();
     Alarm firstFuture = Alarm.newBuilder().setDateSeconds(dateSeconds + 1).build();
     List<Alarm> future = Alarms.listDueAlarms(state.data(), Long.MAX_VALUE, firstFuture, 1);
@@ -77,6 +114,7 @@ final class WakeupRound {
 
   /** Postpones all of the cell's work to the next round. */
   void recordFailedRead() {
+    truncated = false;
     readVersion = Long.MAX_VALUE;
     nextAlarmDateSeconds = Long.MAX_VALUE;
   }
@@ -112,25 +150,75 @@ final class WakeupRound {
   }
 
   List<Alarm> selectAlarms(CellState state, long dateSeconds) {
-    List<Alarm> due = Alarms.listDueAlarms(state.data(), dateSeconds, firstAlarm, MAX_ALARMS);
-    nextFirstAlarm = due.size() == MAX_ALARMS ? due.getLast() : Alarm.getDefaultInstance();
-    return due.stream().filter(alarm -> !failedAlarms.contains(removeArgument(alarm))).toList();
+    List<Alarm> selected = new ArrayList<>();
+    if (failedAlarms.size() >= MAX_FAILURES) {
+      return selected;
+    }
+    CommandBudget.Page page = budget.openPage();
+    int limit = failedAlarms.size() + page.getRemainingCount() + 1;
+    nextFirstAlarm = Alarm.getDefaultInstance();
+    for (Alarm alarm : Alarms.listDueAlarms(state.data(), dateSeconds, firstAlarm, limit)) {
+      if (failedAlarms.contains(removeArgument(alarm))) {
+        continue;
+      }
+      if (!page.tryAddCommand(alarm.getArgument())) {
+        nextFirstAlarm = removeArgument(alarm);
+        truncated = true;
+        break;
+      }
+      selected.add(alarm);
+    }
+    return selected;
   }
 
-  /** Returns the first outbox entries of each receiver. A queue is never skipped in part. */
+  /** Returns a prefix of the queue of each receiver in the next page. */
   List<List<OutboxEntry>> selectQueues(CellState state) {
     slowReceivers.removeIf(SlowReceivers::hasSucceeded);
     List<List<OutboxEntry>> queues = new ArrayList<>();
-    List<OutboxEntry> queue = Outbox.readNextQueue(state.data(), 0, MAX_MESSAGES_PER_RECEIVER);
-    while (!queue.isEmpty()) {
-      long receiverHash = Outbox.getReceiverHash(queue.getFirst());
-      if (!failedReceiverHashes.contains(receiverHash)
-          && slowReceivers.stream().noneMatch(slow -> slow.hashes().contains(receiverHash))) {
-        queues.add(queue);
+    if (failedReceiverHashes.size() >= MAX_FAILURES || Outbox.countBytes(state.data()) == 0) {
+      return queues;
+    }
+    CommandBudget.Page page = budget.openPage();
+    addQueues(state, firstReceiverHash, Long.MAX_VALUE, page, queues);
+    addQueues(state, 0, firstReceiverHash, page, queues);
+    if (page.getRemainingCount() == 0) {
+      truncated = true;
+      if (!queues.isEmpty()) {
+        finishFullPage(Outbox.getReceiverHash(queues.getLast().getFirst()));
       }
-      queue = Outbox.readNextQueue(state.data(), receiverHash + 1, MAX_MESSAGES_PER_RECEIVER);
     }
     return queues;
+  }
+
+  /** An entry takes two steps, so only the second selection of a page frees its space. */
+  private void finishFullPage(long lastReceiverHash) {
+    if (pageRepeated) {
+      firstReceiverHash = lastReceiverHash + 1;
+    }
+    pageRepeated = !pageRepeated;
+  }
+
+  private void addQueues(
+      CellState state,
+      long startHash,
+      long endHash,
+      CommandBudget.Page page,
+      List<List<OutboxEntry>> queues) {
+    long hash = Outbox.findReceiverHash(state.data(), startHash);
+    while (hash < endHash && page.getRemainingCount() > 0) {
+      if (isSelectable(hash)) {
+        queues.add(
+            Outbox.streamQueue(state.data(), hash)
+                .takeWhile(entry -> page.tryAddCommand(entry.getArgument()))
+                .toList());
+      }
+      hash = Outbox.findReceiverHash(state.data(), hash + 1);
+    }
+  }
+
+  private boolean isSelectable(long receiverHash) {
+    return !failedReceiverHashes.contains(receiverHash)
+        && slowReceivers.stream().noneMatch(slow -> slow.hashes().contains(receiverHash));
   }
 
   private static Alarm removeArgument(Alarm alarm) {

@@ -3,7 +3,6 @@ package io.cellfleet.core.wakeup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
-import io.cellfleet.core.async.ConcurrencyLimiter;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
@@ -30,18 +29,10 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * One wakeup of a cell: reads its confirmed state, and routes a command for each due alarm and each
- * outbox entry, as a client would. Its progress is in the cell's state, so any later owner simply
- * starts over.
+ * outbox entry that its {@link WakeupRound} selects, as a client would. Its progress is in the
+ * cell's state, so any later owner simply starts over.
  */
 public final class WakeupRunner {
-  /** Bounds the commands in flight for all cells. Each counts as its argument plus an overhead. */
-  private static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
-
-  private static final int COMMAND_OVERHEAD_BYTES = 4 << 10;
-
-  /** Limits one cell's share of those commands. */
-  private static final int MAX_COMMANDS_PER_CELL = 128;
-
   /** How long a receiver may delay its sender's later alarms and messages to other receivers. */
   static final Duration SLOW_RECEIVER_THRESHOLD = Duration.ofMillis(500);
 
@@ -75,7 +66,7 @@ public final class WakeupRunner {
   private final CellAccess access;
   private final Router router;
   private final Counters counters;
-  private final ConcurrencyLimiter limiter = new ConcurrencyLimiter(MAX_IN_FLIGHT_BYTES);
+
   private int backgroundCommitCount;
 
   public WakeupRunner(
@@ -91,8 +82,12 @@ public final class WakeupRunner {
   CompletableFuture<List<CellError>> wakeCell(CellId cell, long generation, WakeupRound round) {
     // The deadline precedes the read; Inbox says why.
     long deadline = router.computeDeadline();
-    var cellLimiter = new ConcurrencyLimiter(MAX_COMMANDS_PER_CELL);
-    CommandSender sender = command -> cellLimiter.submit(1, () -> routeCommand(command, deadline));
+    CommandSender sender =
+        command ->
+            round
+                .getBudget()
+                .submitCommand(
+                    command.getArgument(), () -> router.routeRequest(command.build(), deadline));
     return access
         .readConfirmedState(cell, generation, deadline)
         .thenCompose(state -> {
@@ -102,12 +97,6 @@ public final class WakeupRunner {
           }
           return sendDueCommands(cell, state.get(), round, sender);
         });
-  }
-
-  private CompletableFuture<CellResponse> routeCommand(CellRequest.Builder command, long deadline) {
-    return limiter.submit(
-        COMMAND_OVERHEAD_BYTES + command.getArgument().size(),
-        () -> router.routeRequest(command.build(), deadline));
   }
 
   private CompletableFuture<List<CellError>> sendDueCommands(
@@ -145,7 +134,7 @@ public final class WakeupRunner {
   }
 
   /**
-   * Takes the next step of the first entries for every receiver, and commits which of them
+   * Takes the next step of the first entries for each selected receiver, and commits which of them
    * succeeded. Slow receivers get a commit of their own, after the wakeup has ended.
    */
   private CompletableFuture<List<CellResponse>> advanceOutbox(

@@ -1,13 +1,12 @@
 package io.cellfleet.core.wakeup;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.common.collect.Range;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.checkpoint.ShardContent;
+import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.layer.LayerStore;
 import io.cellfleet.core.memory.MemoryBudget;
 import io.cellfleet.core.ownership.OwnedShards;
@@ -18,10 +17,14 @@ import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.time.CellClock;
 import io.cellfleet.core.time.ExpiryHorizon;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -30,7 +33,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Completes the {@link WakeupIndex} of a shard that arrived without all its cells. It reads layers
  * only shortly before their block handles say that a cell in them is due, so distant alarms add
- * nothing to a restore.
+ * nothing to a restore. It also trims indexes that exceed their budget, and completes them again in
+ * the same way.
  */
 public final class WakeupScanner {
   private static final Logger logger = LoggerFactory.getLogger(WakeupScanner.class);
@@ -38,12 +42,16 @@ public final class WakeupScanner {
   private static final long LOOKAHEAD_SECONDS = 5;
   private static final long MAX_SCAN_BYTES = 4 << 20;
 
+  /** An index entry is up to three times as large as its stored cell. */
+  private static final long INDEX_BYTES_PER_SCAN = 3 * MAX_SCAN_BYTES;
+
   private final TaskScope scope;
   private final CellClock clock;
   private final OwnedShards shards;
   private final LayerStore layers;
   private final ExpiryHorizon horizon;
   private final MemoryBudget memory;
+  private final long maxIndexBytes;
 
   /** The blocks of damaged shards that have been read singly. */
   private final Map<Shard, Set<Layer>> scannedBlocks = new LinkedHashMap<>();
@@ -54,13 +62,15 @@ public final class WakeupScanner {
       OwnedShards shards,
       LayerStore layers,
       ExpiryHorizon horizon,
-      MemoryBudget memory) {
+      MemoryBudget memory,
+      NodeConfig config) {
     this.scope = scope;
     this.clock = clock;
     this.shards = shards;
     this.layers = layers;
     this.horizon = horizon;
     this.memory = memory;
+    this.maxIndexBytes = config.memoryLimitBytes() / 2;
   }
 
   public void startScanning() {
@@ -68,14 +78,60 @@ public final class WakeupScanner {
         SCAN_INTERVAL,
         () -> {
           scannedBlocks.keySet().removeIf(shard -> !shards.contains(shard));
-          return Futures.runAll(shards.listShards(), this::scanFirstDueRange);
+          // No scan is running here, so none can mark a range as indexed from older layers.
+          trimLargestIndexes();
+          return scanDueRanges();
         });
   }
 
-  private CompletableFuture<Void> scanFirstDueRange(Shard shard) {
+  private void trimLargestIndexes() {
+    if (getFreeIndexBytes() >= 0) {
+      return;
+    }
+    List<Shard> largestFirst = new ArrayList<>(shards.listShards());
+    largestFirst.sort(Comparator.comparingLong(WakeupScanner::getIndexBytes).reversed());
+    for (Shard shard : largestFirst) {
+      if (getFreeIndexBytes() < 0) {
+        shard.trimWakeups();
+        scannedBlocks.remove(shard);
+      }
+    }
+  }
+
+  private long getFreeIndexBytes() {
+    return maxIndexBytes - shards.sumOverShards(WakeupScanner::getIndexBytes);
+  }
+
+  private static long getIndexBytes(Shard shard) {
+    return shard.getCache().getWakeups().getHeapBytes();
+  }
+
+  /**
+   * Starts as many scans as the budget has room for, and at least one. Shards, layers and ranges
+   * are chosen at random, so that each is reached even if the due cells never fit in the index
+   * together.
+   */
+  private CompletableFuture<Void> scanDueRanges() {
+    long maxScanCount = Math.max(1, getFreeIndexBytes() / INDEX_BYTES_PER_SCAN);
+    List<CompletableFuture<Void>> scans = new ArrayList<>();
+    for (Shard shard : copyShuffled(shards.listShards())) {
+      if (scans.size() < maxScanCount) {
+        scanDueRange(shard).ifPresent(scans::add);
+      }
+    }
+    return Futures.runAll(scans, scan -> scan);
+  }
+
+  private <T> List<T> copyShuffled(List<T> elements) {
+    List<T> shuffled = new ArrayList<>(elements);
+    Collections.shuffle(shuffled, scope.getRandom());
+    return shuffled;
+  }
+
+  private Optional<CompletableFuture<Void>> scanDueRange(Shard shard) {
     WakeupIndex index = shard.getCache().getWakeups();
     long limitDateSeconds = clock.getDateSeconds() + LOOKAHEAD_SECONDS;
-    for (Layer layer : shard.getLayers()) {
+    for (Layer layer : copyShuffled(shard.getLayers())) {
       List<BlockHandle> dueBlocks =
           layer.getBlocksList().stream()
               .filter(block ->
@@ -88,19 +144,22 @@ public final class WakeupScanner {
             scanBlockOnce(
                 shard, Layer.newBuilder().setKey(layer.getKey()).addBlocks(block).build()));
       } else if (!dueBlocks.isEmpty()) {
-        long endOffset = dueBlocks.getFirst().getOffset() + MAX_SCAN_BYTES;
+        long rangeIndex =
+            dueBlocks.get(scope.getRandom().nextInt(dueBlocks.size())).getOffset() / MAX_SCAN_BYTES;
         Range<Long> hashes =
             dueBlocks.stream()
-                .filter(block -> block.getOffset() < endOffset)
+                .filter(block -> block.getOffset() / MAX_SCAN_BYTES == rangeIndex)
                 .map(WakeupScanner::getHashes)
                 .reduce(Range::span)
                 .orElseThrow();
-        return CorruptObjectException.handleWith(
-            scanLayers(shard, shard.getLayers(), hashes).thenRun(() -> index.markIndexed(hashes)),
-            shard::markDamaged);
+        return Optional.of(
+            CorruptObjectException.handleWith(
+                scanLayers(shard, shard.getLayers(), hashes)
+                    .thenRun(() -> index.markIndexed(hashes)),
+                shard::markDamaged));
       }
     }
-    return completedFuture(null);
+    return Optional.empty();
   }
 
   /** A damaged block must not suppress the alarms in the blocks around it. */

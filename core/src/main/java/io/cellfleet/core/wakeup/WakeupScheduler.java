@@ -5,19 +5,23 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.config.MessageLimits;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.ResidentCell;
 import io.cellfleet.core.ownership.Shard;
+import io.cellfleet.core.ownership.WakeupIndex;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.time.CellClock;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -27,11 +31,21 @@ import org.slf4j.LoggerFactory;
 /**
  * Starts one wakeup at a time for each owned cell that is due, and retries what fails with backoff.
  * During a backoff, and while it waits for a slow receiver, a cell is woken only for new work.
+ *
+ * <p>Its memory and the work of each check are bounded, however many cells are due or failing. The
+ * others wait in the {@link WakeupIndex} of their shard.
  */
 public final class WakeupScheduler {
   private static final Logger logger = LoggerFactory.getLogger(WakeupScheduler.class);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+
+  /**
+   * Applies separately to retries, so cells whose handlers keep failing cannot starve the others.
+   */
   private static final int MAX_CONCURRENT_WAKEUPS = 256;
+
+  private static final int MAX_EXAMINED_CELLS_PER_CHECK = 8_192;
+  private static final long MAX_BACKOFF_TABLE_BYTES = 8 << 20;
   private static final Duration MIN_BACKOFF = Duration.ofMillis(125);
   private static final int MAX_BACKOFF_DOUBLINGS = 5;
 
@@ -39,12 +53,17 @@ public final class WakeupScheduler {
   private static final int LOGGED_FAILURE_COUNT = 4;
 
   /** A round that ends at {@code retryNanos}, the last of {@code failureCount} that failed. */
-  private record Backoff(WakeupRound round, int failureCount, long retryNanos) {}
+  private record Backoff(WakeupRound round, int failureCount, long retryNanos) {
+    long estimateHeapBytes() {
+      return 2_048 + 256L * round.countFailures();
+    }
+  }
 
   private final TaskScope scope;
   private final CellClock clock;
   private final OwnedShards shards;
   private final WakeupRunner runner;
+  private final CommandBudget budget;
   private final BooleanSupplier enabled;
   private final Counters counters;
 
@@ -54,19 +73,23 @@ public final class WakeupScheduler {
   /** The active cells whose wakeup is not running. */
   private final Map<CellId, Backoff> backoffs = new LinkedHashMap<>();
 
-  private int runningCount;
+  private long backoffTableBytes;
+  private int firstWakeupCount;
+  private int retryCount;
 
   public WakeupScheduler(
       TaskScope scope,
       CellClock clock,
       OwnedShards shards,
       WakeupRunner runner,
+      MessageLimits limits,
       BooleanSupplier enabled,
       Counters counters) {
     this.scope = scope;
     this.clock = clock;
     this.shards = shards;
     this.runner = runner;
+    this.budget = new CommandBudget(limits.wakeupBytes());
     this.enabled = enabled;
     this.counters = counters;
   }
@@ -81,35 +104,64 @@ public final class WakeupScheduler {
       return;
     }
     List.copyOf(backoffs.keySet()).forEach(cell -> checkBackoff(cell, dateSeconds));
-    List<Shard> dueShards = new ArrayList<>(shards.listShards());
-    dueShards.removeIf(shard -> !shard.getCache().getWakeups().hasDueCell(dateSeconds));
-    Collections.shuffle(dueShards, scope.getRandom());
-    for (Shard shard : dueShards) {
-      shard
-          .getCache()
-          .getWakeups()
-          .streamDueCells(dateSeconds)
-          .filter(cell -> !activeCells.contains(cell))
-          .limit(Math.max(0, MAX_CONCURRENT_WAKEUPS - runningCount))
-          .toList()
-          .forEach(cell -> {
-            activeCells.add(cell);
-            runningCount++;
-            scope.spawn(startRound(cell, new WakeupRound(), 0).thenRun(() -> runningCount--));
-          });
+    List<WakeupIndex.Cursor> shuffled = new ArrayList<>();
+    for (Shard shard : shards.listShards()) {
+      shuffled.addAll(shard.getCache().getWakeups().listDueCursors(dateSeconds));
+    }
+    Collections.shuffle(shuffled, scope.getRandom());
+    Queue<WakeupIndex.Cursor> cursors = new ArrayDeque<>(shuffled);
+    int examinedCount = 0;
+    while (!cursors.isEmpty()
+        && firstWakeupCount < MAX_CONCURRENT_WAKEUPS
+        && examinedCount++ < MAX_EXAMINED_CELLS_PER_CHECK) {
+      WakeupIndex.Cursor cursor = cursors.remove();
+      CellId cell = cursor.takeDueCell(dateSeconds);
+      if (cell != null) {
+        cursors.add(cursor);
+        if (activeCells.add(cell)) {
+          startFirstWakeup(cell);
+        }
+      }
+    }
+  }
+
+  private void startFirstWakeup(CellId cell) {
+    // With a random start, failing receivers hide no others even if every round is a first one.
+    var round =
+        new WakeupRound(budget.createShare(), scope.getRandom().nextLong(1L << CellId.HASH_BITS));
+    firstWakeupCount++;
+    scope.spawn(startRound(cell, round, 0).thenRun(() -> firstWakeupCount--));
+  }
+
+  private void checkBackoff(CellId cell, long dateSeconds) {
+    if (retryCount >= MAX_CONCURRENT_WAKEUPS) {
+      return;
+    }
+    Backoff backoff = requireNonNull(backoffs.get(cell));
+    boolean roundEnded = scope.readNanos() - backoff.retryNanos() >= 0;
+    if (roundEnded || backoff.round().hasNewWork(getResidentVersion(cell), dateSeconds)) {
+      backoffs.remove(cell);
+      backoffTableBytes -= backoff.estimateHeapBytes();
+      retryCount++;
+      CompletableFuture<Void> retry =
+          roundEnded
+              ? startRound(cell, backoff.round().createNextRound(), backoff.failureCount())
+              : wakeCell(cell, backoff.round()).thenCompose(_ -> addBackoff(cell, backoff));
+      scope.spawn(retry.thenRun(() -> retryCount--));
     }
   }
 
   /**
-   * Retries do not count as running, so cells whose handlers keep failing cannot starve the others.
+   * If the table is full, the cell is left to its shard's index instead. The result then completes
+   * after a delay, which limits the rate of such retries.
    */
-  private void checkBackoff(CellId cell, long dateSeconds) {
-    Backoff backoff = requireNonNull(backoffs.get(cell));
-    if (scope.readNanos() - backoff.retryNanos() >= 0) {
-      scope.spawn(startRound(cell, backoff.round().createNextRound(), backoff.failureCount()));
-    } else if (backoff.round().hasNewWork(getResidentVersion(cell), dateSeconds)) {
-      scope.spawn(wakeCell(cell, backoff.round()).thenRun(() -> backoffs.put(cell, backoff)));
+  private CompletableFuture<Void> addBackoff(CellId cell, Backoff backoff) {
+    if (backoffTableBytes + backoff.estimateHeapBytes() > MAX_BACKOFF_TABLE_BYTES) {
+      return scope.sleep(MIN_BACKOFF).thenRun(() -> activeCells.remove(cell));
     }
+    backoffTableBytes += backoff.estimateHeapBytes();
+    backoffs.put(cell, backoff);
+    return completedFuture(null);
   }
 
   /** Returns 0 if the cell is not resident. */
@@ -121,17 +173,11 @@ public final class WakeupScheduler {
 
   private CompletableFuture<Void> startRound(CellId cell, WakeupRound round, int failureCount) {
     return wakeCell(cell, round)
-        .thenAccept(wakeupErrors -> {
+        .thenCompose(wakeupErrors -> {
           List<CellError> errors = new ArrayList<>(wakeupErrors);
           errors.addAll(round.takeSlowReceiverErrors());
           if (errors.isEmpty()) {
-            if (round.hasSlowReceivers()) {
-              long retryNanos = scope.readNanos() + WakeupRunner.SLOW_RECEIVER_THRESHOLD.toNanos();
-              backoffs.put(cell, new Backoff(round, failureCount, retryNanos));
-            } else {
-              activeCells.remove(cell);
-            }
-            return;
+            return finishRound(cell, round, failureCount);
           }
           counters.increment(Counters.Event.WAKEUPS_FAILED);
           if (failureCount + 1 == LOGGED_FAILURE_COUNT) {
@@ -148,9 +194,22 @@ public final class WakeupScheduler {
           Duration delay =
               scope.addJitter(
                   MIN_BACKOFF.multipliedBy(1L << Math.min(failureCount, MAX_BACKOFF_DOUBLINGS)));
-          backoffs.put(
+          return addBackoff(
               cell, new Backoff(round, failureCount + 1, scope.readNanos() + delay.toNanos()));
         });
+  }
+
+  /** After a round without errors, keeps the cell active if it has unfinished work. */
+  private CompletableFuture<Void> finishRound(CellId cell, WakeupRound round, int failureCount) {
+    if (round.hasSlowReceivers()) {
+      long retryNanos = scope.readNanos() + WakeupRunner.SLOW_RECEIVER_THRESHOLD.toNanos();
+      return addBackoff(cell, new Backoff(round, failureCount, retryNanos));
+    }
+    if (round.isTruncated()) {
+      return addBackoff(cell, new Backoff(round, 0, scope.readNanos()));
+    }
+    activeCells.remove(cell);
+    return completedFuture(null);
   }
 
   private CompletableFuture<List<CellError>> wakeCell(CellId cell, WakeupRound round) {

@@ -116,7 +116,9 @@ class CellCacheTest {
 
     Shard child = parent.extractChild(createRecord(SHARD.getChildContaining(id.hash())));
 
-    assertThat(child.getCache().getWakeups().streamDueCells(100)).containsExactly(id);
+    assertThat(child.getCache().getWakeups().listDueCursors(100))
+        .map(cursor -> cursor.takeDueCell(100))
+        .containsExactly(null, id);
   }
 
   private static Versioned<OwnershipRecord> createRecord(ShardId shard) {

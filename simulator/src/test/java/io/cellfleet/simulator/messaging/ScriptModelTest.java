@@ -130,7 +130,7 @@ class ScriptModelTest {
     return ScriptCell.createQuery(CELL).toBuilder()
         .setCommand(true)
         .setDelivery(Delivery.getDefaultInstance())
-        .setArgument(Outbox.readNextQueue(sender, 0, Integer.MAX_VALUE).getLast().getArgument())
+        .setArgument(Outbox.listEntries(sender).getLast().getArgument())
         .build();
   }
 

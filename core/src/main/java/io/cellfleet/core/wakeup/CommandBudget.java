@@ -1,0 +1,91 @@
+package io.cellfleet.core.wakeup;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.async.ConcurrencyLimiter;
+import io.cellfleet.core.proto.CellResponse;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Bounds the unanswered commands that a node has built for alarms and messages. Each counts as its
+ * argument plus an overhead. All other work stays in its cell's state.
+ *
+ * <p>A {@link Page} gets a fraction of the free bytes, so pages shrink as the node gets busier, and
+ * some bytes remain for the next cell. The node's event loop owns each instance.
+ */
+final class CommandBudget {
+  private static final int COMMAND_OVERHEAD_BYTES = 4 << 10;
+
+  /** One full page can be in flight. */
+  private static final int PAGES_PER_NODE = 8;
+
+  private static final int PAGES_PER_CELL = 2;
+  private static final int MAX_IN_FLIGHT_COMMANDS_PER_CELL = 128;
+
+  /** Limits one selection. Its commands must be submitted before the next page is opened. */
+  static final class Page {
+    private long remainingBytes;
+
+    private Page(long remainingBytes) {
+      this.remainingBytes = remainingBytes;
+    }
+
+    /** Returns how many commands without an argument still fit. */
+    int getRemainingCount() {
+      return (int) Math.ceilDiv(Math.max(0, remainingBytes), COMMAND_OVERHEAD_BYTES);
+    }
+
+    /** Counts a command unless the page is full. The last one may exceed it, so any size fits. */
+    boolean tryAddCommand(ByteString argument) {
+      if (remainingBytes <= 0) {
+        return false;
+      }
+      remainingBytes -= measureCommand(argument);
+      return true;
+    }
+  }
+
+  /** One cell's part of the budget. */
+  final class Share {
+    private final ConcurrencyLimiter cellLimiter =
+        new ConcurrencyLimiter(MAX_IN_FLIGHT_COMMANDS_PER_CELL);
+    private long cellFreeBytes = maxPageBytes * PAGES_PER_CELL;
+
+    Page openPage() {
+      return new Page(Math.min(freeBytes / PAGES_PER_NODE, cellFreeBytes / PAGES_PER_CELL));
+    }
+
+    /** Reserves the command's bytes until it is answered, and calls {@code send} in its turn. */
+    CompletableFuture<CellResponse> submitCommand(
+        ByteString argument, Supplier<CompletableFuture<CellResponse>> send) {
+      long bytes = measureCommand(argument);
+      addFreeBytes(-bytes);
+      return cellLimiter
+          .submit(1, () -> nodeLimiter.submit(bytes, send))
+          .whenComplete((_, _) -> addFreeBytes(bytes));
+    }
+
+    private void addFreeBytes(long bytes) {
+      freeBytes += bytes;
+      cellFreeBytes += bytes;
+    }
+  }
+
+  private final long maxPageBytes;
+  private final ConcurrencyLimiter nodeLimiter;
+  private long freeBytes;
+
+  CommandBudget(long capacityBytes) {
+    this.maxPageBytes = capacityBytes / PAGES_PER_NODE;
+    this.nodeLimiter = new ConcurrencyLimiter(maxPageBytes);
+    this.freeBytes = capacityBytes;
+  }
+
+  Share createShare() {
+    return new Share();
+  }
+
+  private static long measureCommand(ByteString argument) {
+    return (long) COMMAND_OVERHEAD_BYTES + argument.size();
+  }
+}
