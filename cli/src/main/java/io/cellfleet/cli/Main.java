@@ -12,6 +12,7 @@ import io.cellfleet.cli.operator.DrainCommand;
 import io.cellfleet.cli.operator.InspectCommand;
 import io.cellfleet.cli.operator.RolloutCommand;
 import io.cellfleet.cli.operator.StatusCommand;
+import io.cellfleet.server.eventloop.HostResolver;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
@@ -51,6 +52,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    HostResolver.shortenJdkCache();
     Termination.runAndExit(() -> createCommandLine(System.getenv()).execute(arguments));
   }
 

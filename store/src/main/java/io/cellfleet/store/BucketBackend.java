@@ -9,7 +9,6 @@ import io.netty.handler.codec.http.HttpUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
@@ -121,7 +120,7 @@ final class BucketBackend implements Backend {
 
   private FullHttpResponse putObject(String key, ReceivedRequest request, Conditions conditions)
       throws IOException {
-    checkContentMd5(request);
+    Map<String, String> checksums = Checksums.verifyBody(request);
     Map<String, String> storedHeaders = new HashMap<>();
     for (Map.Entry<String, String> header : request.head().headers()) {
       String name = header.getKey().toLowerCase(Locale.ROOT);
@@ -140,12 +139,13 @@ final class BucketBackend implements Backend {
     bucket.putObject(metadata, request.body(), conditions::checkPut);
     FullHttpResponse response = Responses.createEmptyResponse(HttpResponseStatus.OK);
     response.headers().set("ETag", etag);
+    checksums.forEach(response.headers()::set);
     return response;
   }
 
   private FullHttpResponse deleteObjects(S3Operation.DeleteObjects batch, ReceivedRequest request)
       throws IOException {
-    checkContentMd5(request);
+    Checksums.verifyBody(request);
     bucket.deleteObjects(batch.keys(), _ -> {});
     XmlBuilder xml = new XmlBuilder("DeleteResult");
     if (!batch.quiet()) {
@@ -163,15 +163,6 @@ final class BucketBackend implements Backend {
         ? listing.buildResponse(bucketName)
         : ControlApi.createJsonResponse(
             listing.findEntries(Math.min(entryLimit, list.maxKeys() + 1)));
-  }
-
-  static void checkContentMd5(ReceivedRequest request) {
-    String expected = request.getHeader(HttpHeaderNames.CONTENT_MD5);
-    String actual = Base64.getEncoder().encodeToString(request.bodyMd5().asBytes());
-    if (expected != null && !expected.equals(actual)) {
-      throw new S3Exception(
-          S3Error.BAD_DIGEST, "The body has MD5=" + actual + ", expected " + expected);
-    }
   }
 
   @Override

@@ -1,12 +1,17 @@
 package io.cellfleet.store;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
@@ -26,6 +31,9 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger logger = LoggerFactory.getLogger(ConnectionHandler.class);
+
+  /** A body whose transfer takes longer than this is sent in slices at this interval. */
+  private static final long SLICE_NANOS = 10_000_000;
 
   private record PartialRequest(HttpRequest head, RequestBody body) {}
 
@@ -72,13 +80,43 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void completeRequest(Channel channel, RequestProcessor.Reply reply) {
-    requests.remove().body().release();
     if (reply.lost()) {
       reply.response().release();
       channel.close();
-    } else {
+    } else if (reply.transferNanos() == 0) {
       sendResponse(channel, reply.response());
+    } else {
+      FullHttpResponse response = reply.response();
+      sendResponse(
+          channel,
+          new DefaultHttpResponse(
+              response.protocolVersion(), response.status(), response.headers()));
+      sendSlices(channel, response.content(), System.nanoTime(), reply.transferNanos());
+      return;
     }
+    finishRequest(channel);
+  }
+
+  /** Sends {@code body} evenly over {@code remainingNanos}, and releases it. */
+  private void sendSlices(Channel channel, ByteBuf body, long startNanos, long remainingNanos) {
+    long sliceNanos = Math.min(SLICE_NANOS, remainingNanos);
+    RequestProcessor.waitUntil(startNanos + sliceNanos, channel.eventLoop())
+        .thenRunAsync(
+            () -> {
+              if (sliceNanos == remainingNanos || !channel.isActive()) {
+                channel.writeAndFlush(new DefaultLastHttpContent(body));
+                finishRequest(channel);
+              } else {
+                int sliceBytes = (int) (body.readableBytes() * sliceNanos / remainingNanos);
+                channel.writeAndFlush(new DefaultHttpContent(body.readRetainedSlice(sliceBytes)));
+                sendSlices(channel, body, startNanos + sliceNanos, remainingNanos - sliceNanos);
+              }
+            },
+            channel.eventLoop());
+  }
+
+  private void finishRequest(Channel channel) {
+    requests.remove().body().release();
     if (requests.isEmpty()) {
       channel.config().setAutoRead(true);
     } else {
@@ -86,7 +124,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  private static void sendResponse(Channel channel, FullHttpResponse response) {
+  private static void sendResponse(Channel channel, HttpResponse response) {
     response.headers().set("Date", Date.from(Instant.now()));
     channel.writeAndFlush(response);
   }

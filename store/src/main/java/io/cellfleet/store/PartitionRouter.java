@@ -21,7 +21,7 @@ record PartitionRouter(String bucketName, PartitionClient client) {
           Optional.of(listObjects(list, request, estimateEntryLimit(list), effectDelayNanos));
       // Deleting an absent key succeeds, so every partition gives the whole batch's response.
       case S3Operation.DeleteObjects _ -> {
-        BucketBackend.checkContentMd5(request);
+        Checksums.verifyBody(request);
         yield Optional.of(
             client
                 .broadcastRequest(request, effectDelayNanos)

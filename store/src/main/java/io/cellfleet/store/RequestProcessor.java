@@ -24,8 +24,13 @@ final class RequestProcessor {
   private static final Logger logger = LoggerFactory.getLogger(RequestProcessor.class);
   private static final long LATE_RESPONSE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /** With {@code lost}, the connection must close instead of sending {@code response}. */
-  record Reply(FullHttpResponse response, boolean lost) {}
+  /**
+   * A response that is due.
+   *
+   * @param lost whether the connection must close instead of sending {@code response}
+   * @param transferNanos the time over which the body is sent
+   */
+  record Reply(FullHttpResponse response, boolean lost, long transferNanos) {}
 
   private final Backend backend;
   private final StoreStatistics statistics;
@@ -59,7 +64,7 @@ final class RequestProcessor {
       return CompletableFuture.completedFuture(request)
           .thenCompose(_ -> processWithoutFaults(request, eventLoop))
           .exceptionally(failure -> reportFailure(request, failure))
-          .thenApply(response -> new Reply(response, false));
+          .thenApply(response -> new Reply(response, false, 0));
     }
     long uploadEndNanos = System.nanoTime() + computeTransferNanos(request.body());
     S3Operation operation = parser.parseOperation(request);
@@ -77,9 +82,12 @@ final class RequestProcessor {
           if (operation instanceof S3Operation.GetObject && response.status().code() < 300) {
             statistics.recordBytesRead(operation.key(), response.content().readableBytes());
           }
-          long replyNanos =
-              uploadEndNanos + decision.latencyNanos() + computeTransferNanos(response.content());
-          Reply reply = new Reply(response, decision.fault() == FaultInjector.Fault.LOST_RESPONSE);
+          long replyNanos = uploadEndNanos + decision.latencyNanos();
+          Reply reply =
+              new Reply(
+                  response,
+                  decision.fault() == FaultInjector.Fault.LOST_RESPONSE,
+                  computeTransferNanos(response.content()));
           return waitUntil(replyNanos, eventLoop)
               .thenApply(_ -> {
                 if (System.nanoTime() - replyNanos > LATE_RESPONSE_NANOS) {
@@ -159,7 +167,7 @@ final class RequestProcessor {
    * released.
    */
   @SuppressWarnings("FutureReturnValueIgnored") // The timer's task cannot fail.
-  private static CompletableFuture<Boolean> waitUntil(long deadlineNanos, EventLoop eventLoop) {
+  static CompletableFuture<Boolean> waitUntil(long deadlineNanos, EventLoop eventLoop) {
     CompletableFuture<Boolean> elapsed = new CompletableFuture<>();
     long delayNanos = deadlineNanos - System.nanoTime();
     if (delayNanos <= 0 || eventLoop.isShuttingDown()) {

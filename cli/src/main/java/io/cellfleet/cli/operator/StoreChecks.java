@@ -3,10 +3,12 @@ package io.cellfleet.cli.operator;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.ErrorReporter;
 import io.cellfleet.cli.operator.CheckResult.Status;
 import io.cellfleet.core.bucket.BucketProbe;
+import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.spi.StoreResult;
@@ -127,14 +129,21 @@ final class StoreChecks {
   private void checkReadAfterWrite() {
     StoreResult read = sendRequest(new StoreRequest.Get(key));
     boolean consistent = hasBody(read, BODY);
+    boolean acknowledged = false;
     for (int round = 0; consistent && round < ROUND_COUNT; round++) {
-      ByteString body = BODY.concat(ByteString.copyFromUtf8("round " + round));
-      timeRequest(
-          new StoreRequest.Replace(key, body, ((StoreResult.Found) read).etag()), putMillis);
+      ByteString body =
+          Frames.encode(key, BytesValue.of(BODY.concat(ByteString.copyFromUtf8("round " + round))));
+      StoreResult write =
+          timeRequest(
+              new StoreRequest.Replace(key, body, ((StoreResult.Found) read).etag()), putMillis);
+      acknowledged |= write instanceof StoreResult.Stored;
       read = timeRequest(new StoreRequest.Get(key), getMillis);
       consistent = hasBody(read, body);
     }
-    checkExpectation("read after write", consistent, "each GET returns the preceding PUT");
+    checkExpectation(
+        "read after write",
+        consistent && acknowledged,
+        "a PUT returns its body's CRC32 or MD5, and each GET returns the preceding PUT");
     if (consistent) {
       Collections.sort(putMillis);
       Collections.sort(getMillis);

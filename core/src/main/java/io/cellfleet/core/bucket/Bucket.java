@@ -154,29 +154,33 @@ public final class Bucket {
    */
   public CompletableFuture<List<String>> listKeys(
       String prefix, String startAfter, Priority priority) {
-    return listPages(prefix, startAfter, priority, new ArrayList<>());
+    return listPages(
+        new StoreRequest.ListKeys(prefix, startAfter),
+        Integer.MAX_VALUE,
+        priority,
+        new ArrayList<>());
   }
 
   public CompletableFuture<Boolean> containsPrefix(String prefix, Priority priority) {
-    return listPage(prefix, "", priority).thenApply(page -> !page.keys().isEmpty());
+    return listPages(new StoreRequest.ListKeys(prefix, ""), 1, priority, new ArrayList<>())
+        .thenApply(keys -> !keys.isEmpty());
   }
 
+  /**
+   * Adds pages to {@code keys} until it has {@code sufficientCount} keys or the listing ends. It
+   * omits directory markers, which consoles and copy tools create.
+   */
   private CompletableFuture<List<String>> listPages(
-      String prefix, String startAfter, Priority priority, List<String> keys) {
-    return listPage(prefix, startAfter, priority)
+      StoreRequest.ListKeys request, int sufficientCount, Priority priority, List<String> keys) {
+    return sender
+        .sendUntilDefinite(request, priority)
+        .thenApply(StoreResult.Listed.class::cast)
         .thenCompose(page -> {
-          keys.addAll(page.keys());
-          return page.truncated()
-              ? listPages(prefix, keys.isEmpty() ? startAfter : keys.getLast(), priority, keys)
+          page.keys().stream().filter(key -> !key.endsWith("/")).forEach(keys::add);
+          return page.isTruncated() && keys.size() < sufficientCount
+              ? listPages(request.continueAfter(page), sufficientCount, priority, keys)
               : completedFuture(keys);
         });
-  }
-
-  private CompletableFuture<StoreResult.Listed> listPage(
-      String prefix, String startAfter, Priority priority) {
-    return sender
-        .sendUntilDefinite(new StoreRequest.ListKeys(prefix, startAfter), priority)
-        .thenApply(StoreResult.Listed.class::cast);
   }
 
   public CompletableFuture<Void> deleteKeys(List<String> keys) {

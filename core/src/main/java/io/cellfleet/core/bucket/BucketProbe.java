@@ -1,6 +1,7 @@
 package io.cellfleet.core.bucket;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.StringValue;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
@@ -51,7 +52,7 @@ public final class BucketProbe {
       String header, Function<ByteString, StoreRequest> createRequest) {
     List<ByteString> bodies =
         IntStream.range(0, WRITER_COUNT)
-            .mapToObj(index -> ByteString.copyFromUtf8(header + index))
+            .mapToObj(index -> Frames.encode(key, StringValue.of(header + index)))
             .toList();
     String operation = "PUT with the %s header".formatted(header);
     return Futures.mapAll(bodies, body -> sendRequest(createRequest.apply(body), operation))

@@ -24,6 +24,12 @@ public final class Frames {
 
   private Frames() {}
 
+  /** Returns whether {@code bytes} begin like a frame. */
+  public static boolean hasHeader(ByteString bytes) {
+    return bytes.size() >= HEADER_BYTES
+        && bytes.substring(0, HEADER_BYTES).asReadOnlyByteBuffer().getInt() == MAGIC_AND_VERSION;
+  }
+
   public static ByteString encode(String key, MessageLite message) {
     int payloadBytes = message.getSerializedSize();
     byte[] frame = new byte[HEADER_BYTES + payloadBytes];

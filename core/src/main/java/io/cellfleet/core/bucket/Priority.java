@@ -16,7 +16,10 @@ public enum Priority {
   RESTORE(true, 32),
   CHECKPOINT(true, 16),
   PREFETCH(true, 4),
-  GARBAGE_COLLECTION(true, 4);
+  GARBAGE_COLLECTION(true, 4),
+
+  /** Listings among deleted keys, which are slow in a versioned bucket. */
+  SWEEP(true, 4);
 
   final boolean rateLimited;
   final int maxInFlight;

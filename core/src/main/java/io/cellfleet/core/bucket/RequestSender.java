@@ -19,6 +19,10 @@ public final class RequestSender {
 
   private static final Duration BASE_TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+
+  /** A store may send nothing for a minute while a listing crosses delete markers. */
+  private static final int MAX_SWEEP_TIMEOUT_DOUBLINGS = 8;
+
   private static final long MIN_BYTES_PER_MILLISECOND = 4_000;
   private static final Duration MIN_BACKOFF = Duration.ofMillis(10);
   private static final int MAX_BACKOFF_DOUBLINGS = 6;
@@ -122,7 +126,7 @@ public final class RequestSender {
     counters.increment(isRead(request) ? Counters.Event.STORE_READS : Counters.Event.STORE_WRITES);
     ObjectStore.Pool pool =
         priority == Priority.LEASE ? ObjectStore.Pool.LEASE : ObjectStore.Pool.GENERAL;
-    Duration timeout = computeTimeout(bytes, priority, failureCount);
+    Duration timeout = computeTimeout(request, bytes, priority, failureCount);
     return scope
         .bind(() -> store.send(request, pool, timeout))
         .thenApply(response -> {
@@ -150,12 +154,18 @@ public final class RequestSender {
     return request instanceof StoreRequest.Get || request instanceof StoreRequest.GetRange;
   }
 
-  private static Duration computeTimeout(long bytes, Priority priority, int failureCount) {
+  /** Returns the time for which an attempt may make no progress. */
+  private static Duration computeTimeout(
+      StoreRequest request, long bytes, Priority priority, int failureCount) {
     if (priority == Priority.LEASE) {
       return BASE_TIMEOUT.multipliedBy(Math.min(failureCount + 1, 2));
     }
-    // The size may be unknown or underestimated, so the allowance for it doubles with each failure.
-    long allowedBytes = Math.max(bytes, 1 << 20) << Math.min(failureCount, MAX_TIMEOUT_DOUBLINGS);
+    // The buffers of sockets and gateways hide progress, above all that of an upload, which can
+    // fit into them whole. The allowance for those bytes doubles with each failure.
+    long bufferedBytes = Math.max(isRead(request) && failureCount == 0 ? 0 : bytes, 1 << 20);
+    int maxDoublings =
+        priority == Priority.SWEEP ? MAX_SWEEP_TIMEOUT_DOUBLINGS : MAX_TIMEOUT_DOUBLINGS;
+    long allowedBytes = bufferedBytes << Math.min(failureCount, maxDoublings);
     return BASE_TIMEOUT.plusMillis(allowedBytes / MIN_BYTES_PER_MILLISECOND);
   }
 

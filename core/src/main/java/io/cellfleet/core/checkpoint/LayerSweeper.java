@@ -55,7 +55,7 @@ public final class LayerSweeper {
     }
     Shard shard = owned.get(Math.floorMod(sweepCount++, owned.size()));
     return bucket
-        .listKeys(LayerKeys.getPrefix(shard.getId()), "", Priority.GARBAGE_COLLECTION)
+        .listKeys(LayerKeys.getPrefix(shard.getId()), "", Priority.SWEEP)
         .thenAccept(keys -> {
           List<String> referenced = Lists.transform(shard.getLayers(), Layer::getKey);
           keys.stream()

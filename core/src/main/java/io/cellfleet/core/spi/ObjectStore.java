@@ -14,7 +14,8 @@ public interface ObjectStore {
   /**
    * Makes exactly one attempt, without retries or rate limiting.
    *
-   * @param timeout the time after which the result is {@link StoreResult.Indeterminate}
+   * @param timeout the time without progress after which the result is {@link
+   *     StoreResult.Indeterminate}. A transfer that keeps advancing may take longer in total.
    */
   CompletableFuture<StoreResponse> send(StoreRequest request, Pool pool, Duration timeout);
 }

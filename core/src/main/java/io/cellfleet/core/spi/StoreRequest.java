@@ -19,8 +19,19 @@ public sealed interface StoreRequest {
 
   /**
    * One page of the keys with {@code prefix} that follow {@code startAfter}, which may be empty.
+   *
+   * @param continuationToken empty for the first page, and otherwise from the previous page
    */
-  record ListKeys(String prefix, String startAfter) implements StoreRequest {}
+  record ListKeys(String prefix, String startAfter, String continuationToken)
+      implements StoreRequest {
+    public ListKeys(String prefix, String startAfter) {
+      this(prefix, startAfter, "");
+    }
+
+    public ListKeys continueAfter(StoreResult.Listed page) {
+      return new ListKeys(prefix, startAfter, page.continuationToken());
+    }
+  }
 
   /** Batch DELETE of 1 to 1,000 keys. Absent keys count as deleted. */
   record Delete(List<String> keys) implements StoreRequest {}

@@ -11,8 +11,17 @@ public sealed interface StoreResult {
   /** A PUT was applied. */
   record Stored(String etag) implements StoreResult {}
 
-  /** One page of a listing, in ascending order. Separate pages are not one snapshot. */
-  record Listed(List<String> keys, boolean truncated) implements StoreResult {}
+  /**
+   * One page of a listing, in ascending order. Separate pages are not one snapshot. A page that
+   * crosses delete markers may be empty without being the last.
+   *
+   * @param continuationToken empty on the last page
+   */
+  record Listed(List<String> keys, String continuationToken) implements StoreResult {
+    public boolean isTruncated() {
+      return !continuationToken.isEmpty();
+    }
+  }
 
   /** Every key of a batch is deleted. A partial failure is {@link Indeterminate}. */
   record Deleted() implements StoreResult {}
@@ -30,7 +39,8 @@ public sealed interface StoreResult {
   record Refused(String reason) implements StoreResult {}
 
   /**
-   * A timeout, connection failure, 409 or 5xx. The attempt may have been applied or may still be.
+   * A timeout, connection failure, 409, 5xx, or a response that is not the store's. The attempt may
+   * have been applied or may still be.
    */
   record Indeterminate(String reason) implements StoreResult {}
 }

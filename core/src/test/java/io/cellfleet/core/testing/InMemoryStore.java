@@ -74,13 +74,14 @@ public final class InMemoryStore implements ObjectStore {
           computeEtag(objects.get(key)).equals(etag)
               ? putObject(key, body)
               : new StoreResult.PreconditionFailed();
-      case StoreRequest.ListKeys(String prefix, String startAfter) -> {
+      case StoreRequest.ListKeys(String prefix, String startAfter, String token) -> {
         List<String> keys =
-            objects.tailMap(startAfter, false).keySet().stream()
+            objects.tailMap(token.isEmpty() ? startAfter : token, false).keySet().stream()
                 .filter(key -> key.startsWith(prefix))
                 .toList();
         yield new StoreResult.Listed(
-            keys.stream().limit(PAGE_SIZE).toList(), keys.size() > PAGE_SIZE);
+            keys.stream().limit(PAGE_SIZE).toList(),
+            keys.size() > PAGE_SIZE ? keys.get(PAGE_SIZE - 1) : "");
       }
       case StoreRequest.Delete(List<String> keys) -> {
         keys.forEach(objects::remove);

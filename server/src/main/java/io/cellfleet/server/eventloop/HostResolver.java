@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
  * Runs the system's blocking name resolution on a bounded pool, whose threads end when idle.
  *
  * <p>Invariant: a host has at most one lookup in progress, so a name whose lookup stalls occupies
- * one thread however often it is retried. Results are cached only by the JDK, for 30 s by default.
+ * one thread however often it is retried. Results are cached only by the JDK.
  *
  * <p>Thread-safe. No method blocks.
  */
@@ -50,6 +50,15 @@ public final class HostResolver {
   HostResolver(BlockingLookup lookup) {
     this.lookup = lookup;
     pool.allowCoreThreadTimeOut(true);
+  }
+
+  /**
+   * Makes the JDK cache an address for one second instead of 30, so that the connection that
+   * replaces a failed one follows a change in DNS. An explicit JVM setting takes precedence. Call
+   * this before the process's first lookup.
+   */
+  public static void shortenJdkCache() {
+    System.getProperties().putIfAbsent("sun.net.inetaddr.ttl", "1");
   }
 
   /** Completes, on any thread, with the addresses of {@code host} in the preferred family. */

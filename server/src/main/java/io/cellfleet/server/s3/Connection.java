@@ -47,20 +47,33 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final List<ByteString> responseChunks = new ArrayList<>();
   private @Nullable Exchange activeExchange;
   private @Nullable HttpResponse responseHead;
+  private long responseBytes;
   private boolean requestWritten;
+  private boolean reuseDisabled;
 
   Connection(Consumer<Channel> reuseListener) {
     this.reuseListener = reuseListener;
   }
 
+  /** Lets a running exchange finish, and admits no further one. */
+  void disableReuse() {
+    reuseDisabled = true;
+  }
+
+  boolean isReusable() {
+    return !reuseDisabled && System.nanoTime() - reuseDeadlineNanos < 0;
+  }
+
   void startExchange(Channel channel, Exchange exchange) {
     activeExchange = exchange;
     requestWritten = false;
-    channel.write(exchange.head());
-    writeChunk(channel, exchange.body(), 0);
+    responseBytes = 0;
+    channel.write(exchange.getHead());
+    writeChunk(channel, exchange, 0);
   }
 
-  private void writeChunk(Channel channel, ByteString body, int offset) {
+  private void writeChunk(Channel channel, Exchange exchange, int offset) {
+    ByteString body = exchange.getBody();
     int end = offset + Math.min(WRITE_CHUNK_BYTES, body.size() - offset);
     boolean last = end == body.size();
     ByteBuf chunk = channel.alloc().ioBuffer(end - offset);
@@ -71,7 +84,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         .addListener(write -> {
           requestWritten = last && write.isSuccess();
           if (!last && write.isSuccess()) {
-            channel.eventLoop().execute(() -> writeChunk(channel, body, end));
+            exchange.recordTransfer(end - offset);
+            channel.eventLoop().execute(() -> writeChunk(channel, exchange, end));
           }
         });
   }
@@ -86,9 +100,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       throw new ProtocolException("Received a response without a request");
     }
     if (message instanceof HttpResponse head) {
+      checkResponseSize(activeExchange, HttpUtil.getContentLength(head, 0L));
       responseHead = head.status().codeClass() == HttpStatusClass.INFORMATIONAL ? null : head;
     }
     if (message instanceof HttpContent content && content.content().isReadable()) {
+      responseBytes += content.content().readableBytes();
+      checkResponseSize(activeExchange, responseBytes);
+      activeExchange.recordTransfer(content.content().readableBytes());
       responseChunks.add(ByteString.copyFrom(content.content().nioBuffer()));
     }
     if (message instanceof LastHttpContent && responseHead != null) {
@@ -96,30 +114,41 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
+  private static void checkResponseSize(Exchange exchange, long byteCount) throws IOException {
+    if (byteCount > exchange.getMaxResponseBytes()) {
+      throw new IOException(
+          "The response to uri=%s has at least %d bytes; the limit is %d"
+              .formatted(exchange.getHead().uri(), byteCount, exchange.getMaxResponseBytes()));
+    }
+  }
+
   private void completeExchange(Channel channel, Exchange exchange, HttpResponse head) {
     S3Response response =
-        new S3Response(head.status().code(), head.headers(), ByteString.copyFrom(responseChunks));
+        new S3Response(
+            head.status().code(), head.headers(), ByteString.copyFrom(responseChunks), this);
     activeExchange = null;
     responseHead = null;
     responseChunks.clear();
+    // After a 5xx, a new connection may reach another server.
     // MinIO closes the connection after a 412 without sending "Connection: close".
     if (requestWritten
         && channel.isActive()
-        && System.nanoTime() - reuseDeadlineNanos < 0
+        && isReusable()
         && HttpUtil.isKeepAlive(head)
-        && response.status() != 412) {
+        && response.status() != 412
+        && response.status() < 500) {
       reuseListener.accept(channel);
     } else {
       channel.close();
     }
-    exchange.response().trySuccess(response);
+    exchange.getResponse().trySuccess(response);
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     if (activeExchange != null) {
       activeExchange
-          .response()
+          .getResponse()
           .tryFailure(new IOException("Connection closed before the response was complete"));
     }
   }
@@ -128,7 +157,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     FatalErrors.escalateIfFatal(cause);
     if (activeExchange != null) {
-      activeExchange.response().tryFailure(cause);
+      activeExchange.getResponse().tryFailure(cause);
     }
     context.close();
   }

@@ -35,7 +35,7 @@ final class ConnectionPool {
   }
 
   void submitExchange(Exchange exchange) {
-    Promise<S3Response> response = exchange.response();
+    Promise<S3Response> response = exchange.getResponse();
     if (closed) {
       response.tryFailure(new IOException("The S3 client is closed"));
     } else if (hasCapacity()) {
@@ -54,17 +54,9 @@ final class ConnectionPool {
   }
 
   private void startExchange(Exchange exchange) {
-    closeExpiredChannels();
-    Channel channel;
-    if (idleSinceNanos.isEmpty()) {
-      channel = openChannel(exchange);
-    } else {
-      // The most recently used channel has the largest congestion window.
-      channel = idleSinceNanos.pollLastEntry().getKey();
-      channel.pipeline().get(Connection.class).startExchange(channel, exchange);
-    }
+    Channel channel = acquireChannel(exchange);
     exchange
-        .response()
+        .getResponse()
         .addListener(response -> {
           // A channel whose socket could not be created was never registered.
           if (!response.isSuccess() && channel.isRegistered()) {
@@ -73,13 +65,29 @@ final class ConnectionPool {
         });
   }
 
+  /** Starts {@code exchange} on an idle channel or a new one, and returns that channel. */
+  private Channel acquireChannel(Exchange exchange) {
+    closeExpiredChannels();
+    while (!idleSinceNanos.isEmpty()) {
+      // The most recently used channel has the largest congestion window.
+      Channel channel = idleSinceNanos.pollLastEntry().getKey();
+      Connection connection = channel.pipeline().get(Connection.class);
+      if (connection.isReusable()) {
+        connection.startExchange(channel, exchange);
+        return channel;
+      }
+      channel.close();
+    }
+    return openChannel(exchange);
+  }
+
   private Channel openChannel(Exchange exchange) {
     Connection connection = new Connection(this::releaseChannel);
     ChannelFuture connect = connector.openChannel(connection);
     Channel channel = connect.channel();
     if (connect.cause() != null) {
       // If no socket could be created, Netty would call a listener outside of the event loop.
-      exchange.response().tryFailure(connect.cause());
+      exchange.getResponse().tryFailure(connect.cause());
       return channel;
     }
     channels.add(channel);
@@ -89,7 +97,7 @@ final class ConnectionPool {
         connection.startExchange(channel, exchange);
       } else {
         removeChannel(channel);
-        exchange.response().tryFailure(connect.cause());
+        exchange.getResponse().tryFailure(connect.cause());
       }
     });
     return channel;

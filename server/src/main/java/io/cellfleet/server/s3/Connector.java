@@ -1,5 +1,6 @@
 package io.cellfleet.server.s3;
 
+import io.cellfleet.server.eventloop.HostResolver;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -25,7 +26,8 @@ final class Connector implements AutoCloseable {
 
   private final S3Endpoint endpoint;
   private final @Nullable SslContext sslContext;
-  private final BackgroundResolverGroup resolverGroup = new BackgroundResolverGroup();
+  private final BackgroundResolverGroup resolverGroup =
+      new BackgroundResolverGroup(new HostResolver()::resolveHost);
   private final Bootstrap bootstrap;
 
   Connector(EventLoop eventLoop, S3Endpoint endpoint, @Nullable SslContext sslContext) {

@@ -15,6 +15,9 @@ import java.util.zip.CRC32;
 
 /** Translates store requests to the S3 REST API. Immutable. */
 final class RequestEncoder {
+  static final String CHECKSUM_HEADER = "x-amz-checksum-crc32";
+
+  private static final int MAX_PAGE_KEYS = 1_000;
   private static final Escaper PATH_ESCAPER = new PercentEscaper("-._~/", false);
   private static final Escaper QUERY_ESCAPER = new PercentEscaper("-._~", false);
 
@@ -40,7 +43,7 @@ final class RequestEncoder {
           encodePut(create.key(), "if-none-match", "*", create.body());
       case StoreRequest.Replace replace ->
           encodePut(replace.key(), "if-match", replace.expectedEtag(), replace.body());
-      case StoreRequest.ListKeys list -> encodeList(list, /* continuationToken= */ "");
+      case StoreRequest.ListKeys list -> encodeList(list, MAX_PAGE_KEYS);
       case StoreRequest.Delete delete -> encodeDelete(delete.keys());
     };
   }
@@ -62,7 +65,7 @@ final class RequestEncoder {
         Map.of(
             conditionHeader,
             condition,
-            "x-amz-checksum-crc32",
+            CHECKSUM_HEADER,
             Base64.getEncoder().encodeToString(Ints.toByteArray((int) crc.getValue())));
     return new S3Request(HttpMethod.PUT, encodePath(key), "", headers, body);
   }
@@ -71,12 +74,14 @@ final class RequestEncoder {
     return objectPathPrefix + PATH_ESCAPER.escape(location.resolveKey(key));
   }
 
-  S3Request encodeList(StoreRequest.ListKeys list, String continuationToken) {
+  S3Request encodeList(StoreRequest.ListKeys list, int maxKeys) {
     String query =
-        "encoding-type=url&list-type=2&prefix="
+        "encoding-type=url&list-type=2&max-keys="
+            + maxKeys
+            + "&prefix="
             + QUERY_ESCAPER.escape(location.resolveKey(list.prefix()));
-    if (!continuationToken.isEmpty()) {
-      query += "&continuation-token=" + QUERY_ESCAPER.escape(continuationToken);
+    if (!list.continuationToken().isEmpty()) {
+      query += "&continuation-token=" + QUERY_ESCAPER.escape(list.continuationToken());
     }
     if (!list.startAfter().isEmpty()) {
       query += "&start-after=" + QUERY_ESCAPER.escape(location.resolveKey(list.startAfter()));

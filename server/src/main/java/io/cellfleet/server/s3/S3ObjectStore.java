@@ -17,8 +17,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -33,8 +32,8 @@ import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
  * An {@link ObjectStore} on S3 or a compatible server.
  *
  * <p>Invariant: each call of {@link #send} transmits its request at most once, and its future
- * completes normally in a later task of the event loop. Only a listing sends further requests, to
- * pass empty pages within its timeout.
+ * completes normally in a later task of the event loop. Only a GET of a body that is not a frame
+ * sends a second request; see {@link ResponseDecoder}.
  *
  * <p>The event loop owns each instance and is never blocked by it. The constructor blocks while the
  * AWS SDK resolves the region and the first credentials. Any thread may call {@link #close}.
@@ -42,12 +41,15 @@ import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final Duration CREDENTIALS_REFRESH_INTERVAL = Duration.ofSeconds(10);
 
+  /** Holds a listing or a batch delete's errors for 1,000 keys of the greatest length. */
+  static final int MAX_DOCUMENT_BYTES = 4 << 20;
+
+  /** Decoding copies an object once, so a larger one would exhaust the heap. */
+  private static final long MAX_OBJECT_BYTES =
+      Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 3);
+
   private record Call(
-      StoreRequest request,
-      Pool pool,
-      Duration timeout,
-      long startNanos,
-      CompletableFuture<StoreResponse> result) {}
+      StoreRequest request, Pool pool, Duration timeout, CompletableFuture<StoreResponse> result) {}
 
   private final EventLoop eventLoop;
   private final S3Endpoint endpoint;
@@ -122,60 +124,79 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   @Override
   public CompletableFuture<StoreResponse> send(StoreRequest request, Pool pool, Duration timeout) {
-    var call = new Call(request, pool, timeout, System.nanoTime(), new CompletableFuture<>());
-    startExchange(call, encoder.encodeRequest(request));
+    var call = new Call(request, pool, timeout, new CompletableFuture<>());
+    S3Request encoded = encoder.encodeRequest(request);
+    startExchange(call, encoded, response -> decoder.decodeResponse(request, encoded, response));
     return call.result();
   }
 
-  private void startExchange(Call call, S3Request encoded) {
+  private static long getMaxResponseBytes(StoreRequest request) {
+    return switch (request) {
+      case StoreRequest.Get _ -> MAX_OBJECT_BYTES;
+      case StoreRequest.GetRange range -> Math.max(range.length(), MAX_DOCUMENT_BYTES);
+      default -> MAX_DOCUMENT_BYTES;
+    };
+  }
+
+  private void startExchange(Call call, S3Request encoded, Function<S3Response, Outcome> decode) {
     HttpRequest head =
         signer.signRequest(
             encoded,
             credentialsCache.getCredentials(),
             Instant.now().plusSeconds(clockOffsetSeconds));
-    Promise<S3Response> response = eventLoop.newPromise();
-    Future<?> timer =
-        eventLoop.schedule(
-            () ->
-                response.tryFailure(
-                    new TimeoutException(
-                        "No response within " + call.timeout().toMillis() + " ms")),
-            call.timeout().toNanos() - (System.nanoTime() - call.startNanos()),
-            TimeUnit.NANOSECONDS);
-
-    response.addListener(_ -> {
-      timer.cancel(false);
-      eventLoop.execute(() -> handleOutcome(call, response));
-    });
+    var exchange =
+        new Exchange(
+            eventLoop, head, encoded.body(), getMaxResponseBytes(call.request()), call.timeout());
+    Promise<S3Response> response = exchange.getResponse();
+    response.addListener(_ -> eventLoop.execute(() -> finishExchange(call, response, decode)));
     ConnectionPool connectionPool =
         switch (call.pool()) {
           case LEASE -> leasePool;
           case GENERAL -> generalPool;
         };
-    connectionPool.submitExchange(new Exchange(head, encoded.body(), response));
+    connectionPool.submitExchange(exchange);
   }
 
-  private void handleOutcome(Call call, Future<S3Response> outcome) {
-    if (!outcome.isSuccess()) {
-      String reason =
-          "Request to "
-              + endpoint.formatHostHeader()
-              + " failed: "
-              + Throwables.getRootCause(outcome.cause());
-      call.result().complete(new StoreResponse(new StoreResult.Indeterminate(reason), 0));
-      return;
+  private void finishExchange(
+      Call call, Future<S3Response> response, Function<S3Response, Outcome> decode) {
+    if (response.isSuccess()) {
+      handleOutcome(call, response.getNow(), decode.apply(response.getNow()));
+    } else {
+      failCall(call, Throwables.getRootCause(response.cause()).toString());
     }
-    S3Response response = outcome.getNow();
-    long dateSeconds = response.getDateSeconds();
-    if (response.status() == 403 && dateSeconds != 0) {
-      clockOffsetSeconds = dateSeconds - Instant.now().getEpochSecond();
+  }
+
+  private void handleOutcome(Call call, S3Response response, Outcome outcome) {
+    switch (outcome) {
+      case Outcome.Complete(StoreResult result) -> {
+        long dateSeconds = response.getDateSeconds();
+        if (response.status() == 403 && dateSeconds != 0) {
+          clockOffsetSeconds = dateSeconds - Instant.now().getEpochSecond();
+        }
+        call.result().complete(new StoreResponse(result, dateSeconds));
+      }
+      case Outcome.Unrecognized(String problem) -> {
+        response.connection().disableReuse();
+        failCall(
+            call, "HTTP %d is not an S3 response to it: %s".formatted(response.status(), problem));
+      }
+      case Outcome.UnverifiedPut put -> {
+        // Hashing a large body would stall the event loop.
+        var _ =
+            CompletableFuture.supplyAsync(() -> ResponseDecoder.verifyPut(put))
+                .thenAcceptAsync(verified -> handleOutcome(call, response, verified), eventLoop);
+      }
+      case Outcome.UnverifiedGet get ->
+          startExchange(
+              call,
+              encoder.encodeList(new StoreRequest.ListKeys(get.key(), ""), 1),
+              listing -> decoder.verifyGet(get, listing));
     }
-    switch (decoder.decodeResponse(call.request(), response)) {
-      case ResponseDecoder.Complete(StoreResult result) ->
-          call.result().complete(new StoreResponse(result, dateSeconds));
-      case ResponseDecoder.EmptyPage page ->
-          startExchange(call, encoder.encodeList(page.request(), page.continuationToken()));
-    }
+  }
+
+  private void failCall(Call call, String cause) {
+    String reason = "Request to " + endpoint.formatHostHeader() + " failed: " + cause;
+    call.result().complete(new StoreResponse(new StoreResult.Indeterminate(reason), 0));
   }
 
   private static Region resolveRegion(@Nullable URI url) {

@@ -117,7 +117,7 @@ final class FixtureFleet implements AutoCloseable {
   /** The result is consistent only after {@link #crashNodes}. */
   BucketSnapshot downloadBucket() {
     var listing = (StoreResult.Listed) sendToStore(new StoreRequest.ListKeys("", ""));
-    assertThat(listing.truncated()).isFalse();
+    assertThat(listing.isTruncated()).isFalse();
     SortedMap<String, ByteString> objects = new TreeMap<>();
     for (String key : listing.keys()) {
       if (sendToStore(new StoreRequest.Get(key)) instanceof StoreResult.Found found) {

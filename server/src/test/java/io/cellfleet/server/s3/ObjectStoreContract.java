@@ -142,8 +142,9 @@ abstract class ObjectStoreContract {
     for (List<String> batch : Lists.partition(keys, WRITER_COUNT)) {
       sendConcurrently(batch.stream().<StoreRequest>map(key -> new Create(key, FIRST)).toList());
     }
-    assertThat(sendRequest(new ListKeys("page/", "")))
-        .isEqualTo(new Listed(keys.subList(0, 1000), true));
+    assertThat(castResult(sendRequest(new ListKeys("page/", "")), Listed.class).keys())
+        .isEqualTo(keys.subList(0, 1000));
+    assertThat(listAllKeys("page/", keys.getFirst())).isEqualTo(keys.subList(1, 1010));
     assertThat(listAllKeys("page/", "")).isEqualTo(keys);
 
     assertThat(sendRequest(new Delete(keys.subList(0, 1000)))).isEqualTo(new Deleted());
@@ -199,10 +200,14 @@ abstract class ObjectStoreContract {
   }
 
   private List<String> listAllKeys(String prefix, String startAfter) {
-    Listed page = castResult(sendRequest(new ListKeys(prefix, startAfter)), Listed.class);
+    return listAllKeys(new ListKeys(prefix, startAfter));
+  }
+
+  private List<String> listAllKeys(ListKeys request) {
+    Listed page = castResult(sendRequest(request), Listed.class);
     List<String> keys = new ArrayList<>(page.keys());
-    if (page.truncated()) {
-      keys.addAll(listAllKeys(prefix, keys.getLast()));
+    if (page.isTruncated()) {
+      keys.addAll(listAllKeys(request.continueAfter(page)));
     }
     return keys;
   }

@@ -4,15 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.spi.ObjectStore.Pool;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.spi.StoreResult;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -68,8 +72,10 @@ final class S3ObjectStoreTest {
     "501,NotImplemented,Refused",
     "301,PermanentRedirect,Refused",
     "404,NoSuchBucket,Refused",
-    "404,,Refused",
-    "404,NoSuchKey,NotFound"
+    "404,,Indeterminate",
+    "404,NoSuchKey,Indeterminate",
+    "412,,Indeterminate",
+    "412,PreconditionFailed,PreconditionFailed"
   })
   void classifiesResponseWithoutRetry(int status, String code, String expectedResult) {
     respondWith(status, code == null ? "text" : "<Error><Code>" + code + "</Code></Error>");
@@ -89,7 +95,8 @@ final class S3ObjectStoreTest {
     respondWith(200, body);
 
     assertIndeterminate(client.sendRequest(new StoreRequest.Delete(List.of("a", "b"))), "");
-    assertIndeterminate(client.sendRequest(new StoreRequest.ListKeys("", "")), "Malformed");
+    assertIndeterminate(
+        client.sendRequest(new StoreRequest.ListKeys("", "")), "not an S3 response");
   }
 
   @ParameterizedTest
@@ -121,11 +128,10 @@ final class S3ObjectStoreTest {
   }
 
   @Test
-  void reportsStatus412OfUnconditionalRequestAsRefusal() {
-    respondWith(412, "text");
+  void rejectsStatus412OfUnconditionalRequest() {
+    respondWith(412, "<Error><Code>PreconditionFailed</Code></Error>");
 
-    assertThat(client.sendRequest(new StoreRequest.Get("key")))
-        .isInstanceOf(StoreResult.Refused.class);
+    assertIndeterminate(client.sendRequest(new StoreRequest.Get("key")), "does not answer");
   }
 
   @Test
@@ -148,23 +154,22 @@ final class S3ObjectStoreTest {
           sendResponse(exchange, 200, "<ListBucketResult>" + page + "</ListBucketResult>");
         });
 
-    assertThat(client.sendRequest(new StoreRequest.ListKeys("", "")))
-        .isEqualTo(new StoreResult.Listed(List.of("k"), false));
+    var request = new StoreRequest.ListKeys("", "");
+    var emptyPage = (StoreResult.Listed) client.sendRequest(request);
+
+    assertThat(client.sendRequest(request.continueAfter(emptyPage)))
+        .isEqualTo(new StoreResult.Listed(List.of("k"), ""));
   }
 
   @Test
-  void timesOutOnEndlessEmptyPages() {
+  void rejectsPageThatRepeatsItsToken() {
     respondWith(
         200,
         "<ListBucketResult><IsTruncated>true</IsTruncated>"
             + "<NextContinuationToken>t</NextContinuationToken></ListBucketResult>");
 
     assertIndeterminate(
-        client
-            .startRequest(new StoreRequest.ListKeys("", ""), Pool.GENERAL, Duration.ofMillis(500))
-            .join()
-            .result(),
-        "500 ms");
+        client.sendRequest(new StoreRequest.ListKeys("", "", "t")), "continuation token");
   }
 
   @Test
@@ -212,9 +217,39 @@ final class S3ObjectStoreTest {
     assertThat(((StoreResult.Refused) result).reason()).contains("AWS_REGION=eu-west-1");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "500,<Error><Code>InternalError</Code></Error>",
+    "503,<Error><Code>SlowDown</Code></Error>",
+    "200,<html/>",
+    "404,text"
+  })
+  void opensNewConnectionAfterServerErrorOrGatewayPage(int status, String body) {
+    respondWith(status, body);
+
+    client.sendRequest(CREATE);
+    client.sendRequest(CREATE);
+
+    assertThat(clientPorts).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void abortsResponseAboveSizeLimit() {
+    respondWith(200, "x".repeat(S3ObjectStore.MAX_DOCUMENT_BYTES + 1));
+    server.createContext(
+        "/cellfleet/test fleet/huge",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 1L << 40);
+          exchange.getResponseBody().flush();
+        });
+
+    assertIndeterminate(client.sendRequest(CREATE), "the limit is");
+    assertIndeterminate(client.sendRequest(new StoreRequest.Get("huge")), "the limit is");
+  }
+
   @Test
   void reusesConnectionWithinItsPoolOnly() {
-    respondWith(500, "text");
+    respondWith(403, "<Error><Code>AccessDenied</Code></Error>");
     for (Pool pool : List.of(Pool.GENERAL, Pool.LEASE, Pool.GENERAL)) {
       client.startRequest(CREATE, pool, TestClient.TIMEOUT).join();
     }
@@ -235,6 +270,47 @@ final class S3ObjectStoreTest {
         });
 
     assertIndeterminate(client.sendRequest(new StoreRequest.Get("key")), "Connection closed");
+  }
+
+  @Test
+  void timesOutWhenBodyStalls() {
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 1 << 20);
+          exchange.getResponseBody().write(new byte[1 << 19]);
+          exchange.getResponseBody().flush();
+        });
+
+    assertIndeterminate(
+        client
+            .startRequest(new StoreRequest.Get("key"), Pool.GENERAL, Duration.ofMillis(300))
+            .join()
+            .result(),
+        "No progress within 300 ms");
+  }
+
+  @Test
+  void finishesDownloadThatTakesLongerThanTimeout() {
+    ByteString body = Frames.encode("key", BytesValue.of(ByteString.copyFrom(new byte[2 << 20])));
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.getResponseHeaders().add("ETag", "etag");
+          exchange.sendResponseHeaders(200, body.size());
+          for (InputStream input = body.newInput(); input.available() > 0; ) {
+            exchange.getResponseBody().write(input.readNBytes(64 << 10));
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+          }
+          exchange.close();
+        });
+
+    assertThat(
+            client
+                .startRequest(new StoreRequest.Get("key"), Pool.GENERAL, Duration.ofSeconds(2))
+                .join()
+                .result())
+        .isEqualTo(new StoreResult.Found(body, "etag"));
   }
 
   @Test

@@ -82,6 +82,11 @@ final class TlsTest {
         exchange -> {
           int size = exchange.getRequestBody().readAllBytes().length;
           exchange.getResponseHeaders().add("ETag", Integer.toString(size));
+          exchange
+              .getResponseHeaders()
+              .add(
+                  RequestEncoder.CHECKSUM_HEADER,
+                  exchange.getRequestHeaders().getFirst(RequestEncoder.CHECKSUM_HEADER));
           exchange.sendResponseHeaders(200, -1);
         });
     server.start();

@@ -77,16 +77,16 @@ public final class Bucket {
   }
 
   private StoreResult listPage(StoreRequest.ListKeys request) {
-    boolean fromPrefix = request.startAfter().compareTo(request.prefix()) < 0;
+    String startKey =
+        request.continuationToken().isEmpty() ? request.startAfter() : request.continuationToken();
+    boolean fromPrefix = startKey.compareTo(request.prefix()) < 0;
     List<String> keys =
-        objects
-            .tailMap(fromPrefix ? request.prefix() : request.startAfter(), fromPrefix)
-            .keySet()
-            .stream()
+        objects.tailMap(fromPrefix ? request.prefix() : startKey, fromPrefix).keySet().stream()
             .takeWhile(key -> key.startsWith(request.prefix()))
             .limit(pageSize + 1L)
             .toList();
-    boolean truncated = keys.size() > pageSize;
-    return new StoreResult.Listed(truncated ? keys.subList(0, pageSize) : keys, truncated);
+    return keys.size() > pageSize
+        ? new StoreResult.Listed(keys.subList(0, pageSize), keys.get(pageSize - 1))
+        : new StoreResult.Listed(keys, "");
   }
 }

@@ -24,8 +24,8 @@ public final class Messages {
           "CREATE %s bytes=%d".formatted(key, body.size());
       case StoreRequest.Replace(String key, ByteString body, String etag) ->
           "REPLACE %s bytes=%d if-match=%s".formatted(key, body.size(), etag);
-      case StoreRequest.ListKeys(String prefix, String startAfter) ->
-          "LIST %s after=%s".formatted(prefix, startAfter);
+      case StoreRequest.ListKeys(String prefix, String startAfter, String token) ->
+          "LIST %s after=%s token=%s".formatted(prefix, startAfter, token);
       case StoreRequest.Delete(List<String> keys) -> "DELETE " + keys;
     };
   }

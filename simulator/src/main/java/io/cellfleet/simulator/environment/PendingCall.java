@@ -20,6 +20,11 @@ final class PendingCall<T> {
     return future;
   }
 
+  /** Notes that the response has begun to arrive, and will arrive whole. */
+  void cancelTimeout() {
+    loop.submit(timeoutTimer::cancel);
+  }
+
   void complete(T result) {
     loop.submit(() -> {
       timeoutTimer.cancel();

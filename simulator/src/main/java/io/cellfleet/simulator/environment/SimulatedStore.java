@@ -22,6 +22,11 @@ public final class SimulatedStore implements ObjectStore {
     default void onApply(StoreRequest request, StoreResult result) {}
   }
 
+  /** A body arrives in chunks at 5 MiB/s. The first chunk is part of the latency. */
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  private static final long CHUNK_NANOS = 200 * Nanos.MILLISECOND;
+
   private final World world;
   private final EventLoop loop;
   private final Listener listener;
@@ -116,7 +121,12 @@ public final class SimulatedStore implements ObjectStore {
 
   private void sendResponse(
       StoreRequest request, PendingCall<StoreResponse> call, StoreResponse response) {
-    world.queue().schedule(drawOneWayNanos(request), () -> call.complete(response));
+    long delayNanos = drawOneWayNanos(request);
+    if (response.result() instanceof StoreResult.Found found && found.body().size() > CHUNK_BYTES) {
+      world.queue().schedule(delayNanos, call::cancelTimeout);
+      delayNanos += CHUNK_NANOS * (found.body().size() / CHUNK_BYTES);
+    }
+    world.queue().schedule(delayNanos, () -> call.complete(response));
   }
 
   private long drawOneWayNanos(StoreRequest request) {
