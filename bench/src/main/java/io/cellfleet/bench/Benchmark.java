@@ -27,6 +27,7 @@ import io.cellfleet.bench.load.Workload;
 import io.cellfleet.bench.report.Report;
 import io.cellfleet.bench.report.RunStatistics;
 import io.cellfleet.bench.report.RunSummary;
+import io.cellfleet.bench.scenario.ExternalFault;
 import io.cellfleet.bench.scenario.ScenarioRunner;
 import io.cellfleet.bench.scenario.Step;
 import java.io.IOException;
@@ -231,6 +232,8 @@ public record Benchmark(
     reportProgress(history, "Reading back every cell");
     bulkTransfer.readBackCells();
     history.recordEvent(EventType.READ_BACK_COMPLETED, "");
+    ExternalFault.recordFaults(
+        outputDirectory, fleet.getNodes().stream().map(NodeMonitor::getNodeId).toList(), history);
     checkState(stepFailures.isEmpty(), "%s", String.join("; ", stepFailures));
   }
 

@@ -35,7 +35,7 @@ class BenchCommandIT {
         "--cells=300",
         "--size-scale=0.2",
         "--rate=100",
-        "--scenario=steady:2s,deploy,kill,pause:8s",
+        "--scenario=steady:2s,deploy+stutter:2s@1s,kill,pause:8s",
         "--base-port=" + basePort,
         "--output-dir=" + directory);
 
@@ -46,6 +46,10 @@ class BenchCommandIT {
     assertThat(report.at("/steps/1/nodes/drains/count").asLong()).isEqualTo(3);
     assertThat(report.at("/steps/2/nodes/movesPerCell").asDouble()).isPositive();
     assertThat(report.at("/steps/3/requests/writes/maxMs").asDouble()).isGreaterThan(3_000);
+    assertThat(report.required("faults").values())
+        .allSatisfy(fault -> assertThat(fault.at("/failedCells/count").asLong()).isPositive())
+        .extracting(fault -> fault.required("name").asString())
+        .containsExactly("stutter", "kill", "pause");
     assertThat(directory.resolve("latency.svg")).isNotEmptyFile();
     assertThat(arePortsFree(basePort)).as("all child processes have ended").isTrue();
     runCommand("check", directory.toString());

@@ -23,6 +23,7 @@ import io.cellfleet.bench.load.LoadGenerator;
 import io.cellfleet.bench.load.Partition;
 import io.cellfleet.bench.load.RecordingClient;
 import io.cellfleet.bench.load.Workload;
+import io.cellfleet.bench.network.Cut;
 import io.cellfleet.bench.report.Report;
 import io.cellfleet.bench.report.RunStatistics;
 import io.cellfleet.bench.report.RunSummary;
@@ -82,7 +83,6 @@ abstract class FleetScenario {
   ProbeClient probes;
   NodeInspector inspector;
   BucketClient bucket;
-  PeerNetwork network;
 
   private final long seed =
       Long.getLong("faults.seed", ThreadLocalRandom.current().nextLong(1L << 48));
@@ -133,9 +133,6 @@ abstract class FleetScenario {
     resources.register(history::close);
     fleet = Fleet.startLocal(new LocalProcesses(plan, history), "", history);
     resources.register(fleet::close);
-    if (settings.proxiesPeers) {
-      network = resources.register(new PeerNetwork(fleet.getNodes()));
-    }
     var client = new RecordingClient(workload, population, fleet, history, "");
     resources.register(client::close);
     HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -166,6 +163,13 @@ abstract class FleetScenario {
         ScenarioParser.parseScenario(steps, time -> Duration.parse("PT" + time), options)) {
       runner.runStep(step);
     }
+  }
+
+  void cutFromPeers(List<NodeMonitor> nodes, Cut cut) {
+    fleet
+        .getProcesses()
+        .getNetwork()
+        .cutNodes(nodes.stream().map(NodeMonitor::getNodeId).toList(), cut);
   }
 
   void permitFencing(List<NodeMonitor> nodes) {

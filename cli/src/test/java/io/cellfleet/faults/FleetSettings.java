@@ -32,10 +32,8 @@ final class FleetSettings {
     if (!optimizesCode) {
       arguments.add("--warm-up=0");
     }
-    if (proxiesPeers) {
-      arguments.add("--advertise-host=" + PeerNetwork.PROXY_HOST);
-    }
     return new FleetOptions.Local(
+        launcher,
         launcher,
         launcher,
         basePort,
@@ -45,6 +43,9 @@ final class FleetSettings {
         "-Djava.net.preferIPv4Stack=true -Xmx"
             + maxHeap
             + (optimizesCode ? "" : " -XX:TieredStopAtLevel=1"),
-        arguments);
+        arguments,
+        null,
+        0,
+        proxiesPeers);
   }
 }

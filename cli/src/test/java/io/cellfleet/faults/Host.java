@@ -48,7 +48,7 @@ final class Host {
     return Files.createDirectories(RESULT_DIRECTORY.resolve(scenarioName));
   }
 
-  /** Returns a launcher that applies the faults of {@link NodeClock} and {@link PeerNetwork}. */
+  /** Returns a launcher that applies the faults of {@link NodeClock}. */
   static Path installLauncher(Path directory) throws IOException, InterruptedException {
     for (String name : List.of("launcher.sh", "preload.c")) {
       Files.write(directory.resolve(name), Resources.toByteArray(Host.class.getResource(name)));

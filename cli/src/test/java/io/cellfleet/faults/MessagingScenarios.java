@@ -4,7 +4,7 @@ import static io.cellfleet.faults.CheckedClients.CLIENT_COUNT;
 import static io.cellfleet.faults.ProbeClient.runConcurrently;
 
 import io.cellfleet.bench.fleet.NodeMonitor;
-import io.cellfleet.faults.PeerNetwork.Cut;
+import io.cellfleet.bench.network.Cut;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +37,9 @@ class MessagingScenarios extends FleetScenario {
     runFault(() -> {
       NodeMonitor writer = inspector.findLogWriter(fleet.getNodes());
       permitFencing(List.of(writer));
-      fleet.getProcesses().pauseNode(writer.getNodeId(), Duration.ofSeconds(12), () -> {});
+      fleet
+          .getProcesses()
+          .pauseNodes(List.of(writer.getNodeId()), Duration.ofSeconds(12), () -> {});
     });
   }
 
@@ -47,9 +49,9 @@ class MessagingScenarios extends FleetScenario {
     runFault(() -> {
       List<NodeMonitor> isolatedNodes = List.of(inspector.findLogWriter(fleet.getNodes()));
       permitFencing(isolatedNodes);
-      network.cutNodes(isolatedNodes, Cut.ALL_TRAFFIC);
+      cutFromPeers(isolatedNodes, Cut.ALL_TRAFFIC);
       Thread.sleep(Duration.ofSeconds(25));
-      network.endCut();
+      fleet.getProcesses().getNetwork().endCut();
     });
   }
 

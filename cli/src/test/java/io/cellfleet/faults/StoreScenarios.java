@@ -51,7 +51,7 @@ class StoreScenarios extends FleetScenario {
     startFleet();
     permitFencing(List.of(fleet.getNodes().getFirst()));
     load.setDirectTarget(fleet.getNodes().getFirst().getAddress());
-    fleet.getProcesses().pauseNode("node0", Duration.ofSeconds(10), () -> {});
+    fleet.getProcesses().pauseNodes(List.of("node0"), Duration.ofSeconds(10), () -> {});
     expectService("SIGCONT", history.getTimeUs(), fleet.getNodes());
     load.setDirectTarget(null);
     runSteps("deploy");

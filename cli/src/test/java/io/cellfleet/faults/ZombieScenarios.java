@@ -8,8 +8,8 @@ import io.cellfleet.bench.fleet.NodeMonitor;
 import io.cellfleet.bench.fleet.Polling;
 import io.cellfleet.bench.history.Event;
 import io.cellfleet.bench.history.EventType;
+import io.cellfleet.bench.network.Cut;
 import io.cellfleet.core.proto.LeaseState;
-import io.cellfleet.faults.PeerNetwork.Cut;
 import io.cellfleet.faults.ProbeClient.Response;
 import java.io.IOException;
 import java.time.Duration;
@@ -120,7 +120,7 @@ class ZombieScenarios extends FleetScenario {
     runFault(
         role,
         () -> {
-          network.cutNodes(List.of(zombie), cut);
+          cutFromPeers(List.of(zombie), cut);
           writeDuringFault(2 * SERVICE_DEADLINE_MS);
           results.recordCheck(
               "state during the cut", zombie.getStatus().state(), !zombie.isReady());
@@ -140,7 +140,7 @@ class ZombieScenarios extends FleetScenario {
           permitFencing(isolatedNodes);
           healthyNodes = listOtherNodes(isolatedNodes);
           setMonotonicRate(0);
-          network.cutNodes(isolatedNodes, Cut.ALL_TRAFFIC);
+          cutFromPeers(isolatedNodes, Cut.ALL_TRAFFIC);
           for (NodeMonitor node : isolatedNodes) {
             cutFromStore(node);
           }
@@ -162,8 +162,8 @@ class ZombieScenarios extends FleetScenario {
       fault.injectFault();
     } finally {
       fleet.getStore().resetFaults();
-      if (network != null) {
-        network.endCut();
+      if (settings.proxiesPeers) {
+        fleet.getProcesses().getNetwork().endCut();
       }
     }
     long faultEndUs = history.getTimeUs();
@@ -204,8 +204,8 @@ class ZombieScenarios extends FleetScenario {
     var failover = new FutureTask<>(() -> expectService("SIGSTOP", faultStartUs, healthyNodes));
     fleet
         .getProcesses()
-        .pauseNode(
-            zombie.getNodeId(),
+        .pauseNodes(
+            List.of(zombie.getNodeId()),
             Duration.ofSeconds(seconds),
             () -> List.of(reads, writes, failover).forEach(Thread::startVirtualThread));
     failover.get();

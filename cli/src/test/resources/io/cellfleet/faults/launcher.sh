@@ -5,13 +5,12 @@ set -euo pipefail
 directory=$(dirname "$0")
 # MinIO requires at least eight characters.
 export AWS_SECRET_ACCESS_KEY=testsecret
-if [[ $* =~ --node-id=(node([0-9]+)) ]]; then
+if [[ $* =~ --node-id=(node[0-9]+) ]]; then
   node_id=${BASH_REMATCH[1]}
   echo $$ >"$directory/$node_id.pid"
   export CELLFLEET_MACHINE_ID=$node_id
   export LD_PRELOAD=$directory/preload.so
   export FAULT_CLOCK_FILE=$directory/$node_id.clock
-  export FAULT_SOURCE_ADDRESS=127.0.1.${BASH_REMATCH[2]}
 else
   export JAVA_OPTS="-Xmx1g -XX:MaxDirectMemorySize=12g"
 fi

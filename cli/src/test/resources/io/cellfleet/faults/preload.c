@@ -1,7 +1,5 @@
-// Loaded into each node with LD_PRELOAD. It applies the clock faults that NodeClock writes, and
-// gives peer connections a source address by which PeerNetwork identifies the caller.
+// Loaded into each node with LD_PRELOAD. It applies the clock faults that NodeClock writes.
 #define _GNU_SOURCE
-#include <arpa/inet.h>
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <pthread.h>
@@ -12,7 +10,6 @@
 #include <unistd.h>
 
 #define NANOS_PER_SECOND 1000000000LL
-#define PROXY_ADDRESS "127.0.0.2"
 
 static const volatile struct {
   int64_t wall_offset_nanos;
@@ -21,11 +18,9 @@ static const volatile struct {
 } *fault;
 
 static int (*real_clock_gettime)(clockid_t, struct timespec *);
-static int (*real_connect)(int, const struct sockaddr *, socklen_t);
 
 __attribute__((constructor)) static void map_clock_file(void) {
   real_clock_gettime = dlsym(RTLD_NEXT, "clock_gettime");
-  real_connect = dlsym(RTLD_NEXT, "connect");
   int file = open(getenv("FAULT_CLOCK_FILE"), O_RDWR | O_CREAT, 0600);
   if (file < 0 || ftruncate(file, sizeof *fault) != 0) abort();
   fault = mmap(NULL, sizeof *fault, PROT_READ, MAP_SHARED, file, 0);
@@ -66,14 +61,4 @@ int pthread_cond_timedwait(pthread_cond_t *condition, pthread_mutex_t *mutex,
   struct timespec true_deadline =
       to_timespec(to_nanos(&true_now) + to_nanos(deadline) - to_nanos(&faulty_now));
   return pthread_cond_clockwait(condition, mutex, CLOCK_MONOTONIC, &true_deadline);
-}
-
-int connect(int socket, const struct sockaddr *address, socklen_t length) {
-  if (address->sa_family == AF_INET &&
-      ((const struct sockaddr_in *)address)->sin_addr.s_addr == inet_addr(PROXY_ADDRESS)) {
-    struct sockaddr_in source = {.sin_family = AF_INET,
-                                 .sin_addr.s_addr = inet_addr(getenv("FAULT_SOURCE_ADDRESS"))};
-    if (bind(socket, (struct sockaddr *)&source, sizeof source) != 0) return -1;
-  }
-  return real_connect(socket, address, length);
 }

@@ -14,41 +14,41 @@ public sealed interface FleetOptions {
    * A store and nodes that the harness starts on loopback.
    *
    * @param nodeLauncher may belong to another checkout than {@code storeLauncher}
+   * @param deployLauncher starts the nodes that have been deployed, and may likewise differ
    * @param basePort the store's port; each node takes three of the following ones
    * @param memoryLimitBytes 0 derives it from the workload
    * @param workerdBinary runs as every node instead of {@code nodeLauncher}, unless it is null
+   * @param nodeCoreCount each node is pinned to this many cores of its own, unless it is 0
+   * @param usesRelay all connections pass a relay that can hold or delay them
    */
   record Local(
       Path storeLauncher,
       Path nodeLauncher,
+      Path deployLauncher,
       int basePort,
       List<String> storeArguments,
       @Nullable URI upstream,
       long memoryLimitBytes,
       String nodeJavaOptions,
       List<String> nodeArguments,
-      @Nullable Path workerdBinary)
+      @Nullable Path workerdBinary,
+      int nodeCoreCount,
+      boolean usesRelay)
       implements FleetOptions {
-    /** Describes a fleet of cellfleet nodes. */
-    public Local(
-        Path storeLauncher,
-        Path nodeLauncher,
-        int basePort,
-        List<String> storeArguments,
-        @Nullable URI upstream,
-        long memoryLimitBytes,
-        String nodeJavaOptions,
-        List<String> nodeArguments) {
-      this(
+    public Local withRelay() {
+      return new Local(
           storeLauncher,
           nodeLauncher,
+          deployLauncher,
           basePort,
           storeArguments,
           upstream,
           memoryLimitBytes,
           nodeJavaOptions,
           nodeArguments,
-          null);
+          workerdBinary,
+          nodeCoreCount,
+          /* usesRelay= */ true);
     }
   }
 

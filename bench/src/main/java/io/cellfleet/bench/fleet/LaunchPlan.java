@@ -3,6 +3,7 @@ package io.cellfleet.bench.fleet;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.cellfleet.bench.network.RelayNetwork;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.lang.management.ManagementFactory;
@@ -15,13 +16,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The ports, command lines and JVM sizes of a local fleet. Immutable. */
 public final class LaunchPlan {
+  static final String INITIAL_APP_VERSION = "v1";
+
   private static final String HOST = "127.0.0.1";
   private static final int PORTS_PER_NODE = 3;
   private static final long MIB = 1 << 20;
@@ -108,6 +111,10 @@ public final class LaunchPlan {
         workerd == null ? Target.CELLFLEET : Target.WORKERD);
   }
 
+  private int getNodeIndex(NodeAddress node) {
+    return (node.endpoint().getPort() - options.basePort()) / PORTS_PER_NODE;
+  }
+
   StoreControl createStoreControl() {
     // An upstream server accepts only signed requests.
     return new StoreControl(
@@ -118,16 +125,35 @@ public final class LaunchPlan {
     return logDirectory.resolve(processName + ".log");
   }
 
-  /** Returns a command that builds the nodes' checkout, unless it is the one that is running. */
-  Optional<ProcessBuilder> createBuildCommand() {
+  /** Returns commands that build the nodes' checkouts, other than the one that is running. */
+  List<ProcessBuilder> createBuildCommands() {
+    return Stream.of(options.nodeLauncher(), options.deployLauncher())
+        .distinct()
+        .filter(launcher -> !launcher.equals(options.storeLauncher()))
+        .map(LaunchPlan::createBuildCommand)
+        .toList();
+  }
+
+  private static ProcessBuilder createBuildCommand(Path launcher) {
     var builder =
-        new ProcessBuilder(options.nodeLauncher().toString(), "--version")
+        new ProcessBuilder(launcher.toString(), "--version")
             .inheritIO()
             .redirectOutput(Redirect.DISCARD);
     builder.environment().remove("CELLFLEET_SKIP_BUILD");
-    return options.nodeLauncher().equals(options.storeLauncher())
-        ? Optional.empty()
-        : Optional.of(builder);
+    return builder;
+  }
+
+  @Nullable RelayNetwork createRelayNetwork() {
+    return options.usesRelay() ? new RelayNetwork(options.basePort()) : null;
+  }
+
+  RelayNetwork.Node getRelayNode(NodeAddress node) {
+    int port = node.endpoint().getPort();
+    return new RelayNetwork.Node(
+        node.nodeId(),
+        RelayNetwork.getPrivateAddress(getNodeIndex(node)),
+        port + 1,
+        List.of(port, node.adminUrl().getPort()));
   }
 
   ProcessBuilder createStoreCommand() throws IOException {
@@ -166,29 +192,52 @@ public final class LaunchPlan {
   private ProcessBuilder createCellfleetCommand(NodeAddress node, String appVersion)
       throws IOException {
     int port = node.endpoint().getPort();
+    String address = options.usesRelay() ? getRelayNode(node).address().getHostAddress() : HOST;
+    Path launcher =
+        appVersion.equals(INITIAL_APP_VERSION) ? options.nodeLauncher() : options.deployLauncher();
     var command =
         new ArrayList<>(
             List.of(
-                options.nodeLauncher().toString(),
+                launcher.toString(),
                 "node",
                 "--bucket=s3://" + bucketPath,
-                "--endpoint=" + formatUrl(options.basePort()),
+                "--endpoint=http://" + address + ":" + options.basePort(),
                 "--node-id=" + node.nodeId(),
-                "--listen=" + HOST + ":" + port,
-                "--peer-listen=" + HOST + ":" + (port + 1),
-                "--admin-listen=" + node.adminUrl().getAuthority(),
+                "--listen=" + (options.usesRelay() ? RelayNetwork.HOST_NAME : HOST) + ":" + port,
+                "--peer-listen=" + address + ":" + (port + 1),
+                "--admin-listen=" + address + ":" + node.adminUrl().getPort(),
                 "--app-version=" + appVersion));
     if (memoryLimitBytes > 0) {
       command.add("--memory-limit=" + Math.ceilDiv(memoryLimitBytes, MIB) + "MiB");
     }
+    if (options.usesRelay()) {
+      command.add("--advertise-host=" + RelayNetwork.HOST_NAME);
+      command.add("--machine-id=" + node.nodeId());
+    }
     command.addAll(options.nodeArguments());
     // Each JVM would otherwise size its compiler, collector and I/O threads for the whole machine.
     int processorCount = Math.max(2, Runtime.getRuntime().availableProcessors() / nodeCount);
-    return createCommand(
-        node.nodeId(),
-        command,
-        "-Xmx%dm -XX:ActiveProcessorCount=%d %s"
-            .formatted(nodeHeapBytes / MIB, processorCount, options.nodeJavaOptions()));
+    if (options.nodeCoreCount() > 0) {
+      processorCount = options.nodeCoreCount();
+      int firstCore = getNodeIndex(node) * processorCount;
+      command.addAll(
+          0, List.of("taskset", "--cpu-list", firstCore + "-" + (firstCore + processorCount - 1)));
+    }
+    ProcessBuilder builder =
+        createCommand(
+            node.nodeId(),
+            command,
+            "-Xmx%dm -XX:ActiveProcessorCount=%d %s"
+                .formatted(nodeHeapBytes / MIB, processorCount, options.nodeJavaOptions()));
+    if (options.usesRelay()) {
+      Path hostsFile = logDirectory.resolve(node.nodeId() + ".hosts");
+      Files.writeString(hostsFile, address + " " + RelayNetwork.HOST_NAME + "\n");
+      // Unlike JAVA_OPTS, this variable can hold a path with spaces.
+      builder
+          .environment()
+          .merge("JDK_JAVA_OPTIONS", " \"-Djdk.net.hosts.file=" + hostsFile + "\"", String::concat);
+    }
+    return builder;
   }
 
   private ProcessBuilder createCommand(String processName, List<String> command, String javaOptions)

@@ -5,16 +5,18 @@ import static java.util.Objects.requireNonNull;
 
 import io.cellfleet.bench.history.EventType;
 import io.cellfleet.bench.history.HistoryWriter;
+import io.cellfleet.bench.network.RelayNetwork;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts and signals the processes of a local fleet.
@@ -29,9 +31,9 @@ public final class LocalProcesses implements AutoCloseable {
   /** Above the promised 40 s, so that a late exit is recorded with its duration. */
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
 
-  /** Resumes the node when stdin closes, so that it is not left stopped if the harness dies. */
+  /** Resumes the nodes when stdin closes, so that none is left stopped if the harness dies. */
   private static final String PAUSE_SCRIPT =
-      "trap '' INT HUP; kill -STOP $0 || exit; echo; read line; kill -CONT $0";
+      "trap '' INT HUP; kill -STOP $@ && echo && read line; kill -CONT $@";
 
   private static final class Child {
     final Process process;
@@ -60,18 +62,19 @@ public final class LocalProcesses implements AutoCloseable {
 
   private final LaunchPlan plan;
   private final HistoryWriter history;
+  private final @Nullable RelayNetwork network;
   private final Map<String, Child> currentChildren = new ConcurrentHashMap<>();
   private final List<Child> allNodeChildren = new CopyOnWriteArrayList<>();
 
   public LocalProcesses(LaunchPlan plan, HistoryWriter history) {
     this.plan = plan;
     this.history = history;
+    network = plan.createRelayNetwork();
   }
 
   StoreControl startStore() throws IOException, InterruptedException {
-    Optional<ProcessBuilder> build = plan.createBuildCommand();
-    if (build.isPresent()) {
-      checkState(build.get().start().waitFor() == 0, "Command %s failed", build.get().command());
+    for (ProcessBuilder build : plan.createBuildCommands()) {
+      checkState(build.start().waitFor() == 0, "Command %s failed", build.command());
     }
     plan.requireFreePorts();
     currentChildren.put(STORE, new Child(plan.createStoreCommand().start()));
@@ -102,6 +105,9 @@ public final class LocalProcesses implements AutoCloseable {
   }
 
   public void startNode(NodeAddress node, String appVersion) throws IOException {
+    if (network != null) {
+      network.attachNode(plan.getRelayNode(node));
+    }
     history.recordEvent(EventType.STARTED, node.nodeId(), appVersion);
     var child = new Child(plan.createNodeCommand(node, appVersion).start());
     currentChildren.put(node.nodeId(), child);
@@ -111,6 +117,9 @@ public final class LocalProcesses implements AutoCloseable {
             .process
             .onExit()
             .thenAccept(process -> {
+              if (network != null) {
+                network.detachNode(node.nodeId());
+              }
               if (!child.killed) {
                 history.recordEvent(
                     EventType.EXITED, node.nodeId(), Integer.toString(process.exitValue()));
@@ -153,20 +162,45 @@ public final class LocalProcesses implements AutoCloseable {
   }
 
   /** Sends SIGSTOP, runs {@code onPaused}, and sends SIGCONT after {@code duration}. */
-  public void pauseNode(String nodeId, Duration duration, Runnable onPaused)
+  public void pauseNodes(List<String> nodeIds, Duration duration, Runnable onPaused)
       throws IOException, InterruptedException {
-    requireRunning(nodeId);
-    history.recordEvent(EventType.PAUSED, nodeId);
-    Process script =
-        new ProcessBuilder("sh", "-c", PAUSE_SCRIPT, Long.toString(getChild(nodeId).process.pid()))
-            .start();
+    Process script = sendSigstop(nodeIds);
     try (var _ = script.getOutputStream()) {
-      checkState(script.getInputStream().read() >= 0, "Cannot send SIGSTOP to %s", nodeId);
       onPaused.run();
       Thread.sleep(duration);
     }
-    checkState(script.waitFor() == 0, "Cannot send SIGCONT to %s", nodeId);
-    history.recordEvent(EventType.RESUMED, nodeId);
+    checkState(script.waitFor() == 0, "Cannot send SIGCONT to %s", nodeIds);
+    history.recordEvents(history.getTimeUs(), EventType.RESUMED, nodeIds, "");
+  }
+
+  /**
+   * Sends SIGSTOP, and SIGKILL after {@code duration}. As with a lost machine, the connections are
+   * silent, and reset only when it returns without its processes.
+   */
+  public void pauseAndKillNodes(List<NodeMonitor> nodes, Duration duration)
+      throws IOException, InterruptedException {
+    try (var _ =
+        sendSigstop(nodes.stream().map(NodeMonitor::getNodeId).toList()).getOutputStream()) {
+      Thread.sleep(duration);
+      killNodes(nodes);
+    }
+  }
+
+  /** Returns the process that sends SIGCONT when its input is closed. */
+  private Process sendSigstop(List<String> nodeIds) throws IOException {
+    var command = new ArrayList<>(List.of("sh", "-c", PAUSE_SCRIPT, "sh"));
+    for (String nodeId : nodeIds) {
+      requireRunning(nodeId);
+      history.recordEvent(EventType.PAUSED, nodeId);
+      command.add(Long.toString(getChild(nodeId).process.pid()));
+    }
+    Process script = new ProcessBuilder(command).start();
+    checkState(script.getInputStream().read() >= 0, "Cannot send SIGSTOP to %s", nodeIds);
+    return script;
+  }
+
+  public RelayNetwork getNetwork() {
+    return requireNonNull(network, "The fleet was started without a relay");
   }
 
   public boolean hasExited(NodeMonitor node) {
@@ -203,6 +237,9 @@ public final class LocalProcesses implements AutoCloseable {
   @Override
   public void close() throws IOException {
     killChildren(currentChildren.values());
+    if (network != null) {
+      network.close();
+    }
     plan.deleteTemporaryFiles();
   }
 }

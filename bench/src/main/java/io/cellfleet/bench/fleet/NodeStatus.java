@@ -1,7 +1,10 @@
 package io.cellfleet.bench.fleet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Strings;
+import com.google.common.hash.Hashing;
 import java.util.List;
 
 /** The members of {@code GET /v1/node} that the harness uses. */
@@ -24,6 +27,13 @@ public record NodeStatus(
   /** Returns the share of all cells in a shard, whose name is {@code s} and a hash prefix. */
   public static double getShardShare(String shard) {
     return Math.scalb(1.0, 1 - shard.length());
+  }
+
+  /** Returns whether one of {@code shards} holds {@code cell}, which has the form type/id. */
+  public static boolean containsCell(List<String> shards, String cell) {
+    long hash = Hashing.sha256().hashString(cell.replaceFirst("/", "\0"), UTF_8).asLong();
+    String smallestShard = "s" + Strings.padStart(Long.toBinaryString(hash), Long.SIZE, '0');
+    return shards.stream().anyMatch(smallestShard::startsWith);
   }
 
   /** Returns the share of all cells that the node owns. */

@@ -8,6 +8,9 @@ import java.util.Set;
 
 /** Events in time order. Immutable. */
 public record EventLog(List<Event> events) {
+  /** A node may learn only after its fault that it has lost its lease. */
+  private static final long REJOIN_INTERVAL_US = 10_000_000;
+
   public EventLog {
     events = events.stream().sorted(Comparator.comparingLong(Event::timeUs)).toList();
   }
@@ -38,12 +41,37 @@ public record EventLog(List<Event> events) {
         .findFirst();
   }
 
-  /** Returns the events from {@code startUs} to {@code endUs}, both inclusive. */
-  public EventLog selectInterval(long startUs, long endUs) {
-    return new EventLog(
-        events.stream()
-            .filter(event -> event.timeUs() >= startUs && event.timeUs() <= endUs)
-            .toList());
+  /** Returns the incarnations that followed another in one process, on a node without a fault. */
+  public List<Event> findUnexpectedIncarnations() {
+    return findAll(EventType.INCARNATION).stream()
+        .filter(event ->
+            findLatest(
+                    event.node(),
+                    event.timeUs() - 1,
+                    EventType.INCARNATION,
+                    EventType.STARTED,
+                    EventType.UNREACHABLE)
+                .filter(previous -> previous.type() == EventType.INCARNATION)
+                .isPresent())
+        .filter(event -> !isRecoveringFromFault(event.node(), event.timeUs()))
+        .toList();
+  }
+
+  private boolean isRecoveringFromFault(String node, long timeUs) {
+    return findLatest(node, timeUs, EventType.FAULT_STARTED)
+        .filter(start ->
+            !hasEventBetween(start, EventType.FAULT_ENDED, timeUs - REJOIN_INTERVAL_US)
+                || isUnreadySince(start, timeUs))
+        .isPresent();
+  }
+
+  private boolean isUnreadySince(Event start, long timeUs) {
+    return hasEventBetween(start, EventType.UNREADY, start.timeUs() + REJOIN_INTERVAL_US)
+        && !hasEventBetween(start, EventType.READY, timeUs);
+  }
+
+  private boolean hasEventBetween(Event start, EventType type, long endUs) {
+    return findNext(start, type).filter(event -> event.timeUs() < endUs).isPresent();
   }
 
   /** Returns the time that a report shows as 0, which is the same instant in all partitions. */

@@ -22,6 +22,9 @@ public enum EventType {
   KILLED,
   PAUSED,
   RESUMED,
+  /** The detail is the fault's name. The events of nodes that fail together have the same time. */
+  FAULT_STARTED,
+  FAULT_ENDED,
   /** The store refuses all requests of the node, or of all nodes. */
   STORE_CUT,
   /** The store fails a share of all requests. */

@@ -82,6 +82,11 @@ public final class HistoryWriter implements AutoCloseable {
     recordEvent(new Event(getTimeUs(), type, node, detail, Map.of()));
   }
 
+  /** Records an event for each of {@code nodes}. */
+  public void recordEvents(long timeUs, EventType type, List<String> nodes, String detail) {
+    nodes.forEach(node -> recordEvent(new Event(timeUs, type, node, detail, Map.of())));
+  }
+
   /** Appends an event without buffering, so that the file can be followed during a run. */
   public synchronized void recordEvent(Event event) {
     if (!closed) {

@@ -70,6 +70,7 @@ final class LatencyPlot {
             workload.sumRates()));
     shadeIntervals(EventType.TERMINATED, EventType.DRAINED, DRAIN_COLOR);
     shadeIntervals(EventType.DRAINING, EventType.DRAINED, DRAIN_COLOR);
+    shadeIntervals(EventType.FAULT_STARTED, EventType.FAULT_ENDED, FAULT_COLOR);
     shadeIntervals(EventType.KILLED, EventType.READY, FAULT_COLOR);
     shadeIntervals(EventType.PAUSED, EventType.RESUMED, FAULT_COLOR);
     shadeIntervals(EventType.STORE_CUT, EventType.STORE_RESTORED, FAULT_COLOR);

@@ -29,6 +29,7 @@ public record Report(
     @Nullable String failure,
     CheckResult check,
     List<StepReport> steps,
+    List<FaultReport> faults,
     List<Second> timeSeries) {
   /** The requests that were scheduled in one second. */
   public record Second(

@@ -15,8 +15,6 @@ record RequestStatistics(
     LatencyRecorder rejections,
     LatencyRecorder metHandoff,
     LatencyRecorder scheduleLag,
-    LatencyRecorder servedAgain,
-    LatencyRecorder otherCells,
     TailStatistics writeTail,
     TailStatistics readTail,
     AtomicLong acknowledgedWriteCount,
@@ -27,8 +25,6 @@ record RequestStatistics(
 
   RequestStatistics() {
     this(
-        new LatencyRecorder(),
-        new LatencyRecorder(),
         new LatencyRecorder(),
         new LatencyRecorder(),
         new LatencyRecorder(),
@@ -78,8 +74,6 @@ record RequestStatistics(
     rejections.addAll(other.rejections);
     metHandoff.addAll(other.metHandoff);
     scheduleLag.addAll(other.scheduleLag);
-    servedAgain.addAll(other.servedAgain);
-    otherCells.addAll(other.otherCells);
     writeTail.addAll(other.writeTail);
     readTail.addAll(other.readTail);
     acknowledgedWriteCount.addAndGet(other.acknowledgedWriteCount.get());

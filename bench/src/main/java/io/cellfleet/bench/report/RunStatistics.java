@@ -12,15 +12,18 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.stream.Collectors;
 
 /**
- * Accumulates the figures of all steps and of each second from a history. Only {@link #addCell} is
+ * Accumulates the figures of each step, fault and second from a history. Only {@link #addCell} is
  * thread-safe.
  */
 public final class RunStatistics {
   /** Everything that is derived from operations, in a form that can be stored and merged. */
   public static final class Measurements {
     @JsonProperty private final Map<Integer, RequestStatistics> steps = new HashMap<>();
+
+    @JsonProperty private final Map<Integer, FaultStatistics.Measurements> faults = new HashMap<>();
 
     @JsonProperty
     private final ConcurrentMap<Long, SecondStatistics> seconds = new ConcurrentHashMap<>();
@@ -31,6 +34,7 @@ public final class RunStatistics {
   private final long originUs;
   private final long endUs;
   private final List<StepStatistics> steps = new ArrayList<>();
+  private final List<FaultStatistics> faults = new ArrayList<>();
   private final Measurements measurements;
 
   public RunStatistics(EventLog events) {
@@ -55,6 +59,10 @@ public final class RunStatistics {
                       measurements.steps.computeIfAbsent(
                           steps.size(), _ -> new RequestStatistics()))));
     }
+    events.findAll(EventType.FAULT_STARTED).stream()
+        .collect(Collectors.groupingBy(Event::timeUs, TreeMap::new, Collectors.toList()))
+        .forEach((_, starts) ->
+            faults.add(new FaultStatistics(starts, events, endUs, getFault(faults.size()))));
   }
 
   /** Adds all operations of one cell. */
@@ -66,7 +74,8 @@ public final class RunStatistics {
             .toList();
     List<RequestSample> samples =
         scheduled.stream().map(operation -> new RequestSample(operation, ages, originUs)).toList();
-    steps.forEach(step -> step.addCell(scheduled, samples));
+    steps.forEach(step -> step.addCell(samples));
+    faults.forEach(fault -> fault.addCell(scheduled));
     for (RequestSample sample : samples) {
       getSecond((sample.operation().scheduledUs() - originUs) / 1_000_000).addSample(sample);
     }
@@ -90,6 +99,11 @@ public final class RunStatistics {
       steps.get(index).addPartition(other.steps.get(index));
     }
     other.measurements.seconds.forEach((time, second) -> getSecond(time).addAll(second));
+    other.measurements.faults.forEach((index, fault) -> getFault(index).addAll(fault));
+  }
+
+  private FaultStatistics.Measurements getFault(int index) {
+    return measurements.faults.computeIfAbsent(index, _ -> new FaultStatistics.Measurements());
   }
 
   private SecondStatistics getSecond(long time) {
@@ -99,6 +113,10 @@ public final class RunStatistics {
   public List<StepReport> summarizeSteps() {
     List<ShardMove> moves = ShardMove.findMoves(events);
     return steps.stream().map(step -> step.toReport(moves)).toList();
+  }
+
+  public List<FaultReport> summarizeFaults() {
+    return faults.stream().map(FaultStatistics::toReport).toList();
   }
 
   public List<Report.Second> summarizeSeconds() {

@@ -75,6 +75,7 @@ public record RunSummary(
             runFailure,
             verdict,
             statistics.summarizeSteps(),
+            statistics.summarizeFaults(),
             statistics.summarizeSeconds());
     report.writeFiles(Files.createDirectories(outputDirectory), events.shiftToOrigin());
     return report;

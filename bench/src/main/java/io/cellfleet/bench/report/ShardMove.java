@@ -35,7 +35,7 @@ record ShardMove(long timeUs, String shard, String source, boolean isReturn, boo
       String owner = incarnationsByNode.getOrDefault(event.node(), event.node());
       switch (event.type()) {
         case INCARNATION -> incarnationsByNode.put(event.node(), event.detail());
-        case TERMINATED, DRAINING, KILLED, PAUSED, STORE_CUT, UNREACHABLE ->
+        case TERMINATED, DRAINING, KILLED, PAUSED, STORE_CUT, FAULT_STARTED, UNREACHABLE ->
             stoppedIncarnations.add(owner);
         case READY -> stoppedIncarnations.remove(owner);
         default -> {}

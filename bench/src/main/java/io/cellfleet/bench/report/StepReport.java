@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * The figures of one step. A request belongs to the step in which it was scheduled.
  *
- * @param failover null unless a node was killed, paused or cut from the store
  * @param store null when the store's counters are unknown
  */
 public record StepReport(
@@ -16,7 +15,6 @@ public record StepReport(
     double durationSeconds,
     Requests requests,
     Nodes nodes,
-    @Nullable Failover failover,
     @Nullable Store store,
     Resources resources) {
   /**
@@ -71,8 +69,7 @@ public record StepReport(
    * @param returnedShardCount shards that an incarnation regained within 5 minutes of losing them
    * @param forcedReturnCount such returns from a draining or failed node, which are counted only
    *     here
-   * @param unexpectedIncarnationCount new incarnations of nodes that were not restarted, paused or
-   *     cut off
+   * @param unexpectedIncarnationCount leases that nodes without a fault lost
    */
   public record Nodes(
       Latency drains,
@@ -82,15 +79,6 @@ public record StepReport(
       long returnedShardCount,
       long forcedReturnCount,
       long unexpectedIncarnationCount) {}
-
-  /**
-   * The effect of a node's failure, on the cells whose owner was seen just before it.
-   *
-   * @param servedAgain for each sampled cell of the failed nodes, from the fault to the first
-   *     answer
-   * @param otherCells requests whose cell and entry node both belong to other nodes
-   */
-  public record Failover(List<String> failedNodes, Latency servedAgain, Latency otherCells) {}
 
   /** Store traffic; {@code dollarsPerDay} extrapolates the step's requests at S3's prices. */
   public record Store(

@@ -5,7 +5,6 @@ import io.cellfleet.bench.fleet.NodeStatus;
 import io.cellfleet.bench.history.Event;
 import io.cellfleet.bench.history.EventLog;
 import io.cellfleet.bench.history.EventType;
-import io.cellfleet.bench.history.Operation;
 import java.util.EnumSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,24 +20,16 @@ final class StepStatistics {
 
   private final Event start;
   private final Event end;
-  private final EventLog allEvents;
   private final EventLog events;
   private final RequestStatistics requests;
-  private final @Nullable FailoverStatistics failover;
   private double generatorCores;
   private @Nullable Double stealPercent;
 
-  StepStatistics(Event start, Event end, EventLog allEvents, RequestStatistics requests) {
+  StepStatistics(Event start, Event end, EventLog events, RequestStatistics requests) {
     this.requests = requests;
     this.start = start;
     this.end = end;
-    this.allEvents = allEvents;
-    events = allEvents.selectInterval(start.timeUs(), end.timeUs());
-    List<Event> faults =
-        events.findAll(EventType.KILLED, EventType.PAUSED, EventType.STORE_CUT).stream()
-            .filter(event -> !event.node().isEmpty())
-            .toList();
-    failover = faults.isEmpty() ? null : new FailoverStatistics(faults, end.timeUs(), requests);
+    this.events = events;
     generatorCores = getIncrease(Counter.GENERATOR_CPU_MS) * 1e3 / (end.timeUs() - start.timeUs());
     stealPercent =
         computeRatio(100 * getIncrease(Counter.HOST_STEAL_TICKS), getIncrease(Counter.HOST_TICKS));
@@ -52,14 +43,11 @@ final class StepStatistics {
     }
   }
 
-  void addCell(List<Operation> operations, List<RequestSample> samples) {
+  void addCell(List<RequestSample> samples) {
     for (RequestSample sample : samples) {
       if (containsTime(sample.operation().scheduledUs())) {
         requests.addSample(sample);
       }
-    }
-    if (failover != null) {
-      failover.addCell(operations);
     }
   }
 
@@ -68,11 +56,10 @@ final class StepStatistics {
     StepReport.Requests requestReport = requests.toReport();
     return new StepReport(
         start.detail(),
-        (start.timeUs() - allEvents.findOriginUs()) / 1e6,
+        (start.timeUs() - events.findOriginUs()) / 1e6,
         seconds,
         requestReport,
         summarizeNodes(allMoves),
-        failover == null ? null : failover.toReport(),
         hasValidStoreCounters()
             ? summarizeStore(requestReport.acknowledgedWriteCount(), seconds)
             : null,
@@ -82,23 +69,8 @@ final class StepStatistics {
   private StepReport.Nodes summarizeNodes(List<ShardMove> allMoves) {
     List<ShardMove> moves = allMoves.stream().filter(move -> containsTime(move.timeUs())).toList();
     long unexpectedIncarnationCount =
-        events.findAll(EventType.INCARNATION).stream()
-            // The first incarnation of a node that joins is expected.
-
-            .filter(event ->
-                allEvents
-                    .findLatest(event.node(), event.timeUs() - 1, EventType.SHARDS)
-                    .isPresent())
-            .filter(event ->
-                events
-                    .findLatest(
-                        event.node(),
-                        event.timeUs(),
-                        EventType.STARTED,
-                        EventType.PAUSED,
-                        EventType.STORE_CUT,
-                        EventType.UNREACHABLE)
-                    .isEmpty())
+        events.findUnexpectedIncarnations().stream()
+            .filter(event -> containsTime(event.timeUs()))
             .count();
     return new StepReport.Nodes(
         measureTimeUntil(EventType.DRAINED, EventType.TERMINATED, EventType.DRAINING),
@@ -113,8 +85,8 @@ final class StepStatistics {
   /** Measures the intervals that end within this step. */
   private Latency measureTimeUntil(EventType endType, EventType... startTypes) {
     var intervals = new LatencyRecorder();
-    for (Event first : allEvents.findAll(startTypes)) {
-      allEvents
+    for (Event first : events.findAll(startTypes)) {
+      events
           .findNext(first, endType)
           .filter(second -> containsTime(second.timeUs()))
           .ifPresent(second -> intervals.recordDuration(second.timeUs() - first.timeUs()));

@@ -37,6 +37,7 @@ final class TextFormatter {
           report.partition().index(), report.partition().count());
     }
     report.steps().forEach(step -> appendStep(step, report.target()));
+    report.faults().forEach(this::appendFault);
     text.append('\n').append(report.check().formatText());
     if (report.failure() != null) {
       appendLine("THE RUN DID NOT COMPLETE: %s", report.failure());
@@ -48,15 +49,11 @@ final class TextFormatter {
     StepReport.Requests requests = step.requests();
     appendLine(
         "%n%s: %.1f s, from %.1f s", step.name(), step.durationSeconds(), step.startSeconds());
-    appendLine("  %-18s %11s %10s %10s %10s %10s", "(ms)", "count", "p50", "p99", "p99.9", "max");
+    appendLatencyHeader();
     appendLatency("writes", requests.writes());
     appendLatency("reads", requests.reads());
     appendLatency("rejections (409)", requests.rejections());
     appendLatency("met a handoff", requests.metHandoff());
-    if (step.failover() != null) {
-      appendLatency("cells served again", step.failover().servedAgain());
-      appendLatency("other nodes' cells", step.failover().otherCells());
-    }
     appendLatency("SIGTERM to drained", step.nodes().drains());
     appendLatency("SIGTERM to exit", step.nodes().exits());
     appendLatency("start to ready", step.nodes().starts());
@@ -96,6 +93,31 @@ final class TextFormatter {
                 slow.metHandoff() ? " after a handoff" : "",
                 formatOptional("%.1f s", slow.entryAgeSeconds()),
                 slow.attempts()));
+  }
+
+  private void appendFault(FaultReport fault) {
+    appendLine(
+        "%nfault %s of %s at %.1f s: the %.0f s around it",
+        fault.name(), fault.failedNodes(), fault.startSeconds(), fault.windowSeconds());
+    appendLatencyHeader();
+    appendLatency("all writes", fault.writes());
+    appendLatency("its cells", fault.failedCells());
+    appendLatency("other nodes' cells", fault.otherCells());
+    appendLatency("cells served again", fault.servedAgain());
+    appendLine(
+        "  errors at healthy entry nodes: %s",
+        fault.healthyEntryErrors().isEmpty() ? "none" : fault.healthyEntryErrors());
+    appendLine(
+        "  write latency: %s, abnormal for %.2f s in all",
+        fault.secondsUntilNormal() == null
+            ? "not normal again"
+            : formatOptional("normal after %.2f s", fault.secondsUntilNormal()),
+        fault.abnormalSeconds());
+    appendLine("  takeovers from healthy nodes: %d", fault.healthyTakeoverCount());
+  }
+
+  private void appendLatencyHeader() {
+    appendLine("  %-18s %11s %10s %10s %10s %10s", "(ms)", "count", "p50", "p99", "p99.9", "max");
   }
 
   private void appendTail(String label, Map<String, List<StepReport.TailGroup>> tail) {

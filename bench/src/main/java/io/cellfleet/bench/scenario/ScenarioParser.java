@@ -23,7 +23,7 @@ import java.util.function.Function;
 public final class ScenarioParser {
   /** The syntax of every step. */
   public static final String SYNTAX =
-      "warmup:TIME, steady:TIME, rate:FACTOR:TIME, find-peak:FACTOR:TIME, deploy[:NODES[:BATCH]], add:NODES[:TIME], remove:NODES[:TIME], kill[:NODES[:DOWNTIME]], terminate[:NODES], pause:TIME, kill-writer[:DOWNTIME], pause-writer:TIME, cut:TIME, outage:TIME, errors:SHARE:TIME, lost-responses:SHARE:TIME, observe:NAME:TIME, observe-deploy[:TIMEOUT[:NODE_TIMEOUT]], observe-restart[:TIMEOUT]";
+      "warmup:TIME, steady:TIME, rate:FACTOR:TIME, find-peak:FACTOR:TIME, deploy[:NODES[:BATCH]][+FAULT@TIME...], add:NODES[:TIME], remove:NODES[:TIME], kill[:NODES[:DOWNTIME]], terminate[:NODES], pause:TIME[:NODES], lose:TIME[:NODES], stutter:TIME[:NODES], cut:TIME[:NODES], cut-peers:TIME[:NODES], isolate:TIME[:NODES], delay:TIME[:NODES], kill-writer[:DOWNTIME], FAULT-writer:TIME, outage:TIME, errors:SHARE:TIME, lost-responses:SHARE:TIME, observe:NAME:TIME, observe-deploy[:TIMEOUT[:NODE_TIMEOUT]], observe-restart[:TIMEOUT]";
 
   private final Queue<String> tokens;
   private final Function<String, Duration> durationParser;
@@ -46,11 +46,9 @@ public final class ScenarioParser {
         checkArgument(
             steps.isEmpty() || !(steps.getLast().action() instanceof Step.ObserveRestart),
             "observe-restart must be the last step");
-        var parser = new ScenarioParser(stepText, durationParser);
-        Step.Action action = parser.parseAction();
-        checkArgument(parser.tokens.isEmpty(), "unexpected arguments %s", parser.tokens);
-        requireSupport(action, fleet);
-        steps.add(new Step(stepText, action));
+        var step = new Step(stepText, parseStep(stepText, durationParser));
+        requireSupport(step, fleet);
+        steps.add(step);
       } catch (RuntimeException e) {
         throw new IllegalArgumentException(
             "Invalid scenario step '%s': %s".formatted(stepText, e.getMessage()), e);
@@ -60,7 +58,36 @@ public final class ScenarioParser {
     return steps;
   }
 
-  private static void requireSupport(Step.Action action, FleetOptions fleet) {
+  private static Step.Action parseStep(String text, Function<String, Duration> durationParser) {
+    List<String> parts = Splitter.on('+').splitToList(text);
+    var parser = new ScenarioParser(parts.getFirst(), durationParser);
+    Step.Action action = parser.parseAction();
+    checkArgument(parser.tokens.isEmpty(), "unexpected arguments %s", parser.tokens);
+    if (parts.size() == 1) {
+      return action;
+    }
+    if (!(action instanceof Step.Deploy deploy)) {
+      throw new IllegalArgumentException("only deploy may be followed by +FAULT@TIME");
+    }
+    return new Step.Deploy(
+        deploy.nodeCount(),
+        deploy.batchSize(),
+        parts.stream().skip(1).map(part -> parseScheduledFault(part, durationParser)).toList());
+  }
+
+  private static Step.ScheduledFault parseScheduledFault(
+      String text, Function<String, Duration> durationParser) {
+    List<String> parts = Splitter.on('@').trimResults().splitToList(text);
+    if (parts.size() == 2
+        && parseStep(parts.getFirst(), durationParser) instanceof Step.NodeFault fault) {
+      return new Step.ScheduledFault(fault, durationParser.apply(parts.getLast()));
+    }
+    throw new IllegalArgumentException(
+        "'%s' is not a fault of nodes with its start time, such as pause:15s@10s".formatted(text));
+  }
+
+  private static void requireSupport(Step step, FleetOptions fleet) {
+    Step.Action action = step.action();
     switch (fleet) {
       case FleetOptions.Remote remote -> {
         checkArgument(
@@ -75,26 +102,27 @@ public final class ScenarioParser {
             !(action instanceof Step.ObserveDeploy || action instanceof Step.ObserveRestart),
             "it needs --node-urls");
         checkArgument(
-            !(action instanceof Step.CutFromStore) || local.upstream() == null,
+            step.listFaultKinds().stream().noneMatch(FaultKind::cutsStore)
+                || local.upstream() == null,
             "with --upstream all nodes share one access key");
+        boolean overlapsFaults = action instanceof Step.Deploy deploy && !deploy.faults().isEmpty();
+        checkArgument(
+            local.workerdBinary() == null || !(step.needsRelay() || overlapsFaults),
+            "it needs --target cellfleet");
       }
     }
   }
 
   private Step.Action parseAction() {
-    return switch (tokens.remove()) {
+    String name = tokens.remove();
+    return switch (name) {
       case "warmup", "steady" -> new Step.Load(1, parseDuration(""));
       case "rate" -> new Step.Load(parseNumber(1_000), parseDuration(""));
       case "find-peak" -> new Step.FindPeak(parseNumber(1_000), parseDuration(""));
-      case "deploy" -> new Step.Deploy(parseNodeCount("all"), parseNodeCount("1"));
+      case "deploy" -> new Step.Deploy(parseNodeCount("all"), parseNodeCount("1"), List.of());
       case "add" -> new Step.AddNodes(parseExplicitNodeCount(), parseDuration("20s"));
       case "remove" -> new Step.RemoveNodes(parseExplicitNodeCount(), parseDuration("20s"));
-      case "kill" -> new Step.Kill(LARGEST_OWNERS, parseNodeCount("1"), parseDuration("5s"));
-      case "kill-writer" -> new Step.Kill(LOG_WRITERS, 1, parseDuration("5s"));
       case "terminate" -> new Step.Terminate(parseNodeCount("1"));
-      case "pause" -> new Step.Pause(LARGEST_OWNERS, parseDuration(""));
-      case "pause-writer" -> new Step.Pause(LOG_WRITERS, parseDuration(""));
-      case "cut" -> new Step.CutFromStore(parseDuration(""));
       case "outage" ->
           new Step.StoreFault(EventType.STORE_CUT, Map.of("unavailable", true), parseDuration(""));
       case "errors" -> parsePartialFault("errorRate");
@@ -102,8 +130,24 @@ public final class ScenarioParser {
       case "observe" -> new Step.Observe(parseName(), parseDuration(""));
       case "observe-deploy" -> new Step.ObserveDeploy(parseDuration("30m"), parseDuration("60s"));
       case "observe-restart" -> new Step.ObserveRestart(parseDuration("30m"));
-      default -> throw new IllegalArgumentException("expected one of " + SYNTAX);
+      default -> parseNodeFault(name);
     };
+  }
+
+  private Step.NodeFault parseNodeFault(String name) {
+    FaultKind kind =
+        FaultKind.findByStepName(name.replaceFirst("-writer$", ""))
+            .orElseThrow(() -> new IllegalArgumentException("expected one of " + SYNTAX));
+    String defaultDuration = kind == FaultKind.KILL ? "5s" : "";
+    if (!name.equals(kind.stepName)) {
+      return new Step.NodeFault(kind, LOG_WRITERS, 1, parseDuration(defaultDuration));
+    }
+    if (kind == FaultKind.KILL) {
+      return new Step.NodeFault(
+          kind, LARGEST_OWNERS, parseNodeCount("1"), parseDuration(defaultDuration));
+    }
+    Duration duration = parseDuration(defaultDuration);
+    return new Step.NodeFault(kind, LARGEST_OWNERS, parseNodeCount("1"), duration);
   }
 
   private Step.Action parsePartialFault(String faultName) {

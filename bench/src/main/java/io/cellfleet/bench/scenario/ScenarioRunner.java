@@ -3,10 +3,8 @@ package io.cellfleet.bench.scenario;
 import static io.cellfleet.bench.scenario.Step.NodeSelection.LARGEST_OWNERS;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import io.cellfleet.bench.coordination.Follower;
 import io.cellfleet.bench.fleet.Fleet;
-import io.cellfleet.bench.fleet.NodeAddress;
 import io.cellfleet.bench.fleet.NodeMonitor;
 import io.cellfleet.bench.fleet.Polling;
 import io.cellfleet.bench.history.Event;
@@ -18,27 +16,25 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 
 /** Runs steps against a fleet under load and records their boundaries. Owned by one thread. */
 public final class ScenarioRunner {
   /** A fault's step lasts this much longer, so that its after-effects are attributed to it. */
   private static final Duration RECOVERY_INTERVAL = Duration.ofSeconds(3);
 
-  /** A resumed node is most likely to act as a former owner in its first moments. */
-  private static final Duration DIRECT_INTERVAL_AFTER_FAULT = Duration.ofSeconds(1);
-
-  private static final String SEGMENT_METRIC = "cellfleet_segments_started_total";
-  private static final Duration SEGMENT_SAMPLE_INTERVAL = Duration.ofMillis(300);
-
   private final Fleet fleet;
   private final LoadGenerator load;
   private final HistoryWriter history;
   private final Path markerDirectory;
+  private final NodeReservations reservations;
+  private final FaultInjector injector;
   private final List<String> failures = new ArrayList<>();
   private int appVersionNumber = 1;
 
@@ -53,6 +49,8 @@ public final class ScenarioRunner {
     this.fleet = fleet;
     this.load = load;
     this.history = history;
+    reservations = new NodeReservations(fleet);
+    injector = new FaultInjector(fleet, load, history);
   }
 
   /**
@@ -160,7 +158,7 @@ public final class ScenarioRunner {
         Thread.sleep(duration);
         load.setRateMultiplier(1);
       }
-      case Step.Deploy(int nodeCount, int batchSize) -> deployNodes(nodeCount, batchSize);
+      case Step.Deploy deploy -> runDeploy(deploy);
       case Step.AddNodes(int nodeCount, Duration observationPeriod) -> {
         for (int index = 0; index < nodeCount; index++) {
           fleet.addNode("v" + appVersionNumber);
@@ -173,39 +171,49 @@ public final class ScenarioRunner {
         fleet.removeNodes(nodeCount);
         Thread.sleep(observationPeriod);
       }
-      case Step.Kill(Step.NodeSelection selection, int nodeCount, Duration downtime) -> {
-        List<NodeMonitor> nodes = selectNodes(selection, nodeCount);
-        fleet.getProcesses().killNodes(nodes);
-        Thread.sleep(downtime);
-        restartNodes(fleet, nodes);
+      case Step.NodeFault fault -> {
+        injectNodeFault(fault);
         waitForRecovery();
       }
       case Step.Terminate(int nodeCount) -> {
-        List<NodeMonitor> nodes = selectNodes(LARGEST_OWNERS, nodeCount);
+        List<NodeMonitor> nodes = reservations.reserveNodes(LARGEST_OWNERS, nodeCount);
         fleet.getProcesses().terminateNodes(nodes);
         restartNodes(fleet, nodes);
+        reservations.releaseNodes(nodes);
         waitForRecovery();
-      }
-      case Step.Pause(Step.NodeSelection selection, Duration duration) -> {
-        NodeAddress node = selectNodes(selection, 1).getFirst().getAddress();
-        fleet.getProcesses().pauseNode(node.nodeId(), duration, () -> load.setDirectTarget(node));
-        endDirectRequests();
-      }
-      case Step.CutFromStore(Duration duration) -> {
-        NodeAddress node = selectNodes(LARGEST_OWNERS, 1).getFirst().getAddress();
-        load.setDirectTarget(node);
-        injectStoreFault(
-            node.nodeId(),
-            new Step.StoreFault(
-                EventType.STORE_CUT,
-                Map.of("accessKeyId", node.nodeId(), "unavailable", true),
-                duration));
-        endDirectRequests();
       }
       case Step.StoreFault fault -> {
-        injectStoreFault("", fault);
+        injector.injectStoreFault(fault);
         waitForRecovery();
       }
+    }
+  }
+
+  /**
+   * A failure of the deploy cancels its faults. A failure of a fault is thrown after the deploy.
+   */
+  private void runDeploy(Step.Deploy deploy) throws IOException, InterruptedException {
+    long startUs = history.getTimeUs();
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<?> faults =
+          executor.submit(() -> {
+            for (Step.ScheduledFault scheduled : deploy.faults()) {
+              Thread.sleep(scheduled.offset().minus(history.getElapsedTime(startUs)));
+              injectNodeFault(scheduled.fault());
+            }
+            return null;
+          });
+      try {
+        deployNodes(deploy.nodeCount(), deploy.batchSize());
+        faults.get();
+      } catch (ExecutionException e) {
+        throw new IllegalStateException("A fault of the deploy did not complete", e.getCause());
+      } finally {
+        faults.cancel(true);
+      }
+    }
+    if (!deploy.faults().isEmpty()) {
+      waitForRecovery();
     }
   }
 
@@ -213,65 +221,30 @@ public final class ScenarioRunner {
     appVersionNumber++;
     for (List<NodeMonitor> batch :
         Lists.partition(fleet.getNodes().stream().limit(nodeCount).toList(), batchSize)) {
+      reservations.reserveNodes(batch);
       fleet.waitForRolloutGate(batch.size());
       fleet.getProcesses().terminateNodes(batch);
       for (NodeMonitor node : batch) {
         fleet.getProcesses().startNode(node.getAddress(), "v" + appVersionNumber);
       }
       fleet.waitUntilReady(batch);
+      reservations.releaseNodes(batch);
     }
   }
 
-  private void injectStoreFault(String nodeId, Step.StoreFault fault)
-      throws IOException, InterruptedException {
-    fleet.getStore().setFaults(fault.faults());
-    history.recordEvent(fault.eventType(), nodeId);
+  private void injectNodeFault(Step.NodeFault fault) throws IOException, InterruptedException {
+    List<NodeMonitor> nodes = reservations.reserveNodes(fault.selection(), fault.nodeCount());
     try {
-      Thread.sleep(fault.duration());
+      injector.injectNodeFault(fault.kind(), nodes, fault.duration());
     } finally {
-      history.recordEvent(EventType.STORE_RESTORED, nodeId);
-      fleet.getStore().resetFaults();
+      reservations.releaseNodes(nodes);
     }
-  }
-
-  private void endDirectRequests() throws InterruptedException {
-    Thread.sleep(DIRECT_INTERVAL_AFTER_FAULT);
-    load.setDirectTarget(null);
-    waitForRecovery();
   }
 
   private void waitForRecovery() throws InterruptedException {
     fleet.waitUntilReady(fleet.getNodes());
     fleet.waitForRolloutGate();
     Thread.sleep(RECOVERY_INTERVAL);
-  }
-
-  private List<NodeMonitor> selectNodes(Step.NodeSelection selection, int nodeCount)
-      throws IOException, InterruptedException {
-    Map<NodeMonitor, Double> weights =
-        switch (selection) {
-          case LARGEST_OWNERS ->
-              Maps.toMap(fleet.getNodes(), node -> node.getStatus().getOwnedShare());
-          case LOG_WRITERS -> countNewSegments();
-        };
-    return weights.entrySet().stream()
-        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-        .limit(nodeCount)
-        .map(Map.Entry::getKey)
-        .toList();
-  }
-
-  /** Returns the number of log segments that each node starts in the next sample interval. */
-  private Map<NodeMonitor, Double> countNewSegments() throws IOException, InterruptedException {
-    var counts = new HashMap<NodeMonitor, Double>();
-    for (NodeMonitor node : fleet.getNodes()) {
-      counts.put(node, node.fetchMetric(SEGMENT_METRIC));
-    }
-    Thread.sleep(SEGMENT_SAMPLE_INTERVAL);
-    for (Map.Entry<NodeMonitor, Double> count : counts.entrySet()) {
-      count.setValue(count.getKey().fetchMetric(SEGMENT_METRIC) - count.getValue());
-    }
-    return counts;
   }
 
   /** Records the start of a step. Closing the result records its end. */

@@ -2,6 +2,7 @@ package io.cellfleet.bench.scenario;
 
 import io.cellfleet.bench.history.EventType;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 
 /** One step of a scenario; {@code text} is its specification and its label in the report. */
@@ -12,6 +13,20 @@ public record Step(String text, Action action) {
       case Load load -> load.rateMultiplier();
       case FindPeak _ -> Double.POSITIVE_INFINITY;
       default -> 1;
+    };
+  }
+
+  /** Returns whether the step holds or delays network traffic. */
+  public boolean needsRelay() {
+    return listFaultKinds().stream().anyMatch(FaultKind::needsRelay);
+  }
+
+  List<FaultKind> listFaultKinds() {
+    return switch (action) {
+      case NodeFault fault -> List.of(fault.kind());
+      case Deploy deploy ->
+          deploy.faults().stream().map(scheduled -> scheduled.fault().kind()).toList();
+      default -> List.of();
     };
   }
 
@@ -39,19 +54,22 @@ public record Step(String text, Action action) {
 
   record FindPeak(double initialMultiplier, Duration stageDuration) implements Action {}
 
-  record Deploy(int nodeCount, int batchSize) implements ProcessAction {}
+  record Deploy(int nodeCount, int batchSize, List<ScheduledFault> faults)
+      implements ProcessAction {}
 
   record AddNodes(int nodeCount, Duration observationPeriod) implements ProcessAction {}
 
   record RemoveNodes(int nodeCount, Duration observationPeriod) implements ProcessAction {}
 
-  record Kill(NodeSelection selection, int nodeCount, Duration downtime) implements ProcessAction {}
+  record NodeFault(FaultKind kind, NodeSelection selection, int nodeCount, Duration duration)
+      implements ProcessAction {}
 
   record Terminate(int nodeCount) implements ProcessAction {}
 
-  record Pause(NodeSelection selection, Duration duration) implements ProcessAction {}
-
-  record CutFromStore(Duration duration) implements ProcessAction {}
+  /**
+   * A fault that starts {@code offset} after its deploy, and not before the previous fault ends.
+   */
+  record ScheduledFault(NodeFault fault, Duration offset) {}
 
   record StoreFault(EventType eventType, Map<String, Object> faults, Duration duration)
       implements ControlledAction {}

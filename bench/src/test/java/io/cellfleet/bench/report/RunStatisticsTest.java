@@ -75,7 +75,7 @@ class RunStatisticsTest {
 
   @Test
   void separatesCellsOfFailedNodeFromOtherCells() {
-    addEvent(2_000, EventType.KILLED, "a", "");
+    addEvent(2_000, EventType.FAULT_STARTED, "a", "kill");
     var statistics = new RunStatistics(new EventLog(events));
     Operation earlierWrite = createWrite(1_000, createSuccess(1_100, "a", 1));
     statistics.addCell(
@@ -88,14 +88,64 @@ class RunStatisticsTest {
         List.of(
             createWrite(1_000, createSuccess(1_100, "b", 1)),
             createWrite(2_100, createSuccess(2_400, "b", 1))));
-    StepReport.Failover failover = statistics.summarizeSteps().getFirst().failover();
+    FaultReport failover = statistics.summarizeFaults().getFirst();
     assertThat(failover.servedAgain().maxMs()).isCloseTo(2_500, withinPercentage(0.1));
     assertThat(failover.otherCells().maxMs()).isCloseTo(300, withinPercentage(0.1));
   }
 
   @Test
+  void reportsFaultFromRequestsAtHealthyEntryNodes() {
+    addEvent(0, EventType.SHARDS, "a", "s01000011");
+    addEvent(10_000, EventType.FAULT_STARTED, "a", "pause");
+    addEvent(15_000, EventType.FAULT_ENDED, "a", "pause");
+    var statistics = new RunStatistics(new EventLog(events));
+    var healthyRefusal = new AttemptRecord("b", 10_100_000, 10_200_000, 504, null, "late", null);
+    var failedRefusal = new AttemptRecord("a", 11_100_000, 11_200_000, 503, null, "fenced", null);
+    statistics.addCell(
+        List.of(
+            createWrite(4_000, createSuccess(4_900, "a", 1)),
+            createWrite(6_000, createSuccess(6_100, "a", 1)),
+            createWrite(9_900, createSuccess(10_900, "b", 2)),
+            createWrite(10_100, healthyRefusal, createSuccess(10_900, "b", 2)),
+            createWrite(11_100, failedRefusal, createSuccess(16_100, "b", 2)),
+            createWrite(12_000, createSuccess(12_150, "b", 2)),
+            createWrite(20_000, createSuccess(20_300, "b", 2)),
+            createWrite(35_000, createSuccess(45_000, "b", 2))));
+    FaultReport fault = statistics.summarizeFaults().getFirst();
+    assertThat(fault.windowSeconds()).isEqualTo(30);
+    assertThat(fault.writes().count()).isEqualTo(6);
+    assertThat(fault.writes().maxMs()).isCloseTo(5_000, withinPercentage(0.1));
+    assertThat(fault.failedCells().maxMs()).isCloseTo(1_000, withinPercentage(0.1));
+    assertThat(fault.healthyEntryErrors()).isEqualTo(Map.of("504 late", 1L));
+    assertThat(fault.secondsUntilNormal()).isEqualTo(1.25);
+    assertThat(fault.abnormalSeconds()).isEqualTo(0.75);
+  }
+
+  @Test
+  void countsTakeoversOnlyFromNodesWithoutFaultOrRestart() {
+    List.of("a", "b", "c").forEach(node -> addEvent(0, EventType.INCARNATION, node, node + 1));
+    addEvent(10_000, EventType.FAULT_STARTED, "a", "pause");
+    addEvent(10_000, EventType.FAULT_STARTED, "b", "pause");
+    addEvent(11_000, EventType.STARTED, "c", "v2");
+    addEvent(12_000, EventType.INCARNATION, "c", "c2");
+    addEvent(13_000, EventType.INCARNATION, "c", "c3");
+    addEvent(14_000, EventType.INCARNATION, "b", "b2");
+    addEvent(15_000, EventType.FAULT_ENDED, "a", "pause");
+    addEvent(16_000, EventType.INCARNATION, "a", "a2");
+    addEvent(30_000, EventType.INCARNATION, "a", "a3");
+    var log = new EventLog(events);
+    assertThat(log.findUnexpectedIncarnations())
+        .extracting(Event::detail)
+        .containsExactly("c3", "a3");
+    assertThat(new RunStatistics(log).summarizeFaults())
+        .extracting(FaultReport::failedNodes, FaultReport::healthyTakeoverCount)
+        .containsExactly(tuple(List.of("a", "b"), 2L));
+  }
+
+  @Test
   void countsMovesAndReturnsButNotSplitsOrRestarts() {
     addEvent(0, EventType.INCARNATION, "a", "a1");
+    addEvent(0, EventType.INCARNATION, "b", "b1");
     addEvent(1, EventType.SHARDS, "a", "s0 s1");
     addEvent(2_000, EventType.SHARDS, "a", "s00 s01 s1");
     addEvent(3_000, EventType.SHARDS, "a", "s00");
@@ -145,6 +195,7 @@ class RunStatisticsTest {
     assertThat(expected.steps().getFirst().requests().writes().p99Ms())
         .isCloseTo(990, withinPercentage(0.1));
     assertThat(expected.timeSeries()).hasSize(10);
+    assertThat(expected.faults().getFirst().writes().count()).isEqualTo(1_000);
     assertThat(RunSummary.writeMergedReport(List.of(second, first), directory)).isEqualTo(expected);
   }
 
@@ -168,6 +219,7 @@ class RunStatisticsTest {
     events.clear();
     addEvent(originMs, EventType.PARTITIONS_STARTED, "", "");
     addEvent(originMs, EventType.STEP_STARTED, "", "step");
+    addEvent(originMs + 3_000, EventType.FAULT_STARTED, "node1", "pause");
     addEvent(originMs + 20_000, EventType.STEP_ENDED, "", "step");
     var statistics = new RunStatistics(new EventLog(events));
     for (int index = partition.index(); index < 1_000; index += partition.count()) {

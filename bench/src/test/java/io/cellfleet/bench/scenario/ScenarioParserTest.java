@@ -14,7 +14,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ScenarioParserTest {
   private static final FleetOptions LOCAL =
       new FleetOptions.Local(
-          Path.of("launcher"), Path.of("launcher"), 1, List.of(), null, 0, "", List.of());
+          Path.of("launcher"),
+          Path.of("launcher"),
+          Path.of("launcher"),
+          1,
+          List.of(),
+          null,
+          0,
+          "",
+          List.of(),
+          null,
+          0,
+          false);
 
   @Test
   void parsesArgumentsAndDefaults() {
@@ -24,11 +35,45 @@ class ScenarioParserTest {
         .extracting(Step::action)
         .containsExactly(
             new Step.Load(2, Duration.ofSeconds(10)),
-            new Step.Deploy(3, 1),
-            new Step.Kill(Step.NodeSelection.LARGEST_OWNERS, 1, Duration.ofSeconds(5)),
-            new Step.Kill(Step.NodeSelection.LARGEST_OWNERS, Integer.MAX_VALUE, Duration.ZERO),
-            new Step.Kill(Step.NodeSelection.LOG_WRITERS, 1, Duration.ofSeconds(5)),
-            new Step.Pause(Step.NodeSelection.LOG_WRITERS, Duration.ofSeconds(8)));
+            new Step.Deploy(3, 1, List.of()),
+            new Step.NodeFault(
+                FaultKind.KILL, Step.NodeSelection.LARGEST_OWNERS, 1, Duration.ofSeconds(5)),
+            new Step.NodeFault(
+                FaultKind.KILL,
+                Step.NodeSelection.LARGEST_OWNERS,
+                Integer.MAX_VALUE,
+                Duration.ZERO),
+            new Step.NodeFault(
+                FaultKind.KILL, Step.NodeSelection.LOG_WRITERS, 1, Duration.ofSeconds(5)),
+            new Step.NodeFault(
+                FaultKind.PAUSE, Step.NodeSelection.LOG_WRITERS, 1, Duration.ofSeconds(8)));
+  }
+
+  @Test
+  void parsesFaultsThatOverlapDeploy() {
+    List<Step> steps =
+        parseScenario("deploy:4+lose-writer:9s@1s+isolate:15s:2@30s,stutter:5s", LOCAL);
+    assertThat(steps.getFirst().action())
+        .isEqualTo(
+            new Step.Deploy(
+                4,
+                1,
+                List.of(
+                    new Step.ScheduledFault(
+                        new Step.NodeFault(
+                            FaultKind.MACHINE_LOSS,
+                            Step.NodeSelection.LOG_WRITERS,
+                            1,
+                            Duration.ofSeconds(9)),
+                        Duration.ofSeconds(1)),
+                    new Step.ScheduledFault(
+                        new Step.NodeFault(
+                            FaultKind.ISOLATION,
+                            Step.NodeSelection.LARGEST_OWNERS,
+                            2,
+                            Duration.ofSeconds(15)),
+                        Duration.ofSeconds(30)))));
+    assertThat(steps).extracting(Step::needsRelay).containsExactly(true, false);
   }
 
   @ParameterizedTest
@@ -39,6 +84,10 @@ class ScenarioParserTest {
         "deploy:0",
         "deploy:1:2:3",
         "add:all",
+        "deploy+kill",
+        "deploy+steady:1s@1s",
+        "kill+pause:1s@1s",
+        "pause-writer:1s:2",
         "observe:../name:5s",
         "errors:30:5s",
         "rate:nan:5s",

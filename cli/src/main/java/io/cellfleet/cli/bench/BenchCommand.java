@@ -10,6 +10,7 @@ import io.cellfleet.bench.load.Partition;
 import io.cellfleet.bench.load.Workload;
 import io.cellfleet.bench.report.Report;
 import io.cellfleet.bench.scenario.ScenarioParser;
+import io.cellfleet.bench.scenario.Step;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.Termination;
 import io.cellfleet.cli.converter.DurationConverter;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -112,9 +114,14 @@ public final class BenchCommand implements Callable<Integer> {
         partition.count() == 1 || (seed != null && fleetOptions.coordinatorUrl != null),
         "--partition needs --node-urls, and the same --seed and --coordinator in every generator");
     String startTime = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString().replace(":", "");
+    List<Step> steps =
+        ScenarioParser.parseScenario(scenario, new DurationConverter()::convert, fleet);
+    if (fleet instanceof FleetOptions.Local local && steps.stream().anyMatch(Step::needsRelay)) {
+      fleet = local.withRelay();
+    }
     return new Benchmark(
         workload,
-        ScenarioParser.parseScenario(scenario, new DurationConverter()::convert, fleet),
+        steps,
         fleet,
         partition,
         requireNonNullElse(seed, ThreadLocalRandom.current().nextLong(1L << 48)),

@@ -20,6 +20,7 @@ import picocli.CommandLine.Spec;
 
 /** The options of {@code bench} that describe a local or a remote fleet. */
 final class BenchFleetOptions {
+  private static final int DENSE_CORE_COUNT = 8;
   private static final List<String> LOCAL_FLEET_OPTIONS =
       List.of(
           "--target",
@@ -29,6 +30,8 @@ final class BenchFleetOptions {
           "--node-java-opts",
           "--node-arg",
           "--launcher",
+          "--deploy-launcher",
+          "--node-cores",
           "--base-port",
           "--latency",
           "--latency-distribution",
@@ -38,7 +41,13 @@ final class BenchFleetOptions {
           "--upstream");
 
   private static final List<String> CELLFLEET_NODE_OPTIONS =
-      List.of("--memory-limit", "--memory-fill", "--node-java-opts", "--launcher");
+      List.of(
+          "--memory-limit",
+          "--memory-fill",
+          "--node-java-opts",
+          "--launcher",
+          "--deploy-launcher",
+          "--node-cores");
 
   @Spec(Spec.Target.MIXEE)
   CommandSpec spec;
@@ -79,6 +88,19 @@ final class BenchFleetOptions {
       paramLabel = "PATH",
       description = "Start the nodes with the bin/cellfleet of another checkout.")
   @Nullable Path nodeLauncher;
+
+  @Option(
+      names = "--deploy-launcher",
+      paramLabel = "PATH",
+      description = "The bin/cellfleet that a deploy switches the nodes to. --launcher by default.")
+  @Nullable Path deployLauncher;
+
+  @Option(
+      names = "--node-cores",
+      paramLabel = "COUNT",
+      description =
+          "Pin each node to this many cores of its own. 8 for dense, otherwise 0, which pins none.")
+  @Nullable Integer nodeCoreCount;
 
   @Option(
       names = "--base-port",
@@ -163,16 +185,29 @@ final class BenchFleetOptions {
                 "--write-rate=" + workload.storeWriteRate(),
                 "--read-rate=" + workload.storeReadRate()));
     arguments.addAll(storeArguments);
+    int coreCount =
+        requireNonNullElse(nodeCoreCount, workload.name().equals("dense") ? DENSE_CORE_COUNT : 0);
+    int maxCoreCount = Runtime.getRuntime().availableProcessors() / workload.nodeCount();
+    checkArgument(
+        coreCount >= 0 && coreCount <= maxCoreCount,
+        "--node-cores=%s, expected 0 to %s for %s nodes on this machine",
+        coreCount,
+        maxCoreCount,
+        workload.nodeCount());
+    Path initialLauncher = requireNonNullElse(nodeLauncher, launcher);
     return new FleetOptions.Local(
         launcher,
-        requireNonNullElse(nodeLauncher, launcher),
+        initialLauncher,
+        requireNonNullElse(deployLauncher, initialLauncher),
         basePort,
         arguments,
         upstream,
         requireNonNullElse(memoryLimitBytes, 0L),
         nodeJavaOptions,
         nodeArguments,
-        target == Target.WORKERD ? workerdBinary : null);
+        target == Target.WORKERD ? workerdBinary : null,
+        coreCount,
+        /* usesRelay= */ false);
   }
 
   private FleetOptions createRemoteOptions() {

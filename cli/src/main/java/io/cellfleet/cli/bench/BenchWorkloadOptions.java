@@ -14,7 +14,7 @@ final class BenchWorkloadOptions {
   @Option(
       names = "--workload",
       paramLabel = "NAME",
-      description = "tenth, rumbold, throttled, heavy, memory or growth.")
+      description = "tenth, rumbold, dense, throttled, heavy, memory or growth.")
   String workloadName = "tenth";
 
   @Option(names = "--nodes", paramLabel = "COUNT", description = "Number of nodes.")
