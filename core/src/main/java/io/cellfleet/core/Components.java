@@ -26,7 +26,9 @@ import io.cellfleet.core.layer.LayerStore;
 import io.cellfleet.core.lease.BucketBarrier;
 import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.lease.LeaseStore;
+import io.cellfleet.core.lease.OwnershipCheck;
 import io.cellfleet.core.log.CommitLog;
+import io.cellfleet.core.log.LogBarrier;
 import io.cellfleet.core.log.LogClient;
 import io.cellfleet.core.log.LogHost;
 import io.cellfleet.core.log.LogSelector;
@@ -36,6 +38,7 @@ import io.cellfleet.core.membership.FleetDiscovery;
 import io.cellfleet.core.membership.IsolationDetector;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
+import io.cellfleet.core.membership.PeerAuthorizer;
 import io.cellfleet.core.membership.PeerClient;
 import io.cellfleet.core.membership.StatusExchange;
 import io.cellfleet.core.memory.CellEvictor;
@@ -73,8 +76,8 @@ import io.cellfleet.core.time.StoreClock;
 import io.cellfleet.core.wakeup.WakeupRunner;
 import io.cellfleet.core.wakeup.WakeupScanner;
 import io.cellfleet.core.wakeup.WakeupScheduler;
-import io.cellfleet.core.witness.OwnershipCheck;
 import io.cellfleet.core.witness.ReadRevocation;
+import io.cellfleet.core.witness.WitnessCheck;
 import io.cellfleet.core.witness.WitnessSelector;
 import io.cellfleet.core.witness.WitnessService;
 
@@ -105,6 +108,7 @@ final class Components {
   final LeaseKeeper lease;
   final Membership membership;
   final PeerClient peers;
+  final PeerAuthorizer authorizer;
   final FleetDiscovery discovery;
   final RouteTable routes;
   final StatusExchange statuses;
@@ -177,7 +181,8 @@ final class Components {
     // The view of the fleet.
     membership = new Membership(scope, leases, incarnation);
     deletions = new DeletionQueue(scope, clock, bucket, membership::scaleInterval);
-    peers = new PeerClient(scope, environment.transport(), membership);
+    peers = new PeerClient(scope, environment.transport(), membership, address.secret());
+    authorizer = new PeerAuthorizer(scope, membership);
     discovery = new FleetDiscovery(scope, membership, peers);
     routes = new RouteTable();
     statuses =
@@ -256,7 +261,10 @@ final class Components {
     witnessService = new WitnessService(scope, membership);
     witnessSelector = new WitnessSelector(scope, clock, lease, membership, peers);
     var barrier = new BucketBarrier(scope, leases, lease, counters);
-    var ownershipCheck = new OwnershipCheck(scope, lease, witnessSelector, barrier, counters);
+    OwnershipCheck ownershipCheck =
+        config.witnessReads()
+            ? new WitnessCheck(scope, lease, witnessSelector, barrier, counters)
+            : new LogBarrier(scope, commitLog, barrier);
     var responseGate = new ResponseGate(scope, commitLog, ownershipCheck);
     access =
         new CellAccess(scope, horizon, lease, shards, loader, responseGate, orphans::findRedirect);

@@ -42,7 +42,7 @@ final class PeerRequestDispatcher {
             : scope.compute(() -> parseRequest(bytes));
     scope.spawn(
         parsed
-            .thenCompose(this::dispatchRequest)
+            .thenCompose(this::dispatchIfAuthorized)
             .thenAccept(body -> {
               pendingResponses.keySet().remove(requestNumber);
               response.complete(body.build().toByteString());
@@ -55,15 +55,17 @@ final class PeerRequestDispatcher {
     List.copyOf(pendingResponses.values()).forEach(response -> response.complete(ByteString.EMPTY));
   }
 
+  private CompletableFuture<PeerResponse.Builder> dispatchIfAuthorized(PeerRequest request) {
+    CompletableFuture<Boolean> authorization =
+        request.getReceiver().equals(components.address.incarnation())
+            ? components.authorizer.authorizeRequest(request)
+            : completedFuture(false);
+    return authorization.thenCompose(authorized ->
+        authorized ? dispatchRequest(request) : completedFuture(PeerResponse.newBuilder()));
+  }
+
   private CompletableFuture<PeerResponse.Builder> dispatchRequest(PeerRequest request) {
     PeerResponse.Builder response = PeerResponse.newBuilder();
-    if (!request.getReceiver().equals(components.address.incarnation())) {
-      return completedFuture(response);
-    }
-
-    if (request.hasSenderLease()) {
-      components.membership.addUnknownLease(request.getSenderLease());
-    }
     return switch (request.getBodyCase()) {
       case FORWARD ->
           components.runner.handleAttempt(request.getForward()).thenApply(response::setForward);

@@ -182,7 +182,7 @@ public class PeerRequestFuzzTest {
             PeerRequest.newBuilder()
                 .setEndedLease(
                     Lease.newBuilder().setIncarnation("peer").setState(LeaseState.FENCED)))
-        .map(request -> request.setSender("peer").build().toByteString())
+        .map(request -> request.setSender(INCARNATION).build().toByteString())
         .toList();
   }
 }

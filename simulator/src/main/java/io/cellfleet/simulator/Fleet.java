@@ -1,6 +1,8 @@
 package io.cellfleet.simulator;
 
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.config.NodeConfig;
+import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
@@ -23,10 +25,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Starts and ends processes, and connects each to the simulated store, network and clock. */
 public final class Fleet {
   private static final int FIRST_PEER_PORT = 7000;
+  private static final int ADDRESSES_PER_FLEET = 1_000;
   private static final long MONITOR_INTERVAL_NANOS = 100 * Nanos.MILLISECOND;
 
   private final World world;
@@ -38,6 +42,8 @@ public final class Fleet {
   private final SimulatedNetwork network;
   private final Map<String, Host> hostsByName = new HashMap<>();
   private final List<NodeProcess> liveProcesses = new ArrayList<>();
+  private final String zone;
+  private int neighborCount;
   private int addressCount;
   private int processCount;
   private int releaseNumber = 1;
@@ -48,13 +54,37 @@ public final class Fleet {
       NodeFactory nodeFactory,
       CellCode cellCode,
       List<FleetInvariant> invariants) {
+    this(world, scenario, nodeFactory, cellCode, invariants, null);
+  }
+
+  private Fleet(
+      World world,
+      Scenario scenario,
+      NodeFactory nodeFactory,
+      CellCode cellCode,
+      List<FleetInvariant> invariants,
+      @Nullable Fleet original) {
     this.world = world;
     this.scenario = scenario;
     this.nodeFactory = nodeFactory;
     this.cellCode = cellCode;
     this.invariants = invariants;
     stepFaults = new StepFaults(world, scenario.faultKinds());
-    network = new SimulatedNetwork(world, stepFaults);
+    network = original == null ? new SimulatedNetwork(world, stepFaults) : original.network;
+    int fleetIndex = original == null ? 0 : ++original.neighborCount;
+    zone = "zone" + fleetIndex;
+    addressCount = fleetIndex * ADDRESSES_PER_FLEET;
+  }
+
+  /** Returns an empty fleet with its own zone and the bucket of {@code other}, in this network. */
+  public Fleet createNeighbor(World other) {
+    return new Fleet(
+        other,
+        scenario,
+        nodeFactory,
+        (_, _) -> new ExecutionResult.Rejected(ByteString.EMPTY),
+        List.of(),
+        this);
   }
 
   /** Starts a node with a new id and address. */
@@ -137,7 +167,7 @@ public final class Fleet {
             host.name(),
             getAppVersion(),
             /* cellTypes= */ List.of(),
-            "zone",
+            zone,
             scenario.memoryLimitBytes(),
             scenario.commitInterval(),
             scenario.witnessReads(),

@@ -41,11 +41,18 @@ public record Scenario(
 
   private static final ImmutableMap<Choice, FaultKind> SINGLE_FAULTS =
       ImmutableMap.of(
-          Choice.ONLY_CLOCK_RATE, FaultKind.CLOCK_RATE,
-          Choice.ONLY_STORE_DATE, FaultKind.STORE_DATE,
-          Choice.ONLY_PEER_LOSS, FaultKind.PEER_LOSS,
-          Choice.ONLY_STORE_DUPLICATE, FaultKind.STORE_DUPLICATE,
-          Choice.ONLY_ZOMBIE, FaultKind.ZOMBIE);
+          Choice.ONLY_CLOCK_RATE,
+          FaultKind.CLOCK_RATE,
+          Choice.ONLY_STORE_DATE,
+          FaultKind.STORE_DATE,
+          Choice.ONLY_PEER_LOSS,
+          FaultKind.PEER_LOSS,
+          Choice.ONLY_STORE_DUPLICATE,
+          FaultKind.STORE_DUPLICATE,
+          Choice.ONLY_COPIED_BUCKET,
+          FaultKind.COPIED_BUCKET,
+          Choice.ONLY_ZOMBIE,
+          FaultKind.ZOMBIE);
 
   /** The family of scenarios that seeds are drawn from. */
   public enum Mode {
@@ -108,7 +115,7 @@ public record Scenario(
             ? (maxCellBytes + 4_096) * random.nextLogUniform(2, 16)
             : 256 << 20,
         Duration.ofMillis(random.nextLogUniform(1, 50)),
-        random.nextBoolean(0.9),
+        random.pickChoice(Choice.BUCKET_READS, Choice.WITNESS_READS) == Choice.WITNESS_READS,
         random.pickElement(List.of(2, 5, 20, 1_000, 1_000)),
         random.nextLogUniform(4 * Nanos.MILLISECOND, 150 * Nanos.MILLISECOND),
         load,

@@ -93,14 +93,16 @@ final class NodeOptions extends OptionGroup {
           "The least time between the PUTs of a shared log. Longer is cheaper and slower.")
   Duration commitInterval;
 
-  // BUCKET makes reads independent of every clock. It is not the default because each read then
-  // waits for the store; see journal/witness-reads.md.
+  // WITNESS answers a read in one network round trip instead of one commit. It is off because a
+  // read
+  // can then be stale if the owner and its witness are suspended with their clocks stopped. Turn it
+  // on where machines are never suspended together; see journal/read-barrier.md.
   @Option(
       names = "--read-check",
-      paramLabel = "witness|bucket",
-      defaultValue = "witness",
+      paramLabel = "bucket|witness",
+      defaultValue = "bucket",
       description =
-          "What confirms that a read's node is still the owner. bucket relies on no clock and takes one store request.")
+          "What confirms that a read's node is still the owner. witness is faster, and assumes that two machines are not suspended together.")
   ReadCheck readCheck;
 
   @Option(

@@ -1,11 +1,11 @@
 package io.cellfleet.core.cell;
 
 import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.lease.OwnershipCheck;
 import io.cellfleet.core.log.CommitLog;
 import io.cellfleet.core.ownership.ResidentCell;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ForwardResponse;
-import io.cellfleet.core.witness.OwnershipCheck;
 import java.util.concurrent.CompletableFuture;
 
 /**

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  * have acknowledged a write before that GET, because claiming a shard requires a fenced lease. GETs
  * overlap, and each one also releases the callers of all earlier ones.
  */
-public final class BucketBarrier {
+public final class BucketBarrier implements OwnershipCheck {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(25);
   private static final int MAX_IN_FLIGHT = 6;
 
@@ -38,7 +38,7 @@ public final class BucketBarrier {
     this.checkTask = new CoalescingTask(scope, CHECK_INTERVAL, this::startCheck);
   }
 
-  /** Completes once the lease was unfenced at some time after this call; never, if it is fenced. */
+  @Override
   public CompletableFuture<Void> confirmOwnership() {
     checkTask.requestRun();
     return confirmedChecks.awaitValue(startedCount + 1);

@@ -13,12 +13,14 @@ import io.cellfleet.core.proto.AppendResponse;
 import io.cellfleet.core.proto.LogBatch;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogRecord;
+import io.cellfleet.core.spi.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This incarnation's sequence of records, spread over whichever logs it has used.
@@ -26,6 +28,9 @@ import java.util.concurrent.CompletableFuture;
  * <p>Invariant: sequence {@code n} is committed only when every sequence up to {@code n} is in the
  * bucket, in a log that the lease names. An appended record is never rolled back: if a shared log
  * fails, the record goes to the own log, and if that is sealed, the incarnation ends.
+ *
+ * <p>A recovery stops every such log before a successor starts. So any confirmed batch also proves
+ * that there was no successor when it was sent, which makes it a barrier for earlier reads.
  */
 public final class CommitLog {
 
@@ -49,15 +54,21 @@ public final class CommitLog {
   /** Under throttling or congestion, more logs would make things worse. */
   private static final Duration MAX_THROTTLED_AGE = Duration.ofSeconds(3);
 
+  /** A barrier waits this many batch intervals for records to share a message with. */
+  private static final int BARRIER_INTERVALS = 4;
+
   private static final class PendingBatch {
     final LogBatch batch;
     final long sendNanos;
+    final CompletableFuture<Boolean> barrier;
     LogDescriptor log;
     boolean durable;
 
-    PendingBatch(LogBatch batch, long sendNanos, LogDescriptor log) {
+    PendingBatch(
+        LogBatch batch, long sendNanos, CompletableFuture<Boolean> barrier, LogDescriptor log) {
       this.batch = batch;
       this.sendNanos = sendNanos;
+      this.barrier = barrier;
       this.log = log;
     }
   }
@@ -74,6 +85,10 @@ public final class CommitLog {
   private final LogBatch.Builder unsentRecords;
   private final Queue<PendingBatch> pendingBatches = new ArrayDeque<>();
   private final LogVolume volume = new LogVolume();
+  private CompletableFuture<Boolean> unsentBarrier = new CompletableFuture<>();
+  private Scheduler.@Nullable Timer barrierTimer;
+  private long lastSendNanos;
+  private long nextBatchNumber = 1;
   private int unansweredProbeCount;
   private long appendedSequence;
   private long pendingBytes;
@@ -109,6 +124,25 @@ public final class CommitLog {
     return appendedSequence;
   }
 
+  /**
+   * Returns whether a batch that is sent after this call reaches the bucket. An idle log refuses a
+   * batch without records.
+   */
+  CompletableFuture<Boolean> appendBarrier() {
+    if (barrierTimer == null) {
+      barrierTimer =
+          scope.scheduleAfter(
+              lastSendNanos,
+              client.getBatchInterval().multipliedBy(BARRIER_INTERVALS),
+              sendTask::requestRun);
+    }
+    return unsentBarrier;
+  }
+
+  long getNextBatchNumber() {
+    return nextBatchNumber;
+  }
+
   public CompletableFuture<Void> awaitCommit(long sequence) {
     return committedSequence.awaitValue(sequence);
   }
@@ -136,21 +170,42 @@ public final class CommitLog {
   private void sendNewRecords() {
     LogBatch batch = unsentRecords.build();
     unsentRecords.clearRecords();
-    var pending = new PendingBatch(batch, scope.readNanos(), selector.assignLog(batch));
+    lastSendNanos = scope.readNanos();
+    nextBatchNumber++;
+    CompletableFuture<Boolean> barrier = takeUnsentBarrier();
+    if (batch.getRecordsCount() == 0) {
+      scope.spawn(
+          sendBatch(selector.getCurrentLog(), batch, /* barrier= */ true)
+              .thenAccept(response ->
+                  barrier.complete(response.filter(AppendResponse::getDurable).isPresent())));
+      return;
+    }
+    var pending = new PendingBatch(batch, lastSendNanos, barrier, selector.assignLog(batch));
     pendingBatches.add(pending);
     sendPendingBatch(pending);
+  }
+
+  private CompletableFuture<Boolean> takeUnsentBarrier() {
+    if (barrierTimer != null) {
+      barrierTimer.cancel();
+      barrierTimer = null;
+    }
+    CompletableFuture<Boolean> barrier = unsentBarrier;
+    unsentBarrier = new CompletableFuture<>();
+    return barrier;
   }
 
   private void sendPendingBatch(PendingBatch pending) {
     LogDescriptor log = pending.log;
     scope.spawn(
-        sendBatch(log, pending.batch)
+        sendBatch(log, pending.batch, /* barrier= */ false)
             .thenAccept(response -> {
               if (response.isPresent() && response.get().getDurable()) {
                 pending.durable = true;
                 if (!log.equals(selector.getOwnLog())) {
                   unansweredProbeCount = 0;
                 }
+                pending.barrier.complete(true);
                 commitDurablePrefix();
               } else {
                 fallBackFrom(log, "did not confirm a batch");
@@ -158,12 +213,14 @@ public final class CommitLog {
             }));
   }
 
-  private CompletableFuture<Optional<AppendResponse>> sendBatch(LogDescriptor log, LogBatch batch) {
+  private CompletableFuture<Optional<AppendResponse>> sendBatch(
+      LogDescriptor log, LogBatch batch, boolean barrier) {
     return client.appendRecords(
         log.getWriter(),
         AppendRequest.newBuilder()
             .setLogNumber(log.getNumber())
             .setBatch(batch)
+            .setBarrier(barrier)
             .setReleasedSequence(RollUpWriter.getReleasedSequence(lease.getPublishedLease()))
             .build());
   }
@@ -191,7 +248,7 @@ public final class CommitLog {
     LogDescriptor log = oldest.log;
     return scope
         .limitWait(
-            sendBatch(log, oldest.batch.toBuilder().clearRecords().build()),
+            sendBatch(log, oldest.batch.toBuilder().clearRecords().build(), /* barrier= */ false),
             client.scaleTimeout(PROBE_TIMEOUT),
             Optional.empty())
         .thenAccept(response -> {

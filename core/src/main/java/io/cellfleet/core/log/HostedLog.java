@@ -2,6 +2,7 @@ package io.cellfleet.core.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.DeletionQueue;
 import io.cellfleet.core.lease.LeaseKeeper;
@@ -25,6 +26,9 @@ import java.util.stream.LongStream;
  * slot is deleted only after the writer's lease has published a floor at or above it.
  */
 final class HostedLog {
+  /** A log that has had no records for this long would make a PUT for a barrier alone. */
+  private static final Duration IDLE_PERIOD = Duration.ofMillis(25);
+
   private record RetainedBatch(long index, long appendNanos, LogBatch batch) {}
 
   private final TaskScope scope;
@@ -37,6 +41,7 @@ final class HostedLog {
   private final Map<String, Queue<RetainedBatch>> retainedBatches = new LinkedHashMap<>();
 
   private long floorSlot;
+  private long lastAppendNanos;
   private boolean erased;
   private boolean lastBatchHasRecords;
 
@@ -69,11 +74,22 @@ final class HostedLog {
       return completedFuture(false);
     }
     lastBatchHasRecords = true;
+    lastAppendNanos = scope.readNanos();
     long index = writer.appendBatch(batch.toByteString());
     retainedBatches
         .computeIfAbsent(batch.getIncarnation(), _ -> new ArrayDeque<>())
-        .add(new RetainedBatch(index, scope.readNanos(), batch));
+        .add(new RetainedBatch(index, lastAppendNanos, batch));
     return writer.awaitConfirmation(index);
+  }
+
+  /**
+   * Completes with true once a segment that started after this call is in the bucket, or with false
+   * if the log is idle or stops first.
+   */
+  CompletableFuture<Boolean> appendBarrier() {
+    return writer.isStopped() || scope.hasElapsed(lastAppendNanos, IDLE_PERIOD)
+        ? completedFuture(false)
+        : writer.awaitConfirmation(writer.appendBatch(ByteString.EMPTY));
   }
 
   /** Returns the unreleased records that were accepted from {@code client}, confirmed or not. */

@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The logs that this incarnation writes: its own, and one that it shares with any owner that asks.
  *
- * <p>Invariant: once a client is fenced here, no further record of it is accepted, and every record
- * of it that may still be confirmed has been returned to its recoverer.
+ * <p>Invariant: once a client is fenced here, no further record or barrier of it is accepted, and
+ * every record of it that may still be confirmed has been returned to its recoverer.
  */
 public final class LogHost {
   private static final Logger logger = LoggerFactory.getLogger(LogHost.class);
@@ -136,8 +136,8 @@ public final class LogHost {
   }
 
   /**
-   * Answers once the records are in the bucket or cannot get there. Without records it answers at
-   * once.
+   * Answers once the records or the barrier are in the bucket or cannot get there. A probe has
+   * neither, and is answered at once.
    */
   public CompletableFuture<AppendResponse> appendRecords(AppendRequest request) {
     LogBatch batch = request.getBatch();
@@ -147,11 +147,8 @@ public final class LogHost {
     boolean overloaded =
         request.getLogNumber() > 0
             && log.getWriter().getUnconfirmedBytes() >= MAX_UNCONFIRMED_BYTES;
-    boolean accepted =
-        batch.getRecordsCount() > 0
-            && !overloaded
-            && !fencedClients.contains(batch.getIncarnation());
-    return (accepted ? log.appendBatch(batch) : completedFuture(false))
+    boolean refused = overloaded || fencedClients.contains(batch.getIncarnation());
+    return (refused ? completedFuture(false) : appendToLog(log, request))
         .thenApply(durable ->
             AppendResponse.newBuilder()
                 .setDurable(durable)
@@ -180,6 +177,13 @@ public final class LogHost {
       log.getWriter().stop();
       WrittenLogs.getBuilder(draft, log.getDescriptor()).setClosed(true);
     }
+  }
+
+  private static CompletableFuture<Boolean> appendToLog(HostedLog log, AppendRequest request) {
+    if (request.getBatch().getRecordsCount() > 0) {
+      return log.appendBatch(request.getBatch());
+    }
+    return request.getBarrier() ? log.appendBarrier() : completedFuture(false);
   }
 
   private void addLog(LogDescriptor descriptor, Supplier<Duration> interval, Runnable sealHandler) {

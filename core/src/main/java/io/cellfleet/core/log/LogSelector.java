@@ -84,6 +84,10 @@ public final class LogSelector {
     return bytesPerSecond;
   }
 
+  LogDescriptor getCurrentLog() {
+    return currentLog;
+  }
+
   LogDescriptor getOwnLog() {
     return ownLog;
   }

@@ -47,6 +47,9 @@ public final class FleetDiscovery {
       Member member = membership.findMember(incarnation);
       if (member != null) {
         found.addLeases(member.getLease());
+        if (member.proven) {
+          found.putProvenIncarnations(incarnation, member.introductionKey);
+        }
       }
       membership
           .findEndedLease(incarnation)
@@ -79,7 +82,10 @@ public final class FleetDiscovery {
   }
 
   private CompletableFuture<Void> queryRandomPeer(List<String> incarnations) {
-    List<Member> candidates = membership.listMembers(Member::isReachable);
+    // A node of revision 0 also passes on the leases of nodes that use a copy of the bucket.
+    List<Member> candidates =
+        membership.listMembers(
+            member -> member.isReachable() && member.getLease().getProtocolRevision() > 0);
     if (candidates.isEmpty()) {
       return completedFuture(null);
     }
@@ -90,8 +96,19 @@ public final class FleetDiscovery {
                 .setLeaseQuery(LeaseQuery.newBuilder().addAllIncarnations(incarnations)));
     return scope
         .limitWait(query, QUERY_WAIT, PeerResponse.getDefaultInstance())
-        .thenAccept(
-            response -> response.getLeases().getLeasesList().forEach(membership::addUnknownLease));
+        .thenAccept(response -> addLeases(response.getLeases()));
+  }
+
+  private void addLeases(LeaseList list) {
+    list.getLeasesList().forEach(membership::addUnknownLease);
+    list.getProvenIncarnationsMap()
+        .forEach((incarnation, introductionKey) -> {
+          Member member = membership.findMember(incarnation);
+          if (member != null) {
+            member.proven = true;
+            member.introductionKey = introductionKey;
+          }
+        });
   }
 
   private List<String> selectUnknown(List<String> incarnations) {

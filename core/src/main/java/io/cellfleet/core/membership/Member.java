@@ -15,6 +15,11 @@ public final class Member {
   NodeStatus status = NodeStatus.getDefaultInstance();
   boolean reachable = true;
   boolean gone;
+
+  /** Whether the peer is known to use the same bucket; see {@link PeerAuthorizer}. */
+  boolean proven;
+
+  long introductionKey;
   long renewalSeenNanos;
   boolean stalled;
 

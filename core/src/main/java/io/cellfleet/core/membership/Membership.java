@@ -42,6 +42,9 @@ public final class Membership {
   private static final int FULL_RATE_NODE_COUNT = 100;
   private static final double MAX_INTERVAL_FACTOR = 5;
 
+  /** See {@link PeerAuthorizer}. */
+  final long introductionKey;
+
   private final TaskScope scope;
   private final LeaseStore leases;
   private final String ownIncarnation;
@@ -55,6 +58,7 @@ public final class Membership {
     this.scope = scope;
     this.leases = leases;
     this.ownIncarnation = ownIncarnation;
+    this.introductionKey = scope.getRandom().nextLong();
   }
 
   /** Calls {@code listener} with each incarnation that ends, stalls or changes its reachability. */
@@ -210,6 +214,7 @@ public final class Membership {
         member.renewalSeenNanos = scope.readNanos();
       }
       member.status = status;
+      member.introductionKey = status.getIntroductionKey();
       member.stalled = scope.hasElapsed(member.renewalSeenNanos, LeaseKeeper.OVERDUE_AGE);
       if (member.stalled) {
         notifyListeners(member.getIncarnation());

@@ -1,23 +1,36 @@
 package io.cellfleet.core.membership;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LeaseQuery;
+import io.cellfleet.core.proto.NodeStatus;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.PeerResponse;
 import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.spi.PeerTransport;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Sends typed requests to peers, and records in {@link Membership} whether they answer. */
+/**
+ * Sends typed requests to peers, and records in {@link Membership} whether they answer.
+ *
+ * <p>Invariant: a peer receives nothing but a request for proof until it has shown that it knows
+ * the secret of this node's lease; see {@link PeerAuthorizer}. Without that proof it is
+ * unreachable.
+ */
 public final class PeerClient {
   /** The timeout of a small request that the peer answers without waiting for anything. */
   public static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(1);
 
   private static final long MIN_BULK_BYTES_PER_MILLISECOND = 10_000;
+  private static final Duration LEASE_READ_DELAY = Duration.ofMillis(300);
 
   /**
    * The outcome of a call.
@@ -31,12 +44,16 @@ public final class PeerClient {
   private final PeerTransport transport;
 
   private final Membership membership;
+  private final ByteString ownSecret;
+  private final Map<String, CompletableFuture<PeerResult>> proofRequests = new HashMap<>();
 
-  public PeerClient(TaskScope scope, PeerTransport transport, Membership membership) {
+  public PeerClient(
+      TaskScope scope, PeerTransport transport, Membership membership, ByteString ownSecret) {
     this.scope = scope;
     this.transport = transport;
 
     this.membership = membership;
+    this.ownSecret = ownSecret;
   }
 
   /** Sends a small request. The response has no body unless the peer answered. */
@@ -94,8 +111,7 @@ public final class PeerClient {
 
   private CompletableFuture<Reply> sendBytes(
       Member target, PeerTransport.Channel channel, ByteString request, Duration timeout) {
-    return scope
-        .bind(() -> transport.call(target.getAddress(), channel, request, timeout))
+    return callAfterProof(target, channel, request, timeout)
         .thenApply(result -> {
           membership.recordCallResult(target, result);
           return switch (result) {
@@ -106,6 +122,55 @@ public final class PeerClient {
                 new Reply(PeerResponse.getDefaultInstance(), false);
           };
         });
+  }
+
+  private CompletableFuture<PeerResult> callAfterProof(
+      Member target, PeerTransport.Channel channel, ByteString request, Duration timeout) {
+    if (target.proven) {
+      return scope.bind(() -> transport.call(target.getAddress(), channel, request, timeout));
+    }
+    return proofRequests
+        .computeIfAbsent(target.getIncarnation(), _ -> requestProof(target))
+        .thenCompose(result -> {
+          proofRequests.keySet().remove(target.getIncarnation());
+          if (target.proven) {
+            return callAfterProof(target, channel, request, timeout);
+          }
+          return completedFuture(
+              result instanceof PeerResult.Gone
+                  ? result
+                  : new PeerResult.NotSent("The peer has not proved that it uses this bucket"));
+        });
+  }
+
+  /** Asks {@code target} for this node's own lease. */
+  private CompletableFuture<PeerResult> requestProof(Member target) {
+    // A node of revision 0 reads a caller's lease only after a status, and does not wait for it.
+    CompletableFuture<Void> leaseRead =
+        target.getLease().getProtocolRevision() > 0
+            ? completedFuture(null)
+            : callWithoutProof(
+                    target, PeerRequest.newBuilder().setStatus(NodeStatus.getDefaultInstance()))
+                .thenCompose(_ -> scope.sleep(LEASE_READ_DELAY));
+    LeaseQuery.Builder query =
+        LeaseQuery.newBuilder().addIncarnations(membership.getOwnIncarnation());
+    return leaseRead
+        .thenCompose(_ -> callWithoutProof(target, PeerRequest.newBuilder().setLeaseQuery(query)))
+        .thenApply(result -> {
+          target.proven |=
+              result instanceof PeerResult.Answered(ByteString response)
+                  && parseResponse(response).getLeases().getLeasesList().stream()
+                      .anyMatch(lease -> lease.getSecret().equals(ownSecret));
+          return result;
+        });
+  }
+
+  private CompletableFuture<PeerResult> callWithoutProof(
+      Member target, PeerRequest.Builder request) {
+    ByteString bytes = addHeader(target, request).toByteString();
+    return scope.bind(() ->
+        transport.call(
+            target.getAddress(), PeerTransport.Channel.INTERACTIVE, bytes, CONTROL_TIMEOUT));
   }
 
   private static PeerResponse parseResponse(ByteString response) {

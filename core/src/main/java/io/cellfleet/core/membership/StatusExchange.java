@@ -115,6 +115,7 @@ public final class StatusExchange {
     return ownStatus
         .get()
         .setSequence(++sequence)
+        .setIntroductionKey(membership.introductionKey)
         .setRoundTripNanos(slowness.getRoundTripNanos())
         .setSlow(slowness.isSlow())
         .build();
@@ -124,7 +125,9 @@ public final class StatusExchange {
     PeerRequest.Builder request =
         PeerRequest.newBuilder().setStatus(addressStatus(buildOwnStatus(), member));
     if (member.getStatus().getSequence() == 0 && lease.isLive()) {
-      request.setSenderLease(Member.summarizeLease(lease.getPublishedLease()));
+      request
+          .setSenderLease(Member.summarizeLease(lease.getPublishedLease()))
+          .setIntroductionKey(member.introductionKey);
     }
     return peers
         .sendControl(member, request)

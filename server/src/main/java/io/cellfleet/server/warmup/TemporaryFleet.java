@@ -122,7 +122,7 @@ final class TemporaryFleet implements AutoCloseable {
                     /* zone= */ "warm-up",
                     /* memoryLimitBytes= */ 32 << 20,
                     /* commitInterval= */ Duration.ofMillis(4),
-                    /* witnessReads= */ true,
+                    /* witnessReads= */ false,
                     TUNING));
     NodeServer server = NodeServer.bind(serverConfig, factory);
     servers.add(server);

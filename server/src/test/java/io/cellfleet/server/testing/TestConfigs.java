@@ -36,7 +36,7 @@ public final class TestConfigs {
         /* zone= */ "a",
         /* memoryLimitBytes= */ 64 << 20,
         /* commitInterval= */ Duration.ofMillis(4),
-        /* witnessReads= */ true,
+        /* witnessReads= */ false,
         tuning);
   }
 

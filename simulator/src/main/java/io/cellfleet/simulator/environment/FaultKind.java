@@ -1,5 +1,6 @@
 package io.cellfleet.simulator.environment;
 
+import io.cellfleet.simulator.fault.CopiedBucketFault;
 import io.cellfleet.simulator.fault.OwnershipRaces;
 import io.cellfleet.simulator.fault.ZombieFault;
 
@@ -42,6 +43,8 @@ public enum FaultKind {
   STORE_RESPONSE_LOSS(Category.STORE),
   STORE_THROTTLE(Category.STORE),
   OBJECT_CORRUPTION(Category.CORRUPTION),
+  /** See {@link CopiedBucketFault}. */
+  COPIED_BUCKET(Category.OTHER_FLEET),
   SLOW_COMPUTE(Category.CPU),
   SLOW_CELL(Category.CPU);
 
@@ -53,6 +56,7 @@ public enum FaultKind {
     NETWORK,
     STORE,
     CORRUPTION,
+    OTHER_FLEET,
     CPU
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.spi.PeerTransport;
+import io.cellfleet.simulator.invariant.FleetsStaySeparate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -164,6 +165,7 @@ public final class SimulatedNetwork {
           .observeFuture(
               receiver.getNode().handlePeerRequest(request),
               response -> {
+                FleetsStaySeparate.checkCall(caller, receiver, request, response);
                 stepFaults.reachPeerStep(receiver, "before answering", request);
                 receiver
                     .getLoop()

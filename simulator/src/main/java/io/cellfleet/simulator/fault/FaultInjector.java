@@ -125,6 +125,7 @@ public final class FaultInjector {
           SLOW_COMPUTE,
           SLOW_CELL ->
           startProbabilisticFault(kind, target, durationNanos);
+      case COPIED_BUCKET -> new CopiedBucketFault(world, fleet).startFault(schedule, durationNanos);
       case OBJECT_CORRUPTION -> corruptObject(target);
     }
   }

@@ -99,6 +99,8 @@ public final class ZombieFault {
     Optional<NodeProcess> witness = findPeer(lease.getWitnessesList());
     Optional<NodeProcess> writer =
         findPeer(lease.getLogsList().stream().map(LogDescriptor::getWriter).toList());
+    // The log's writer has the role of the witness in the default read check.
+    Optional<NodeProcess> readConfirmer = zombie.getConfig().witnessReads() ? witness : writer;
     switch (random.pickChoice(
         WITNESS_CHANGE,
         WITNESS_CHANGE,
@@ -113,7 +115,7 @@ public final class ZombieFault {
       case WRITER_CHANGE -> writer.ifPresent(peer -> interruptRoleChange(peer, lease));
       case PAUSED_POLL -> witness.ifPresent(this::pauseDuringPoll);
       case DISRUPTED_COMMITS -> disruptCommits(writer.orElse(zombie));
-      case DELAYED_CONFIRMATIONS -> delayConfirmations(witness);
+      case DELAYED_CONFIRMATIONS -> delayConfirmations(readConfirmer);
       case DELAYED_SEALING -> writer.ifPresent(this::delaySealing);
       default -> {}
     }
@@ -132,7 +134,7 @@ public final class ZombieFault {
             (_, request) -> notifications.accessesEndedLease(request, leaseKey),
             FENCE_TIMEOUT_NANOS)
         .ifPresent(recoverer -> {
-          disruptRecovery(recoverer, witness);
+          disruptRecovery(recoverer, readConfirmer);
           sendRequestsAfterFence();
         });
     clients.startTraffic();
@@ -198,8 +200,12 @@ public final class ZombieFault {
     delays.failStoreRequests(
         zombie, FaultKind.STORE_DELAY, "bucket barriers", new StoreRequest.Get(leaseKey)::equals);
     FaultKind kind = random.nextBoolean() ? FaultKind.PEER_DELAY : FaultKind.CONNECTION_REFUSAL;
-    witness.ifPresent(
-        peer -> delays.failPeerCalls(peer, kind, "witness checks", PeerRequest::hasConfirmOwner));
+    witness.ifPresent(peer ->
+        delays.failPeerCalls(
+            peer,
+            kind,
+            "ownership checks",
+            request -> request.hasConfirmOwner() || request.getAppend().getBarrier()));
     clients.sendOperations(zombie, Operation.Kind.QUERY, Nanos.SECOND / 4);
   }
 

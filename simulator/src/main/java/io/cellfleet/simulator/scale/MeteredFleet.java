@@ -166,7 +166,7 @@ final class MeteredFleet {
             "zone",
             /* memoryLimitBytes= */ 1L << 30,
             Duration.ofMillis(2),
-            /* witnessReads= */ true,
+            /* witnessReads= */ false,
             options.buildTuning());
     system
         .getController()

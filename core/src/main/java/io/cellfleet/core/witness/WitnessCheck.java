@@ -8,18 +8,19 @@ import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.async.Watermark;
 import io.cellfleet.core.lease.BucketBarrier;
 import io.cellfleet.core.lease.LeaseKeeper;
+import io.cellfleet.core.lease.OwnershipCheck;
 import io.cellfleet.core.membership.Member;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Proves that no successor had taken over from this incarnation when a request arrived.
+ * Confirms ownership in one network round trip, provided that one of two clocks is right.
  *
  * <p>Invariant: a caller is released only by a check that started after its call. One check serves
  * all waiting callers. It asks the witnesses, and the bucket as well if they refuse or are slow.
  */
-public final class OwnershipCheck {
+public final class WitnessCheck implements OwnershipCheck {
   private static final Duration WITNESS_TIMEOUT = Duration.ofMillis(20);
 
   /**
@@ -39,7 +40,7 @@ public final class OwnershipCheck {
   private long startedCount;
   private int inFlightCount;
 
-  public OwnershipCheck(
+  public WitnessCheck(
       TaskScope scope,
       LeaseKeeper lease,
       WitnessSelector selector,
@@ -53,7 +54,7 @@ public final class OwnershipCheck {
     this.checkTask = new CoalescingTask(scope, Duration.ZERO, this::startCheck);
   }
 
-  /** Completes once ownership is confirmed; never, if this incarnation has been succeeded. */
+  @Override
   public CompletableFuture<Void> confirmOwnership() {
     requestedCount = startedCount + 1;
     checkTask.requestRun();

@@ -1,0 +1,55 @@
+package io.cellfleet.core.log;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.lease.BucketBarrier;
+import io.cellfleet.core.lease.OwnershipCheck;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Confirms ownership without a clock, as fast as a write commits: by a barrier in the log, which
+ * shares a segment with writes. If the log is idle or slow, a GET of the lease does it instead.
+ */
+public final class LogBarrier implements OwnershipCheck {
+  /** Above a normal commit's latency. A barrier without records is not repeated in another log. */
+  private static final Duration TIMEOUT = Duration.ofMillis(120);
+
+  private final TaskScope scope;
+  private final CommitLog commitLog;
+  private final BucketBarrier fallback;
+  private long latestBatchNumber;
+  private CompletableFuture<Void> latestConfirmation = completedFuture(null);
+
+  public LogBarrier(TaskScope scope, CommitLog commitLog, BucketBarrier fallback) {
+    this.scope = scope;
+    this.commitLog = commitLog;
+    this.fallback = fallback;
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmOwnership() {
+    if (latestBatchNumber < commitLog.getNextBatchNumber()) {
+      latestBatchNumber = commitLog.getNextBatchNumber();
+      latestConfirmation = awaitBarrier(commitLog.appendBarrier());
+    }
+    return latestConfirmation;
+  }
+
+  private CompletableFuture<Void> awaitBarrier(CompletableFuture<Boolean> barrier) {
+    var confirmation = new CompletableFuture<Void>();
+    scope.spawn(
+        barrier.thenAccept(durable -> {
+          if (durable) {
+            confirmation.complete(null);
+          }
+        }));
+    scope.spawn(
+        scope
+            .limitWait(barrier, TIMEOUT, false)
+            .thenCompose(durable -> durable ? completedFuture(null) : fallback.confirmOwnership())
+            .thenRun(() -> confirmation.complete(null)));
+    return confirmation;
+  }
+}
