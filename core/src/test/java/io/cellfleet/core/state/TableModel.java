@@ -105,12 +105,15 @@ final class TableModel {
 
   void assertMatches(Table table) {
     assertReadsMatch(table::get, table::scanFrom);
-    assertThat(table.getEncodedBytes())
-        .isEqualTo(
-            entries.entrySet().stream()
-                .mapToLong(entry ->
-                    SortedRun.HEADER_BYTES + entry.getKey().size() + entry.getValue().size())
-                .sum());
+    assertThat(table.getEncodedBytes()).isEqualTo(countBytes(entries));
+    ByteString bound = generateKey();
+    assertThat(table.countBytes(ByteString.EMPTY, bound)).isEqualTo(countBytes(entries.headMap(bound)));
+  }
+
+  private static long countBytes(Map<ByteString, ByteString> entries) {
+    return entries.entrySet().stream()
+        .mapToLong(entry -> SortedRun.HEADER_BYTES + entry.getKey().size() + entry.getValue().size())
+        .sum();
   }
 
   private void assertScanMatches(Scan scan, ByteString fromKey, int limit) {

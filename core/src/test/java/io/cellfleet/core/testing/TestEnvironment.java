@@ -1,5 +1,7 @@
 package io.cellfleet.core.testing;
 
+import io.cellfleet.core.spi.CellExecutor;
+import io.cellfleet.core.FleetNode;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Bucket;
@@ -47,7 +49,20 @@ public final class TestEnvironment {
     scope = new TaskScope(services, invariantViolations::add);
   }
 
+  /** Starts a node that runs its cells on {@code executor}, and runs the loop until it serves. */
+  public FleetNode startNode(long memoryLimitBytes, CellExecutor executor) {
+    var node = new FleetNode(createConfig(memoryLimitBytes),
+            new NodeEnvironment(services.clock(), services.scheduler(), services.random(), services.store(), services.transport(), executor, services.invariantViolationHandler()));
+    scope.spawn(node.start());
+    loop.runFor(Duration.ofSeconds(5));
+    return node;
+  }
+
   public static NodeConfig createConfig(String... cellTypes) {
+    return createConfig(1L << 30, cellTypes);
+  }
+
+  private static NodeConfig createConfig(long memoryLimitBytes, String... cellTypes) {
     return new NodeConfig(
         "node",
         "localhost",
@@ -56,8 +71,7 @@ public final class TestEnvironment {
         "",
         "v1",
         List.of(cellTypes),
-        "",
-        1L << 30,
+        "", memoryLimitBytes,
         Duration.ofMillis(2),
         false,
         Tuning.DEFAULT);

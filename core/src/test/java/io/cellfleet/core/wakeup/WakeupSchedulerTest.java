@@ -42,20 +42,7 @@ class WakeupSchedulerTest {
 
   @BeforeEach
   void startNode() {
-    NodeEnvironment services = environment.services;
-    node =
-        new FleetNode(
-            TestEnvironment.createConfig(),
-            new NodeEnvironment(
-                services.clock(),
-                services.scheduler(),
-                services.random(),
-                services.store(),
-                services.transport(),
-                this::executeRequest,
-                services.invariantViolationHandler()));
-    environment.scope.spawn(node.start());
-    environment.loop.runFor(Duration.ofSeconds(5));
+node = environment.startNode(1L << 30, this::executeRequest);
   }
 
   @AfterEach
