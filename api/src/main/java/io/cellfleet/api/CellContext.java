@@ -67,7 +67,8 @@ public interface CellContext {
   /**
    * Calls {@code method} of the cell {@code cellId} after this command has committed. The message
    * takes effect exactly once, after this cell's earlier messages to the same cell. The method's
-   * result or rejection is discarded, so a receiver replies with a message of its own.
+   * result or rejection is discarded, so a receiver replies with a message of its own. A command
+   * that would leave this cell with over 16 MiB of pending messages is refused and rolled back.
    *
    * @throws InvalidArgumentException unless {@code cellId} has 1 to 256 bytes of UTF-8, and {@code
    *     argument} satisfies its {@link Range} bounds and has at most 256 KiB of JSON

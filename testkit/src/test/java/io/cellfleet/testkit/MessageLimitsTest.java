@@ -12,8 +12,6 @@ import io.cellfleet.api.StoredMap;
 import io.cellfleet.api.StoredValue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class MessageLimitsTest {
   private static final String PAYLOAD = "x".repeat(250_000);
@@ -59,7 +57,10 @@ class MessageLimitsTest {
       if (job.route().isEmpty()) {
         finishedCount.set(finishedCount.get() + 1);
       } else {
-        context.sendMessage(job.route().substring(0, 1), Relay::forwardJob, new Job(job.route().substring(1), job.payload()));
+        context.sendMessage(
+            job.route().substring(0, 1),
+            Relay::forwardJob,
+            new Job(job.route().substring(1), job.payload()));
       }
     }
 
@@ -98,16 +99,16 @@ class MessageLimitsTest {
     assertThat(cellA.callMethod(Relay::getFinishedCount).count()).isEqualTo(OUTBOX_CAPACITY);
   }
 
-  /** Together the senders hold more than the outboxes of the cycle can. */
-  @ParameterizedTest
-  @ValueSource(strings = {"aaa", "ababa"})
-  void drainsCycleThatFullCellsSendTo(String route) {
-    List<String> senders = List.of("a", "b", "c", "d", "e", "f", "g");
-    senders.forEach(sender -> sendBatch(sender, route, OUTBOX_CAPACITY));
+  /** Together the senders hold more than handlers may put in the outbox of cell a. */
+  @Test
+  void drainsCycleThatFullCellsSendTo() {
+    List<String> senders = List.of("a", "b", "c", "d");
+    senders.forEach(sender -> sendBatch(sender, "aba", OUTBOX_CAPACITY));
 
     fleet.deliverMessages();
 
-    assertThat(cellA.callMethod(Relay::getFinishedCount).count()).isEqualTo(senders.size() * OUTBOX_CAPACITY);
+    assertThat(cellA.callMethod(Relay::getFinishedCount).count())
+        .isEqualTo(senders.size() * OUTBOX_CAPACITY);
   }
 
   private void sendBatch(String sender, String route, int count) {

@@ -31,11 +31,13 @@ class CellLimitsTest {
     "message, 47, 47, 49, outbox_full",
     "acknowledgement, 0, 17, 18, accepted"
   })
-  void limitsOutboxGrowth(String trigger, long senderSize, int oldSize, int newSize, String expected) {
+  void limitsOutboxGrowth(
+      String trigger, long senderSize, int oldSize, int newSize, String expected) {
     CellRequest.Builder command = CellRequest.newBuilder();
     switch (trigger) {
       case "alarm" -> command.setAlarmName("name");
-      case "message" -> command.setDelivery(Delivery.newBuilder().setSenderOutboxBytes(senderSize << 20));
+      case "message" ->
+          command.setDelivery(Delivery.newBuilder().setSenderOutboxBytes(senderSize << 20));
       case "acknowledgement" -> command.setAcknowledgement(Acknowledgement.getDefaultInstance());
       default -> {}
     }
@@ -56,11 +58,14 @@ class CellLimitsTest {
   }
 
   private static String checkWrite(CellRequest command, Table oldData, Table newData) {
-    return CellLimits.findViolation(Tuning.DEFAULT, command, oldData, newData).map(CellError::getCode).orElse("accepted");
+    return CellLimits.findViolation(Tuning.DEFAULT, command, oldData, newData)
+        .map(CellError::getCode)
+        .orElse("accepted");
   }
 
   private static Table writeValue(Table table, ByteString key, int mebibytes) {
     ByteString value = ByteString.copyFrom(new byte[mebibytes << 20]);
-    return table.applyResult(new ExecutionResult.Returned(ByteString.EMPTY, Map.of(key, Optional.of(value))));
+    return table.applyResult(
+        new ExecutionResult.Returned(ByteString.EMPTY, Map.of(key, Optional.of(value))));
   }
 }

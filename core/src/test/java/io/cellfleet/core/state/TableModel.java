@@ -107,12 +107,14 @@ final class TableModel {
     assertReadsMatch(table::get, table::scanFrom);
     assertThat(table.getEncodedBytes()).isEqualTo(countBytes(entries));
     ByteString bound = generateKey();
-    assertThat(table.countBytes(ByteString.EMPTY, bound)).isEqualTo(countBytes(entries.headMap(bound)));
+    assertThat(table.countBytes(ByteString.EMPTY, bound))
+        .isEqualTo(countBytes(entries.headMap(bound)));
   }
 
   private static long countBytes(Map<ByteString, ByteString> entries) {
     return entries.entrySet().stream()
-        .mapToLong(entry -> SortedRun.HEADER_BYTES + entry.getKey().size() + entry.getValue().size())
+        .mapToLong(
+            entry -> SortedRun.HEADER_BYTES + entry.getKey().size() + entry.getValue().size())
         .sum();
   }
 

@@ -1,6 +1,5 @@
 package io.cellfleet.core.testing;
 
-import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.FleetNode;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.TaskScope;
@@ -8,6 +7,7 @@ import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.config.Tuning;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerResult;
@@ -51,8 +51,17 @@ public final class TestEnvironment {
 
   /** Starts a node that runs its cells on {@code executor}, and runs the loop until it serves. */
   public FleetNode startNode(long memoryLimitBytes, CellExecutor executor) {
-    var node = new FleetNode(createConfig(memoryLimitBytes),
-            new NodeEnvironment(services.clock(), services.scheduler(), services.random(), services.store(), services.transport(), executor, services.invariantViolationHandler()));
+    var node =
+        new FleetNode(
+            createConfig(memoryLimitBytes),
+            new NodeEnvironment(
+                services.clock(),
+                services.scheduler(),
+                services.random(),
+                services.store(),
+                services.transport(),
+                executor,
+                services.invariantViolationHandler()));
     scope.spawn(node.start());
     loop.runFor(Duration.ofSeconds(5));
     return node;
@@ -71,7 +80,8 @@ public final class TestEnvironment {
         "",
         "v1",
         List.of(cellTypes),
-        "", memoryLimitBytes,
+        "",
+        memoryLimitBytes,
         Duration.ofMillis(2),
         false,
         Tuning.DEFAULT);

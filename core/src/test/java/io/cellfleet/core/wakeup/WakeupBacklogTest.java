@@ -6,13 +6,13 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.FleetNode;
+import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.OutboxEntry;
-import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.state.Alarms;
@@ -93,7 +93,8 @@ class WakeupBacklogTest {
   }
 
   private void sendCommands(String method, int firstIndex, int cellCount) {
-    CellRequest.Builder command = CellRequest.newBuilder().setType("type").setMethod(method).setCommand(true);
+    CellRequest.Builder command =
+        CellRequest.newBuilder().setType("type").setMethod(method).setCommand(true);
     List<CellResponse> responses =
         environment.loop.awaitResult(
             Futures.mapAll(
@@ -102,9 +103,12 @@ class WakeupBacklogTest {
     assertThat(responses).allMatch(CellResponse::hasReply);
   }
 
-  private CompletableFuture<ExecutionResult> executeRequest(CellRequest request, StateSnapshot state) {
+  private CompletableFuture<ExecutionResult> executeRequest(
+      CellRequest request, StateSnapshot state) {
     maxRunningCount = Math.max(maxRunningCount, ++runningCount);
-    return environment.scope.sleep(Duration.ofMillis(100))
+    return environment
+        .scope
+        .sleep(Duration.ofMillis(100))
         .thenApply(_ -> {
           runningCount--;
           return runMethod(request, state);
@@ -117,7 +121,8 @@ class WakeupBacklogTest {
     switch (request.getMethod()) {
       case "fail" -> {
         failedIds.add(request.getId());
-        return new ExecutionResult.Failed(CellError.newBuilder().setKind(ErrorKind.CELL_FAILED).build());
+        return new ExecutionResult.Failed(
+            CellError.newBuilder().setKind(ErrorKind.CELL_FAILED).build());
       }
       case "setFailingAlarm" -> setAlarm(transaction, "fail", 0);
       case "setAlarm" -> setAlarm(transaction, "succeed", request.getDateSeconds() + 5);
@@ -135,10 +140,12 @@ class WakeupBacklogTest {
 
   private static void setAlarm(Transaction transaction, String method, long dateSeconds) {
     Alarms.setAlarm(
-        transaction, Alarm.newBuilder().setName(method).setMethod(method).setDateSeconds(dateSeconds).build());
+        transaction,
+        Alarm.newBuilder().setName(method).setMethod(method).setDateSeconds(dateSeconds).build());
   }
 
   private static void addMessage(Transaction transaction, String receiverId, String method) {
-    Outbox.addMessage(transaction, OutboxEntry.newBuilder().setType("type").setId(receiverId).setMethod(method));
+    Outbox.addMessage(
+        transaction, OutboxEntry.newBuilder().setType("type").setId(receiverId).setMethod(method));
   }
 }

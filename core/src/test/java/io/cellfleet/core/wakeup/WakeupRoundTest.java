@@ -32,8 +32,10 @@ class WakeupRoundTest {
         createState(
             backlogCount,
             (transaction, name) -> {
-              Outbox.addMessage(transaction, OutboxEntry.newBuilder().setId(name).setArgument(argument));
-              Alarms.setAlarm(transaction, Alarm.newBuilder().setName(name).setArgument(argument).build());
+              Outbox.addMessage(
+                  transaction, OutboxEntry.newBuilder().setId(name).setArgument(argument));
+              Alarms.setAlarm(
+                  transaction, Alarm.newBuilder().setName(name).setArgument(argument).build());
             });
     WakeupRound round = createRound();
 
@@ -83,7 +85,8 @@ class WakeupRoundTest {
 
   private static CellState createOutbox(int receiverCount) {
     return createState(
-        receiverCount, (transaction, id) -> Outbox.addMessage(transaction, OutboxEntry.newBuilder().setId(id)));
+        receiverCount,
+        (transaction, id) -> Outbox.addMessage(transaction, OutboxEntry.newBuilder().setId(id)));
   }
 
   private static CellState createState(int count, BiConsumer<Transaction, String> addItem) {
@@ -93,6 +96,7 @@ class WakeupRoundTest {
       addItem.accept(transaction, "item" + index);
     }
     var result = new ExecutionResult.Returned(ByteString.EMPTY, transaction.takeMutations());
-    return new CellState(1, CellState.EMPTY.data().applyResult(result), CellState.EMPTY.replies(), 1);
+    return new CellState(
+        1, CellState.EMPTY.data().applyResult(result), CellState.EMPTY.replies(), 1);
   }
 }

@@ -14,7 +14,6 @@ import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.spi.ExecutionResult;
-import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.state.Alarms;
 import io.cellfleet.core.state.Outbox;
@@ -42,7 +41,7 @@ class WakeupSchedulerTest {
 
   @BeforeEach
   void startNode() {
-node = environment.startNode(1L << 30, this::executeRequest);
+    node = environment.startNode(1L << 30, this::executeRequest);
   }
 
   @AfterEach
