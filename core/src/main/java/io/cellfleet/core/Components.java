@@ -70,7 +70,6 @@ import io.cellfleet.core.routing.RouteTable;
 import io.cellfleet.core.routing.Router;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerAddress;
-import io.cellfleet.core.time.CellClock;
 import io.cellfleet.core.time.ExpiryHorizon;
 import io.cellfleet.core.time.StoreClock;
 import io.cellfleet.core.wakeup.WakeupRunner;
@@ -102,7 +101,6 @@ final class Components {
 
   final Lease initialLease;
   final PeerAddress address;
-  final CellClock cellClock;
   final LeaseStore leases;
   final DeletionQueue deletions;
   final LeaseKeeper lease;
@@ -140,7 +138,7 @@ final class Components {
 
   private final NodeConfig config;
   private final TaskScope scope;
-  private final StoreClock clock;
+  final StoreClock clock;
 
   private final Counters counters;
   private final Lifecycle lifecycle;
@@ -158,13 +156,11 @@ final class Components {
       NodeEnvironment environment,
       TaskScope scope,
       StoreClock clock,
-      CellClock cellClock,
       Counters counters,
       Lifecycle lifecycle) {
     this.config = config;
     this.scope = scope;
     this.clock = clock;
-    this.cellClock = cellClock;
     this.counters = counters;
     this.lifecycle = lifecycle;
     initialLease = buildInitialLease(config, scope, clock);
@@ -267,7 +263,8 @@ final class Components {
             : new LogBarrier(scope, commitLog, barrier);
     var responseGate = new ResponseGate(scope, commitLog, ownershipCheck);
     access =
-        new CellAccess(scope, horizon, lease, shards, loader, responseGate, orphans::findRedirect);
+        new CellAccess(
+            scope, clock, horizon, lease, shards, loader, responseGate, orphans::findRedirect);
     var eventLoop = new EventLoopMonitor(scope);
     // A refusal by the owner has already cost a forward, so its limit exceeds any router's.
     admission =
@@ -287,7 +284,7 @@ final class Components {
             commitLog,
             rollUps,
             horizon,
-            cellClock,
+            clock,
             membership::hasOlderRevision);
     evictor = new CellEvictor(scope, shards, memory, horizon, runner::isBusy, counters);
     router =
@@ -340,14 +337,14 @@ final class Components {
     new LayerSweeper(bucket, shards, deletions).startSweeping(scope, membership);
     new WakeupScheduler(
             scope,
-            cellClock,
+            clock,
             shards,
-            new WakeupRunner(scope, cellClock, access, router, counters),
+            new WakeupRunner(scope, clock, access, router, counters),
             config.tuning().messageLimits(),
             this::isReady,
             counters)
         .startScheduling();
-    new WakeupScanner(scope, cellClock, shards, layers, horizon, memory, config).startScanning();
+    new WakeupScanner(scope, clock, shards, layers, horizon, memory, config).startScanning();
     new LateObjectSweeper(bucket, leases, membership).startSweeping(scope);
     new IncarnationSweeper(bucket, leases, layers, ownership, membership, routes)
         .startSweeping(scope);

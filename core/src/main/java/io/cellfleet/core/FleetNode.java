@@ -19,7 +19,6 @@ import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerAddress;
-import io.cellfleet.core.time.CellClock;
 import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.List;
@@ -46,8 +45,7 @@ public final class FleetNode implements Node {
   private final NodeConfig config;
   private final NodeEnvironment environment;
   private final TaskScope scope;
-  private final StoreClock clock = new StoreClock();
-  private final CellClock cellClock;
+  private final StoreClock clock;
   private final Counters counters = new Counters();
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -60,7 +58,7 @@ public final class FleetNode implements Node {
     this.config = config;
     this.environment = environment;
     this.scope = new TaskScope(environment, environment.invariantViolationHandler());
-    this.cellClock = new CellClock(scope, clock);
+    this.clock = new StoreClock(scope);
   }
 
   @Override
@@ -190,9 +188,7 @@ public final class FleetNode implements Node {
   }
 
   private void startIncarnation(@Nullable String predecessor) {
-    var next =
-        new Incarnation(
-            config, environment, clock, cellClock, counters, this::handleIncarnationEnd);
+    var next = new Incarnation(config, environment, clock, counters, this::handleIncarnationEnd);
     incarnation = next;
     counters.increment(Counters.Event.INCARNATIONS_STARTED);
     if (drainRequested) {

@@ -10,7 +10,6 @@ import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.NodeStatus;
 import io.cellfleet.core.spi.NodeEnvironment;
-import io.cellfleet.core.time.CellClock;
 import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +47,6 @@ final class Incarnation implements Components.Lifecycle {
       NodeConfig config,
       NodeEnvironment environment,
       StoreClock clock,
-      CellClock cellClock,
       Counters counters,
       Runnable endHandler) {
     this.config = config;
@@ -60,7 +58,7 @@ final class Incarnation implements Components.Lifecycle {
               environment.invariantViolationHandler().accept(failure);
               endIncarnation("of an unexpected " + failure);
             });
-    this.components = new Components(config, environment, scope, clock, cellClock, counters, this);
+    this.components = new Components(config, environment, scope, clock, counters, this);
     this.reporter = new Reporter(scope, config, components, counters, this::getReportedState);
     this.dispatcher = new PeerRequestDispatcher(scope, components, reporter);
   }
@@ -109,8 +107,8 @@ final class Incarnation implements Components.Lifecycle {
           components
               .membership
               .getMembers()
-              .forEach(member ->
-                  components.cellClock.catchUpWithPeer(member.getStatus().getCellDateSeconds()));
+              .forEach(
+                  member -> components.clock.confirmJump(member.getStatus().getCellDateSeconds()));
           joined = true;
           components.startBackgroundWork();
           components.statuses.announceChange();
@@ -214,7 +212,7 @@ final class Incarnation implements Components.Lifecycle {
         NodeStatus.newBuilder()
             .setAcceptingShards(state == NodeState.READY)
             .setDraining(draining)
-            .setCellDateSeconds(components.cellClock.getDateSeconds())
+            .setCellDateSeconds(components.clock.getEarliestSeconds())
             .setRestoring(components.coldStart.isRestoring())
             .addAllSuspects(
                 Iterables.limit(components.detector.listSuspects(), MAX_REPORTED_SUSPECTS))

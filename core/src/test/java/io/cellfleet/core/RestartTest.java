@@ -90,7 +90,7 @@ class RestartTest {
       if (executed.getDateUnconfirmed()) {
         unconfirmedCount++;
       } else {
-        assertThat(executed.getDateSeconds()).isBetween(trueDateSeconds - 4, trueDateSeconds);
+        assertThat(executed.getDateSeconds()).isBetween(trueDateSeconds, trueDateSeconds + 3);
       }
     }
     assertThat(unconfirmedCount).isBetween(1, 100);
@@ -114,7 +114,7 @@ class RestartTest {
 
     assertThat(environment.lastExecutedRequest.getDateUnconfirmed()).isFalse();
     assertThat(environment.lastExecutedRequest.getDateSeconds())
-        .isBetween(trueDateSeconds - 4, trueDateSeconds);
+        .isBetween(trueDateSeconds, trueDateSeconds + 3);
   }
 
   private FleetNode startNode(Duration timeout) {

@@ -92,12 +92,11 @@ final class TransactionContext implements CellContext {
         "An alarm of a cell of type '%s' cannot call %s; send a message from a handler instead",
         request.getType(),
         target);
-    long dateSeconds = time.getEpochSecond() + (time.getNano() == 0 ? 0 : 1);
     Alarms.setAlarm(
         transaction,
         Alarm.newBuilder()
             .setName(name)
-            .setDateSeconds(Math.min(dateSeconds, Instant.MAX.getEpochSecond()))
+            .setDateSeconds(Alarms.roundUpToSeconds(time))
             .setMethod(target.getName())
             .setArgument(target.encodeStoredArgument(argument))
             .build());

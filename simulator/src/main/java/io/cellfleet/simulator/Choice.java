@@ -15,12 +15,17 @@ public enum Choice {
   ONLY_COPIED_BUCKET,
   ONLY_CLOCK_RATE,
   ONLY_STORE_DATE,
+  ONLY_HOST_PAUSE,
   ONLY_PEER_LOSS,
   ONLY_STORE_DUPLICATE,
   ONLY_ZOMBIE,
 
   // FaultInjector
   LONG_FAULTS,
+
+  // ClockFaults
+  WRONG_WALL_CLOCK,
+  CORRECT_WALL_CLOCK,
 
   // ZombieFault, before the fence
   WITNESS_CHANGE,

@@ -45,6 +45,8 @@ public record Scenario(
           FaultKind.CLOCK_RATE,
           Choice.ONLY_STORE_DATE,
           FaultKind.STORE_DATE,
+          Choice.ONLY_HOST_PAUSE,
+          FaultKind.HOST_PAUSE,
           Choice.ONLY_PEER_LOSS,
           FaultKind.PEER_LOSS,
           Choice.ONLY_STORE_DUPLICATE,

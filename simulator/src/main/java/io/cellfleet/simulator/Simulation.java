@@ -68,12 +68,12 @@ public final class Simulation {
                 new MutableKeysNeverDeleted(),
                 new AccurateCorruptionErrors(corruption),
                 bucketGrowth,
-                new InitialDates(world.bucket())));
+                new InitialDates(world)));
     if (scenario.faultKinds().isEmpty()) {
       invariants.add(new NoFailureWithoutFault());
     }
     var testCell = new TestCell();
-    scriptCell = new ScriptCell(world::getTrueDateSeconds, line -> trace.printLine("script", line));
+    scriptCell = new ScriptCell(world::getTrueTime, line -> trace.printLine("script", line));
     CellCode cellCode =
         (request, state) ->
             request.getType().equals(ScriptCell.TYPE)

@@ -83,6 +83,6 @@ final class StoredCells {
     return new BucketReader(
         scope,
         new io.cellfleet.core.bucket.Bucket(
-            scope, environment.store(), new StoreClock(), new Counters()));
+            scope, environment.store(), new StoreClock(scope), new Counters()));
   }
 }

@@ -87,7 +87,7 @@ public final class TestFleet {
     return new TestCell<>(this, cellId, /* idempotencyKey= */ "");
   }
 
-  /** Returns the clock's time. Cells see it in whole seconds. */
+  /** Returns the clock's time. Cells see it rounded up to a whole second. */
   public Instant getCurrentTime() {
     return currentTime;
   }
@@ -214,7 +214,11 @@ public final class TestFleet {
 
   /** Commits the request's writes and returns its result, or throws what the cell threw. */
   private ByteString executeRequest(CellRequest.Builder builder) {
-    CellRequest request = builder.setDateSeconds(currentTime.getEpochSecond()).build();
+    CellRequest request =
+        builder
+            .setEarliestDateSeconds(currentTime.getEpochSecond())
+            .setDateSeconds(Alarms.roundUpToSeconds(currentTime))
+            .build();
     var cell =
         new CellId(
             CellId.computeHash(request.getType(), request.getId()),

@@ -103,6 +103,17 @@ class CellContextTest {
   }
 
   @Test
+  void relativeAlarmIsNotEarlyIfSetWithinSecond() {
+    fleet.advanceTime(Duration.ofMillis(500));
+    runCommand(context -> new Log(context).appendEvent(new Event("a", 1)));
+
+    fleet.advanceTime(Duration.ofMillis(9_999));
+    assertThat(listEvents("1")).containsExactly("a@1");
+    fleet.advanceTime(Duration.ofMillis(501));
+    assertThat(listEvents("1")).containsExactly("a@1", "a@11");
+  }
+
+  @Test
   void rejectionConsumesMessageAndExceptionBlocksOnlyItsPair() {
     runCommand(context -> {
       List.of("x", "throw", "y")

@@ -121,7 +121,7 @@ final class BucketConnection implements AutoCloseable {
                   }
                   return response;
                 });
-    return new Bucket(scope, refusalIsFailure, new StoreClock(), new Counters());
+    return new Bucket(scope, refusalIsFailure, new StoreClock(scope), new Counters());
   }
 
   private <T> T callOnLoop(Supplier<CompletableFuture<T>> operation) {

@@ -5,6 +5,7 @@ import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.core.time.ClockReading;
 import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -127,10 +128,11 @@ public final class RequestSender {
     ObjectStore.Pool pool =
         priority == Priority.LEASE ? ObjectStore.Pool.LEASE : ObjectStore.Pool.GENERAL;
     Duration timeout = computeTimeout(request, bytes, priority, failureCount);
+    ClockReading requestReading = clock.readLocalClocks();
     return scope
         .bind(() -> store.send(request, pool, timeout))
         .thenApply(response -> {
-          clock.observeHeader(response.dateSeconds());
+          clock.observeHeader(response.dateSeconds(), requestReading);
           switch (response.result()) {
             case StoreResult.Throttled _ -> counters.increment(Counters.Event.STORE_THROTTLES);
             case StoreResult.Indeterminate(String reason) -> recordFailure(reason, failureCount);

@@ -17,6 +17,7 @@ import io.cellfleet.core.proto.Route;
 import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.time.ExpiryHorizon;
+import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,7 @@ public final class CellAccess {
   }
 
   private final TaskScope scope;
+  private final StoreClock clock;
   private final ExpiryHorizon horizon;
   private final LeaseKeeper lease;
   private final OwnedShards shards;
@@ -47,6 +49,7 @@ public final class CellAccess {
 
   public CellAccess(
       TaskScope scope,
+      StoreClock clock,
       ExpiryHorizon horizon,
       LeaseKeeper lease,
       OwnedShards shards,
@@ -54,6 +57,7 @@ public final class CellAccess {
       ResponseGate gate,
       Function<ForwardRequest, Route> findRedirect) {
     this.scope = scope;
+    this.clock = clock;
     this.horizon = horizon;
     this.lease = lease;
     this.shards = shards;
@@ -114,7 +118,7 @@ public final class CellAccess {
     if (shard.isFrozen()) {
       return shard.awaitRemoval().thenCompose(_ -> accessCell(invocation, step));
     }
-    if (!lease.isLiveByBothClocks()) {
+    if (!lease.isLive() || clock.isStale()) {
       return lease.awaitRenewal().thenCompose(_ -> accessCell(invocation, step));
     }
     ResidentCell cell = shard.getCache().findCell(invocation.cellId());

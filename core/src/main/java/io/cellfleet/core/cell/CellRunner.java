@@ -26,8 +26,8 @@ import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellLimits;
 import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.state.IdempotencyRecords;
-import io.cellfleet.core.time.CellClock;
 import io.cellfleet.core.time.ExpiryHorizon;
+import io.cellfleet.core.time.StoreClock;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -65,7 +65,7 @@ public final class CellRunner {
   private final CommitLog commitLog;
   private final RollUpWriter rollUps;
   private final ExpiryHorizon horizon;
-  private final CellClock clock;
+  private final StoreClock clock;
   private final BooleanSupplier hasOlderRevision;
 
   private final Map<CellId, CommandQueue> commandQueues = new HashMap<>();
@@ -80,7 +80,7 @@ public final class CellRunner {
       CommitLog commitLog,
       RollUpWriter rollUps,
       ExpiryHorizon horizon,
-      CellClock clock,
+      StoreClock clock,
       BooleanSupplier hasOlderRevision) {
     this.scope = scope;
     this.config = config;

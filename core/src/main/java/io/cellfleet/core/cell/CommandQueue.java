@@ -9,7 +9,7 @@ import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.state.CellState;
-import io.cellfleet.core.time.CellClock;
+import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -75,7 +75,7 @@ final class CommandQueue {
 
   /** Returns the result of the first command on {@code state}. */
   CompletableFuture<ExecutionResult> executeFirst(
-      CellState state, TaskScope scope, CellExecutor executor, CellClock clock) {
+      CellState state, TaskScope scope, CellExecutor executor, StoreClock clock) {
     long startNanos = scope.readNanos();
     latestWaitNanos = startNanos - Math.max(getFirst().arrivalNanos(), handlerTimeoutNanos);
     SpeculativeResult speculative = speculativeResults.peek();

@@ -76,7 +76,7 @@ public final class SystemCommands {
 
   /** The alarm may have been rescheduled or replaced since {@code request} was made from it. */
   private static boolean isTriggeredBy(Alarm alarm, CellRequest request) {
-    return alarm.getDateSeconds() <= request.getDateSeconds()
+    return alarm.getDateSeconds() <= request.getEarliestDateSeconds()
         && alarm.getMethod().equals(request.getMethod())
         && alarm.getArgument().equals(request.getArgument());
   }

@@ -40,7 +40,6 @@ public final class LeaseKeeper {
   private Lease published = Lease.getDefaultInstance();
   private @Nullable String etag;
   private long renewalStartNanos;
-  private long renewalStartWallMillis;
   private CompletableFuture<Void> nextWrite = new CompletableFuture<>();
   private CompletableFuture<Void> writeInFlight = completedFuture(null);
   private long slowRenewalNanos;
@@ -80,13 +79,6 @@ public final class LeaseKeeper {
    */
   public boolean isLive() {
     return isRenewedWithin(TTL);
-  }
-
-  /**
-   * Returns whether the wall clock, which also counts a suspension, agrees with {@link #isLive}.
-   */
-  public boolean isLiveByBothClocks() {
-    return isLive() && scope.readWallMillis() - renewalStartWallMillis < TTL.toMillis();
   }
 
   /** Returns the time since the start of the latest successful renewal. */
@@ -141,7 +133,6 @@ public final class LeaseKeeper {
     renewalTimer = null;
     urgent = false;
     long startNanos = scope.readNanos();
-    long startWallMillis = scope.readWallMillis();
     CompletableFuture<Void> write =
         leases
             .writeLease(draft, etag, Priority.LEASE)
@@ -157,7 +148,6 @@ public final class LeaseKeeper {
               etag = result.current().etag();
               if (published.getState() == LeaseState.LIVE) {
                 renewalStartNanos = startNanos;
-                renewalStartWallMillis = startWallMillis;
                 renewalTimer =
                     scope.scheduleAfter(
                         startNanos,

@@ -65,7 +65,7 @@ public final class BucketReader {
     this.leases = new LeaseStore(scope, bucket);
     this.ownership = new OwnershipStore(scope, bucket);
     this.layers = new LayerStore(scope, bucket, Tuning.DEFAULT.blockBytes());
-    this.horizon = new ExpiryHorizon(scope, new StoreClock(), _ -> {});
+    this.horizon = new ExpiryHorizon(scope, new StoreClock(scope), _ -> {});
   }
 
   /**

@@ -1,6 +1,6 @@
 package io.cellfleet.core.spi;
 
-/** The node's monotonic clock. No promise depends on a wall clock. */
+/** The node's monotonic clock and wall clock. */
 public interface Clock {
   /** Returns nanoseconds since an arbitrary origin, as {@link System#nanoTime} does. */
   long readNanos();

@@ -3,12 +3,19 @@ package io.cellfleet.core.state;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.spi.StateSnapshot;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
 /** A cell's alarms: each stored under its name, with an index by date. */
 public final class Alarms {
   private Alarms() {}
+
+  /** Returns the first date in seconds at which an alarm for {@code time} is not early. */
+  public static long roundUpToSeconds(Instant time) {
+    return Math.min(
+        time.getEpochSecond() + (time.getNano() == 0 ? 0 : 1), Instant.MAX.getEpochSecond());
+  }
 
   /**
    * Stores {@code alarm}, in place of any with the same name. A date in the past is due at once.

@@ -11,8 +11,8 @@ import java.util.function.Consumer;
  * clock and by the store's date, so that neither clock can expire one early by itself.
  *
  * <p>It samples both clocks every {@code SAMPLE_INTERVAL}, and keeps the samples for {@code
- * RETENTION}. The horizon is the lowest date in that window, and at most the current date minus
- * {@code RETENTION}. A new record is stamped with at least the highest date in the window.
+ * RETENTION}. The horizon is the lowest earliest time in that window, and at most the current one
+ * minus {@code RETENTION}. A new record is stamped with at least the highest date in the window.
  *
  * <p>Not thread-safe. The node's event loop owns each instance.
  */
@@ -31,7 +31,7 @@ public final class ExpiryHorizon {
   /** After a smaller step back of the date, fresh deadlines are still valid. */
   private static final long MAX_DATE_DECREASE_SECONDS = 10;
 
-  private record Sample(long nanos, long dateSeconds) {}
+  private record Sample(long nanos, long dateSeconds, long earliestSeconds) {}
 
   private final TaskScope scope;
   private final StoreClock clock;
@@ -85,7 +85,7 @@ public final class ExpiryHorizon {
             < MIN_SAMPLE_SECONDS) {
       return;
     }
-    samples.add(new Sample(scope.readNanos(), clock.getDateSeconds()));
+    samples.add(new Sample(scope.readNanos(), clock.getDateSeconds(), clock.getEarliestSeconds()));
     // The size check limits the effect of a pause or a monotonic clock jump to one SAMPLE_INTERVAL.
     while (samples.size() > RETENTION.dividedBy(SAMPLE_INTERVAL)
         && scope.hasElapsed(samples.element().nanos(), RETENTION)) {
@@ -105,8 +105,8 @@ public final class ExpiryHorizon {
   }
 
   private long computeHorizonSeconds() {
-    long limitSeconds = clock.getDateSeconds() - RETENTION.toSeconds();
+    long limitSeconds = clock.getEarliestSeconds() - RETENTION.toSeconds();
     return Math.max(
-        0, samples.stream().mapToLong(Sample::dateSeconds).reduce(limitSeconds, Math::min));
+        0, samples.stream().mapToLong(Sample::earliestSeconds).reduce(limitSeconds, Math::min));
   }
 }

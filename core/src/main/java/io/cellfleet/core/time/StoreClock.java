@@ -1,60 +1,175 @@
 package io.cellfleet.core.time;
 
+import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.proto.CellRequest;
+
 /**
- * The latest {@code Date} of the store that this node has seen, directly or in a handoff. It is the
- * only time that nodes compare with each other.
+ * Estimates the store's time from its {@code Date} headers, as an earliest and a latest time.
  *
- * <p>It ignores earlier dates, which come from delayed responses, unless the store keeps sending
- * them: one wrong header must not stop this clock until real time has caught up.
+ * <p>A header proves that the time was within its second at some instant between the request and
+ * the response. The node's clocks carry that interval forward, and each further header narrows it.
+ *
+ * <p>If the headers jump, the node cannot tell whether the store or its own clocks are wrong. It
+ * therefore keeps two intervals: {@code reported} follows the headers, and {@code trusted}
+ * continues from before the jump. The bounds span both, until the headers return or the jump is
+ * confirmed by the wall clock, by a peer or by its duration.
+ *
+ * <p>Invariant: if the headers are right, the earliest time is never ahead, whatever the node's
+ * clocks do. The latest time is never behind, unless both of the node's clocks lose time.
+ *
+ * <p>Not thread-safe. The node's event loop owns the instance, which outlives incarnations.
  */
 public final class StoreClock {
-  private static final long MAX_LAG_SECONDS = 2;
-  private static final int MAX_LAGGING_DATES = 8;
+  /** Clocks that differ by at most this agree. The servers of one store can differ too. */
+  private static final long TOLERANCE_SECONDS = 5;
 
+  /** Ticks are headers with a new second. Unlike a duration, their count ignores a pause. */
+  private static final int JUMP_CONFIRMATION_TICKS = 90;
+
+  /** After this many ticks that contradict {@code dateSeconds}, it decreases. */
+  private static final int DATE_DECREASE_TICKS = 8;
+
+  private final TaskScope scope;
+
+  /** The instant that the intervals describe. */
+  private ClockReading responseReading;
+
+  private TimeInterval reported = TimeInterval.ofSecond(0);
+  private TimeInterval trusted = reported;
+
+  /** Spans {@code trusted} and all that was reported since the two last agreed. */
+  private TimeInterval bounds = reported;
+
+  /** The highest header that {@code reported} is based on, or 0 before the first. */
+  private long headerSeconds;
+
+  private long latestRequestMicros;
+  private long ticksSinceJump;
   private long dateSeconds;
-  private long firstDateSeconds;
-  private long latestHeaderSeconds;
-  private long laggingDateSeconds;
-  private int laggingDateCount;
+  private int ticksBelowDate;
 
+  public StoreClock(TaskScope scope) {
+    this.scope = scope;
+    this.responseReading = readLocalClocks();
+  }
+
+  public ClockReading readLocalClocks() {
+    return new ClockReading(scope.readNanos() / 1_000, scope.readWallMillis() * 1_000);
+  }
+
+  /**
+   * Returns the highest recent date that this node has seen, in a header or a handoff. It follows a
+   * jump without confirmation, so nodes agree on it even while it is wrong.
+   */
   public long getDateSeconds() {
     return dateSeconds;
   }
 
-  /** Returns the first date that this process saw, or 0. */
-  public long getFirstDateSeconds() {
-    return firstDateSeconds;
+  /** Returns a time that has passed. */
+  public long getEarliestSeconds() {
+    return Math.min(headerSeconds, bounds.getMinSeconds());
   }
 
-  /** Returns the date, or the latest header if that contradicts it. */
-  public long getUndisputedDateSeconds() {
-    return latestHeaderSeconds < dateSeconds - MAX_LAG_SECONDS ? latestHeaderSeconds : dateSeconds;
+  /** Returns a time that has not passed. */
+  public long getLatestSeconds() {
+    return extrapolateMaxSeconds(bounds);
   }
 
-  public void observeHeader(long headerDateSeconds) {
-    if (headerDateSeconds == 0) {
+  /**
+   * Returns whether either of the node's clocks shows that the latest header is outdated, as after
+   * a suspension. A prompt response of the store ends that.
+   */
+  public boolean isStale() {
+    return headerSeconds != 0
+        && extrapolateMaxSeconds(reported) - headerSeconds > TOLERANCE_SECONDS;
+  }
+
+  /**
+   * Returns {@code request} with this node's bounds in place of its entry node's date. That date
+   * can reveal a suspension that stopped both of this node's clocks.
+   */
+  public CellRequest stampRequest(CellRequest request) {
+    long latestSeconds = getLatestSeconds();
+    long entryLeadSeconds =
+        Math.max(0, request.getDateSeconds() - Math.max(latestSeconds, dateSeconds));
+    return request.toBuilder()
+        .setEarliestDateSeconds(getEarliestSeconds())
+        .setDateSeconds(latestSeconds + entryLeadSeconds)
+        .setDateUnconfirmed(hasUnconfirmedJump() || entryLeadSeconds > TOLERANCE_SECONDS)
+        .build();
+  }
+
+  /**
+   * Records the header of a response that has just arrived.
+   *
+   * @param seconds the {@code Date}, or 0 if the response has none
+   * @param requestReading the result of {@link #readLocalClocks} before the request was sent
+   */
+  public void observeHeader(long seconds, ClockReading requestReading) {
+    if (seconds == 0) {
       return;
     }
-    if (firstDateSeconds == 0) {
-      firstDateSeconds = headerDateSeconds;
+    advanceTo(seconds);
+    // A response that a later request has overtaken may predate a jump.
+    if (requestReading.monotonicMicros() < latestRequestMicros) {
+      return;
     }
-    latestHeaderSeconds = headerDateSeconds;
-    if (headerDateSeconds >= dateSeconds - MAX_LAG_SECONDS) {
-      laggingDateCount = 0;
-      advanceTo(headerDateSeconds);
-    } else if (headerDateSeconds < laggingDateSeconds - MAX_LAG_SECONDS) {
-      // The dates counted so far may themselves have been ahead.
-      laggingDateSeconds = headerDateSeconds;
-      laggingDateCount = 1;
-    } else if (headerDateSeconds > laggingDateSeconds) {
-      laggingDateSeconds = headerDateSeconds;
-      if (++laggingDateCount >= MAX_LAGGING_DATES) {
-        dateSeconds = headerDateSeconds;
-      }
+    latestRequestMicros = requestReading.monotonicMicros();
+
+    ClockReading now = readLocalClocks();
+    TimeInterval elapsed = now.measureSince(responseReading);
+    responseReading = now;
+    reported = reported.plus(elapsed);
+    trusted = trusted.plus(elapsed);
+
+    var headerAge = new TimeInterval(0, now.measureSince(requestReading).maxMicros());
+    TimeInterval sample = TimeInterval.ofSecond(seconds).plus(headerAge);
+    if (headerSeconds == 0) {
+      reported = sample;
+      trusted = sample;
+    }
+    int tickCount = seconds > headerSeconds ? 1 : 0;
+    ticksSinceJump = reported.isWithin(TOLERANCE_SECONDS, sample) ? ticksSinceJump + tickCount : 0;
+    headerSeconds = reported.isWithin(0, sample) ? Math.max(headerSeconds, seconds) : seconds;
+    reported = reported.refineWith(sample);
+    if (!hasUnconfirmedJump() || matchesWallClock() || ticksSinceJump > JUMP_CONFIRMATION_TICKS) {
+      trusted = trusted.refineWith(reported);
+      bounds = reported;
+    } else {
+      bounds = bounds.plus(elapsed).spanWith(reported);
+    }
+
+    // One header from the future must not stop the date until the time has caught up.
+    ticksBelowDate = reported.getMaxSeconds() < dateSeconds ? ticksBelowDate + tickCount : 0;
+    if (ticksBelowDate >= DATE_DECREASE_TICKS) {
+      dateSeconds = headerSeconds;
     }
   }
 
+  /** Raises {@link #getDateSeconds} to a date that a peer has seen. The bounds do not change. */
   public void advanceTo(long observedDateSeconds) {
     dateSeconds = Math.max(dateSeconds, observedDateSeconds);
+  }
+
+  /** Confirms a jump forwards if a peer's earliest time is closer to its end than to its start. */
+  public void confirmJump(long peerEarliestSeconds) {
+    if (Math.abs(reported.getMinSeconds() - peerEarliestSeconds)
+        < peerEarliestSeconds - trusted.getMaxSeconds()) {
+      trusted = reported;
+      bounds = reported;
+    }
+  }
+
+  private boolean hasUnconfirmedJump() {
+    return !trusted.isWithin(TOLERANCE_SECONDS, reported);
+  }
+
+  private boolean matchesWallClock() {
+    long wallMicros = responseReading.wallMicros();
+    return reported.isWithin(TOLERANCE_SECONDS, new TimeInterval(wallMicros, wallMicros));
+  }
+
+  private long extrapolateMaxSeconds(TimeInterval interval) {
+    return interval.plus(readLocalClocks().measureSince(responseReading)).getMaxSeconds();
   }
 }

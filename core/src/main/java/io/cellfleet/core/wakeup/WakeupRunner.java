@@ -21,7 +21,7 @@ import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.state.Inbox;
 import io.cellfleet.core.state.Outbox;
-import io.cellfleet.core.time.CellClock;
+import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +62,7 @@ public final class WakeupRunner {
   }
 
   private final TaskScope scope;
-  private final CellClock clock;
+  private final StoreClock clock;
   private final CellAccess access;
   private final Router router;
   private final Counters counters;
@@ -70,7 +70,7 @@ public final class WakeupRunner {
   private int backgroundCommitCount;
 
   public WakeupRunner(
-      TaskScope scope, CellClock clock, CellAccess access, Router router, Counters counters) {
+      TaskScope scope, StoreClock clock, CellAccess access, Router router, Counters counters) {
     this.scope = scope;
     this.clock = clock;
     this.access = access;
@@ -101,7 +101,7 @@ public final class WakeupRunner {
 
   private CompletableFuture<List<CellError>> sendDueCommands(
       CellId cell, CellState state, WakeupRound round, CommandSender sender) {
-    long dateSeconds = clock.getDueDateSeconds();
+    long dateSeconds = clock.getEarliestSeconds();
     round.recordRead(state, dateSeconds);
     CompletableFuture<List<CellResponse>> alarms =
         Futures.mapAll(

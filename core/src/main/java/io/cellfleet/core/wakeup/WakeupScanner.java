@@ -14,8 +14,8 @@ import io.cellfleet.core.ownership.Shard;
 import io.cellfleet.core.ownership.WakeupIndex;
 import io.cellfleet.core.proto.BlockHandle;
 import io.cellfleet.core.proto.Layer;
-import io.cellfleet.core.time.CellClock;
 import io.cellfleet.core.time.ExpiryHorizon;
+import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,7 +46,7 @@ public final class WakeupScanner {
   private static final long INDEX_BYTES_PER_SCAN = 3 * MAX_SCAN_BYTES;
 
   private final TaskScope scope;
-  private final CellClock clock;
+  private final StoreClock clock;
   private final OwnedShards shards;
   private final LayerStore layers;
   private final ExpiryHorizon horizon;
@@ -58,7 +58,7 @@ public final class WakeupScanner {
 
   public WakeupScanner(
       TaskScope scope,
-      CellClock clock,
+      StoreClock clock,
       OwnedShards shards,
       LayerStore layers,
       ExpiryHorizon horizon,
@@ -130,7 +130,7 @@ public final class WakeupScanner {
 
   private Optional<CompletableFuture<Void>> scanDueRange(Shard shard) {
     WakeupIndex index = shard.getCache().getWakeups();
-    long limitDateSeconds = clock.getDateSeconds() + LOOKAHEAD_SECONDS;
+    long limitDateSeconds = clock.getEarliestSeconds() + LOOKAHEAD_SECONDS;
     for (Layer layer : copyShuffled(shard.getLayers())) {
       List<BlockHandle> dueBlocks =
           layer.getBlocksList().stream()

@@ -12,7 +12,7 @@ import io.cellfleet.core.ownership.Shard;
 import io.cellfleet.core.ownership.WakeupIndex;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.state.CellId;
-import io.cellfleet.core.time.CellClock;
+import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -60,7 +60,7 @@ public final class WakeupScheduler {
   }
 
   private final TaskScope scope;
-  private final CellClock clock;
+  private final StoreClock clock;
   private final OwnedShards shards;
   private final WakeupRunner runner;
   private final CommandBudget budget;
@@ -79,7 +79,7 @@ public final class WakeupScheduler {
 
   public WakeupScheduler(
       TaskScope scope,
-      CellClock clock,
+      StoreClock clock,
       OwnedShards shards,
       WakeupRunner runner,
       MessageLimits limits,
@@ -99,7 +99,7 @@ public final class WakeupScheduler {
   }
 
   private void startDueWakeups() {
-    long dateSeconds = clock.getDueDateSeconds();
+    long dateSeconds = clock.getEarliestSeconds();
     if (!enabled.getAsBoolean()) {
       return;
     }

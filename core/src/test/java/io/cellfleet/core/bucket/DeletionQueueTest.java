@@ -12,7 +12,7 @@ class DeletionQueueTest {
   @Test
   void repeatsDeleteOnlyAfterDelayByBothClocks() {
     var environment = new TestEnvironment(1);
-    var clock = new StoreClock();
+    var clock = new StoreClock(environment.scope);
     new DeletionQueue(environment.scope, clock, environment.createBucket(), interval -> interval)
         .add("layers/a");
     environment.loop.runFor(Duration.ofMinutes(10));

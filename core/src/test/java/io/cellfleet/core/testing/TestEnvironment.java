@@ -23,7 +23,7 @@ import java.util.random.RandomGenerator;
 /** One node's host services, without peers. One seed gives one execution. */
 public final class TestEnvironment {
   public final ManualEventLoop loop = new ManualEventLoop();
-  public final StoreClock storeClock = new StoreClock();
+  public final StoreClock storeClock;
   public final List<Throwable> invariantViolations = new ArrayList<>();
   public final RandomGenerator random;
   public final InMemoryStore store;
@@ -47,6 +47,7 @@ public final class TestEnvironment {
             },
             invariantViolations::add);
     scope = new TaskScope(services, invariantViolations::add);
+    storeClock = new StoreClock(scope);
   }
 
   /** Starts a node that runs its cells on {@code executor}, and runs the loop until it serves. */

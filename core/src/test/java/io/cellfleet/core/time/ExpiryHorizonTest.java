@@ -15,13 +15,15 @@ class ExpiryHorizonTest {
   @ValueSource(doubles = {0.1, 1, 10, 3_600})
   void expiresRecordOnlyWhenItIsOldByBothClocks(double clockRateRatio) {
     var environment = new TestEnvironment(1);
-    environment.storeClock.advanceTo(START_DATE_SECONDS);
-    var horizon = new ExpiryHorizon(environment.scope, environment.storeClock, _ -> {});
+    StoreClock clock = environment.storeClock;
+    clock.observeHeader(START_DATE_SECONDS, clock.readLocalClocks());
+    var horizon = new ExpiryHorizon(environment.scope, clock, _ -> {});
 
     int seconds = 0;
     while (horizon.getDateSeconds() <= START_DATE_SECONDS && seconds < 10_000) {
       seconds++;
-      environment.storeClock.advanceTo(START_DATE_SECONDS + (long) (seconds * clockRateRatio));
+      clock.observeHeader(
+          START_DATE_SECONDS + (long) (seconds * clockRateRatio), clock.readLocalClocks());
       environment.loop.runFor(Duration.ofSeconds(1));
     }
 

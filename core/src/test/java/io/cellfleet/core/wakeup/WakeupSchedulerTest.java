@@ -166,7 +166,7 @@ class WakeupSchedulerTest {
       case "setFailingAlarm" -> setAlarm(transaction, "failing", "fail", request.getDateSeconds());
       case "setPastAlarm" -> setAlarm(transaction, "past", "succeed", 0);
       case "setAlarmInTwoSeconds" ->
-          setAlarm(transaction, "future", "succeed", request.getDateSeconds() + 2);
+          setAlarm(transaction, "future", "succeed", request.getEarliestDateSeconds() + 2);
       case "repeatMessage" -> addMessage(transaction, "id", "repeatMessage");
       case "sendMessage" -> addMessage(transaction, "receiver", "succeed");
       case "setLoopingAlarm" -> setAlarm(transaction, "looping", "loop", 0);

@@ -19,7 +19,14 @@ public final class DateErrors {
   /** A running process believes a {@code Date} that stays ahead for longer. */
   private static final long MAX_IGNORED_DURATION_SECONDS = 90;
 
-  private static final long MAX_GRADUAL_LEAD_SECONDS = 300;
+  /** A process may take a smaller error for latency or for the drift of its own clocks. */
+  private static final long MAX_UNDETECTED_OFFSET_SECONDS = 15;
+
+  /** A node runs no cell code while its latest header is older than this. */
+  private static final long MAX_HEADER_AGE_SECONDS = 5;
+
+  /** A lag that is too small for a header to contradict it decays within this time. */
+  private static final long RESIDUAL_LAG_PERIOD_SECONDS = 250;
 
   /** A node stamps its records with the highest date that it has sampled in this running time. */
   private static final long STAMP_WINDOW_SECONDS = 180;
@@ -28,15 +35,25 @@ public final class DateErrors {
     final long startSeconds;
     final long offsetSeconds;
     long endSeconds = Long.MAX_VALUE;
-    boolean hasProcessStart;
+    boolean hasUnverifiedDate;
 
     Interval(long startSeconds, long offsetSeconds) {
       this.startSeconds = startSeconds;
       this.offsetSeconds = offsetSeconds;
     }
+
+    /** Returns the offset if a process may have accepted it by {@code dateSeconds}, or 0. */
+    long getAcceptedOffsetSeconds(long dateSeconds) {
+      return hasUnverifiedDate
+              || Math.abs(offsetSeconds) <= MAX_UNDETECTED_OFFSET_SECONDS
+              || Math.min(dateSeconds, endSeconds) - startSeconds > MAX_IGNORED_DURATION_SECONDS
+          ? offsetSeconds
+          : 0;
+    }
   }
 
   private final List<Interval> intervals = new ArrayList<>(List.of(new Interval(0, 0)));
+  private final List<Interval> slowClockIntervals = new ArrayList<>();
   private final RangeSet<Long> fleetPauses = TreeRangeSet.create();
   private final List<Range<Long>> processPauses = new ArrayList<>();
 
@@ -50,8 +67,9 @@ public final class DateErrors {
     intervals.add(new Interval(dateSeconds, offsetSeconds));
   }
 
-  public void recordProcessStart() {
-    intervals.getLast().hasProcessStart = true;
+  /** Records that a process cannot verify the current {@code Date}. */
+  public void recordUnverifiedDate() {
+    intervals.getLast().hasUnverifiedDate = true;
   }
 
   /** Records an interval in which no process ran. */
@@ -64,14 +82,32 @@ public final class DateErrors {
     processPauses.add(Range.closedOpen(startSeconds, endSeconds));
   }
 
-  /** Returns how early an alarm may be that fires at {@code dateSeconds}. */
-  public long getMaxAlarmLeadSeconds(long dateSeconds) {
-    return findIntervals(dateSeconds, dateSeconds)
+  /** Records that both clocks of a host lose up to {@code durationSeconds} from now on. */
+  public void recordSlowClocks(long startSeconds, long durationSeconds) {
+    var interval = new Interval(startSeconds, -durationSeconds);
+    interval.endSeconds = startSeconds + durationSeconds;
+    interval.hasUnverifiedDate = true;
+    slowClockIntervals.add(interval);
+  }
+
+  /** Returns how far a node's earliest time may be ahead between the two dates. */
+  public long getMaxLeadSeconds(long fromSeconds, long toSeconds) {
+    return findIntervals(fromSeconds, toSeconds)
+        .mapToLong(interval -> interval.getAcceptedOffsetSeconds(toSeconds))
+        .reduce(0, Math::max);
+  }
+
+  /** Returns how far a node's latest time may be behind between the two dates. */
+  public long getMaxLagSeconds(long fromSeconds, long toSeconds) {
+    return Stream.concat(intervals.stream(), slowClockIntervals.stream())
+        .filter(interval ->
+            interval.startSeconds <= toSeconds
+                && interval.endSeconds >= fromSeconds - RESIDUAL_LAG_PERIOD_SECONDS)
         .mapToLong(interval -> {
-          long durationSeconds = Math.min(dateSeconds, interval.endSeconds) - interval.startSeconds;
-          return interval.hasProcessStart || durationSeconds > MAX_IGNORED_DURATION_SECONDS
-              ? interval.offsetSeconds
-              : Math.min(interval.offsetSeconds, MAX_GRADUAL_LEAD_SECONDS);
+          long lagSeconds = -interval.getAcceptedOffsetSeconds(toSeconds);
+          return interval.endSeconds >= fromSeconds - MAX_HEADER_AGE_SECONDS
+              ? lagSeconds
+              : Math.min(lagSeconds, MAX_HEADER_AGE_SECONDS);
         })
         .reduce(0, Math::max);
   }

@@ -14,11 +14,13 @@ public enum FaultKind {
   PAUSE_AT_STEP(Category.SUSPENSION),
   /** A pause of minutes to days. */
   LONG_PAUSE(Category.SUSPENSION),
-  /** A pause of every process on a host, during which its clock stops. */
+  /** A pause of every process on a host, during which one or both of its clocks stop. */
   HOST_PAUSE(Category.CLOCK),
   CLOCK_JUMP(Category.CLOCK),
   CLOCK_RATE(Category.CLOCK),
   CLOCK_STOP(Category.CLOCK),
+  /** A wall clock is stepped in either direction, and later back. */
+  WALL_CLOCK_STEP(Category.WALL_CLOCK),
   /** The {@code Date} header of the store is wrong. */
   STORE_DATE(Category.CLOCK),
   /** One node is cut from all of its peers, in one or both directions. */
@@ -53,6 +55,7 @@ public enum FaultKind {
     EXIT,
     SUSPENSION,
     CLOCK,
+    WALL_CLOCK,
     NETWORK,
     STORE,
     CORRUPTION,

@@ -1,5 +1,7 @@
 package io.cellfleet.simulator.environment;
 
+import java.time.Instant;
+
 /**
  * The state that all processes of one simulation share.
  *
@@ -16,7 +18,7 @@ public record World(
   /** The longest time for which a fault delays a store request or a peer message. */
   public static final long MAX_DELAY_NANOS = 5 * Nanos.MINUTE;
 
-  private static final long START_DATE_SECONDS = 1_800_000_000L;
+  static final long START_DATE_SECONDS = 1_800_000_000L;
 
   public static World create(
       EventQueue queue, Trace trace, int pageSize, long maxStoreLatencyNanos) {
@@ -29,8 +31,12 @@ public record World(
         maxStoreLatencyNanos);
   }
 
+  public Instant getTrueTime() {
+    return Instant.ofEpochSecond(START_DATE_SECONDS, queue.getNowNanos());
+  }
+
   public long getTrueDateSeconds() {
-    return START_DATE_SECONDS + queue.getNowNanos() / Nanos.SECOND;
+    return getTrueTime().getEpochSecond();
   }
 
   public Host createHost(String name) {

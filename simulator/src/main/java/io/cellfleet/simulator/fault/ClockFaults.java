@@ -1,15 +1,17 @@
 package io.cellfleet.simulator.fault;
 
+import io.cellfleet.simulator.Choice;
 import io.cellfleet.simulator.environment.DateErrors;
 import io.cellfleet.simulator.environment.FaultKind;
 import io.cellfleet.simulator.environment.Host;
 import io.cellfleet.simulator.environment.Nanos;
+import io.cellfleet.simulator.environment.SeededRandom;
 import io.cellfleet.simulator.environment.World;
 
 /**
- * Makes a host's clock or the store's {@code Date} wrong.
+ * Makes a host's clocks or the store's {@code Date} wrong.
  *
- * <p>Invariant: one clock is wrong at a time, which is what read safety assumes.
+ * <p>Invariant: the clocks of one machine are wrong at a time, which is what witness reads assume.
  */
 final class ClockFaults {
   /** The time between two clock faults, so that no lease period sees two wrong clocks. */
@@ -27,11 +29,30 @@ final class ClockFaults {
     this.schedule = schedule;
   }
 
-  /** Returns false, and does nothing, if a clock is wrong now or was wrong recently. */
+  /**
+   * Makes the monotonic clock wrong, and in half of the calls the wall clock with it. Returns
+   * false, and does nothing, if a clock is wrong now or was wrong recently.
+   */
   boolean startClockFault(
       FaultKind kind, Host host, long jumpNanos, double rate, long durationNanos) {
-    if (!reserveInterval(durationNanos)) {
+    SeededRandom random = world.random();
+    boolean includesWallClock =
+        random.pickChoice(Choice.WRONG_WALL_CLOCK, Choice.CORRECT_WALL_CLOCK)
+            == Choice.WRONG_WALL_CLOCK;
+    long correctionDelayNanos =
+        includesWallClock ? random.nextLogUniform(100 * Nanos.MILLISECOND, 3 * Nanos.MINUTE) : 0;
+    if (!reserveInterval(durationNanos + correctionDelayNanos)) {
       return false;
+    }
+    if (includesWallClock) {
+      startWallClockFault(host, jumpNanos, rate, durationNanos + correctionDelayNanos);
+      if (rate < 1) {
+        world
+            .bucket()
+            .getDateErrors()
+            .recordSlowClocks(
+                world.getTrueDateSeconds(), Math.ceilDiv(durationNanos, Nanos.SECOND));
+      }
     }
     Runnable endFault = host.faults().startFault(kind, 1);
     host.clock().adjustClock(jumpNanos, rate);
@@ -44,6 +65,28 @@ final class ClockFaults {
           endFault.run();
         });
     return true;
+  }
+
+  /** Steps only the wall clock, unless another clock is wrong. */
+  void startWallClockStep(Host host, long stepNanos, long durationNanos) {
+    if (reserveInterval(durationNanos)) {
+      startWallClockFault(host, stepNanos, 1, durationNanos);
+    }
+  }
+
+  private void startWallClockFault(Host host, long stepNanos, double rate, long durationNanos) {
+    // Only the two steps count as faults of the host. A constant offset excuses nothing.
+    Runnable recordStep = () -> host.faults().startFault(FaultKind.WALL_CLOCK_STEP, 1).run();
+    recordStep.run();
+    host.clock().adjustWallClock(stepNanos, rate);
+    schedule.addFault(
+        FaultKind.WALL_CLOCK_STEP,
+        host.name() + " stepMillis=" + stepNanos / Nanos.MILLISECOND + " rate=" + rate,
+        durationNanos,
+        () -> {
+          recordStep.run();
+          host.clock().correctWallClock();
+        });
   }
 
   /** Shifts the {@code Date} of every response, unless another clock is wrong. */

@@ -89,6 +89,12 @@ public final class FaultInjector {
               random.pickElement(List.of(0.1, 0.5, 2.0, 10.0, 10.0)),
               durationNanos);
       case CLOCK_STOP -> clockFaults.startClockFault(kind, target.getHost(), 0, 0, durationNanos);
+      case WALL_CLOCK_STEP ->
+          clockFaults.startWallClockStep(
+              target.getHost(),
+              random.nextLogUniform(100 * Nanos.MILLISECOND, Nanos.DAY)
+                  * (random.nextBoolean() ? 1 : -1),
+              durationNanos);
       case STORE_DATE ->
           clockFaults.startDateFault(
               random.nextLogUniform(1, Nanos.DAY / Nanos.SECOND) * (random.nextBoolean() ? 1 : -1),

@@ -1,32 +1,57 @@
 package io.cellfleet.simulator.invariant;
 
+import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
-import io.cellfleet.simulator.environment.Bucket;
+import io.cellfleet.simulator.environment.FaultKind.Category;
+import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.NodeProcess;
-import java.util.HashSet;
-import java.util.Set;
+import io.cellfleet.simulator.environment.World;
+import java.util.HashMap;
+import java.util.Map;
 
-/** Observes the {@code Date} that each process sees first, which it has no means to verify. */
+/**
+ * Observes the {@code Date}s that a process has no means to verify: its first, and the first after
+ * a fault of its own clocks or after minutes without a lease.
+ */
 public final class InitialDates implements FleetInvariant {
-  private final Bucket bucket;
-  private final Set<NodeProcess> joinedProcesses = new HashSet<>();
+  private static final long MAX_REFERENCE_AGE_NANOS = 4 * Nanos.MINUTE;
 
-  public InitialDates(Bucket bucket) {
-    this.bucket = bucket;
+  private final World world;
+
+  /** When each process was last known to have seen a recent {@code Date}. */
+  private final Map<NodeProcess, Long> referenceNanosByProcess = new HashMap<>();
+
+  public InitialDates(World world) {
+    this.world = world;
   }
 
   @Override
   public void checkStoreRequest(NodeProcess process, StoreRequest request, StoreResult result) {
-    checkProcess(process);
+    checkReference(process);
   }
 
   @Override
   public void checkProcess(NodeProcess process) {
+    checkReference(process);
+    if (process.isReady() && getNanosSinceClockFault(process) > LeaseKeeper.TTL.toNanos()) {
+      referenceNanosByProcess.put(process, world.queue().getNowNanos());
+    }
+  }
+
+  private static long getNanosSinceClockFault(NodeProcess process) {
+    return process.getFaults().getHealthyNanos(Category.CLOCK, Category.WALL_CLOCK);
+  }
+
+  private void checkReference(NodeProcess process) {
+    long nowNanos = world.queue().getNowNanos();
     if (process.getIncarnation().isPresent()) {
-      joinedProcesses.add(process);
-    } else if (!joinedProcesses.contains(process)) {
-      bucket.getDateErrors().recordProcessStart();
+      referenceNanosByProcess.putIfAbsent(process, nowNanos);
+    }
+    Long referenceNanos = referenceNanosByProcess.get(process);
+    long maxAgeNanos = Math.min(MAX_REFERENCE_AGE_NANOS, getNanosSinceClockFault(process));
+    if (referenceNanos == null || nowNanos - referenceNanos > maxAgeNanos) {
+      world.bucket().getDateErrors().recordUnverifiedDate();
     }
   }
 }

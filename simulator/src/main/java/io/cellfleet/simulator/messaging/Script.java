@@ -26,4 +26,9 @@ public record Script(int id, List<Effect> effects, boolean rejects, int failureC
   record SendMessage(String receiver, long amount, Script handler) implements Effect {}
 
   record DeleteCell() implements Effect {}
+
+  boolean readsTime() {
+    return effects.stream()
+        .anyMatch(effect -> effect instanceof SetAlarm || effect instanceof RescheduleAlarm);
+  }
 }

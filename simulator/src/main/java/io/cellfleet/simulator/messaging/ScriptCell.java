@@ -15,6 +15,8 @@ import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.state.Alarms;
 import io.cellfleet.core.state.Outbox;
 import io.cellfleet.core.state.Transaction;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +24,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,15 +46,16 @@ public final class ScriptCell {
   /** What a query saw, or what the bucket holds. */
   record Observation(int executionId, CellContent content) {}
 
-  private final LongSupplier trueDateSeconds;
+  private final InstantSource trueClock;
   private final Consumer<Supplier<String>> traceOutput;
   private final Map<Integer, Script> scriptsById = new HashMap<>();
+  private final Map<Integer, Instant> issueTimesByScriptId = new HashMap<>();
   private final Multiset<Integer> startedScriptIds = HashMultiset.create();
   private final List<Execution> executions = new ArrayList<>();
   private final List<Observation> observations = new ArrayList<>();
 
-  public ScriptCell(LongSupplier trueDateSeconds, Consumer<Supplier<String>> traceOutput) {
-    this.trueDateSeconds = trueDateSeconds;
+  public ScriptCell(InstantSource trueClock, Consumer<Supplier<String>> traceOutput) {
+    this.trueClock = trueClock;
     this.traceOutput = traceOutput;
   }
 
@@ -81,6 +83,10 @@ public final class ScriptCell {
       return new ExecutionResult.Returned(encodeNumber(observations.size() - 1), Map.of());
     }
     Script script = findScript(request.getArgument());
+    if (script.readsTime() && request.getDateUnconfirmed()) {
+      return new ExecutionResult.Failed(
+          CellError.newBuilder().setKind(ErrorKind.UNAVAILABLE).build());
+    }
     startedScriptIds.add(script.id());
     if (!isHandled(request)) {
       return new ExecutionResult.Failed(
@@ -98,7 +104,8 @@ public final class ScriptCell {
             request,
             parseField(request.getArgument(), 2),
             observed.content(),
-            trueDateSeconds.getAsLong());
+            Objects.requireNonNull(issueTimesByScriptId.get(script.id())),
+            trueClock.instant().getEpochSecond());
     executions.add(execution);
     traceOutput.accept(execution::toString);
     return runEffects(execution, new Transaction(state));
@@ -196,6 +203,7 @@ public final class ScriptCell {
 
   private ByteString encodeArgument(Script script, int senderId, long amount) {
     scriptsById.put(script.id(), script);
+    issueTimesByScriptId.putIfAbsent(script.id(), trueClock.instant());
     return ByteString.copyFromUtf8(script.id() + " " + senderId + " " + amount);
   }
 

@@ -65,6 +65,9 @@ public final class ScriptModel {
     } else if (request.hasDelivery()) {
       messageDelivery.checkDelivery(execution);
     }
+    if (execution.script().readsTime()) {
+      alarmDelivery.checkCellTime(execution);
+    }
     // A handler no longer sees its own alarm.
     requireEqual(
         execution.getCell(),

@@ -13,18 +13,25 @@ class DateErrorsTest {
     "1010, true, 999, 0",
     "1010, true, 1040, 5000",
     "1010, true, 1041, 0",
-    "1010, false, 1040, 300",
-    "1200, false, 1090, 300",
+    "1010, false, 1040, 0",
+    "1200, false, 1090, 0",
     "1200, false, 1091, 5000"
   })
   void permitsEarlyAlarmOnlyDuringFault(
-      long endSeconds, boolean hasProcessStart, long dateSeconds, long expectedSeconds) {
+      long endSeconds, boolean hasUnverifiedDate, long dateSeconds, long expectedSeconds) {
     errors.setOffset(1000, 5000);
-    if (hasProcessStart) {
-      errors.recordProcessStart();
+    if (hasUnverifiedDate) {
+      errors.recordUnverifiedDate();
     }
     errors.setOffset(endSeconds, 0);
-    assertThat(errors.getMaxAlarmLeadSeconds(dateSeconds)).isEqualTo(expectedSeconds);
+    assertThat(errors.getMaxLeadSeconds(dateSeconds, dateSeconds)).isEqualTo(expectedSeconds);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"999, 0", "1065, 60", "1066, 5", "1310, 5", "1311, 0"})
+  void permitsLagOnlyAfterBothClocksWereSlow(long dateSeconds, long expectedSeconds) {
+    errors.recordSlowClocks(1000, 60);
+    assertThat(errors.getMaxLagSeconds(dateSeconds, dateSeconds)).isEqualTo(expectedSeconds);
   }
 
   @ParameterizedTest

@@ -12,6 +12,7 @@ import io.cellfleet.core.state.Outbox;
 import io.cellfleet.core.state.Table;
 import io.cellfleet.core.state.Transaction;
 import io.cellfleet.simulator.environment.DateErrors;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -21,7 +22,8 @@ class ScriptModelTest {
   private static final String CELL = "cell";
   private static final long DATE_SECONDS = 1_000;
 
-  private final ScriptCell scriptCell = new ScriptCell(() -> DATE_SECONDS, _ -> {});
+  private Instant trueTime = Instant.ofEpochSecond(DATE_SECONDS);
+  private final ScriptCell scriptCell = new ScriptCell(() -> trueTime, _ -> {});
   private final DeletedBytesPurged deletedBytes = new DeletedBytesPurged(new DateErrors());
   private final ScriptModel model =
       new ScriptModel(new AlarmDelivery(new DateErrors()), deletedBytes);
@@ -47,6 +49,18 @@ class ScriptModelTest {
   void detectsEarlyAlarm() {
     CellRequest trigger = setAlarm(1);
     assertThatThrownBy(() -> fireAlarm(trigger)).hasMessageContaining("fired early");
+  }
+
+  @Test
+  void detectsAlarmRelativeToTimeThatHasPassed() {
+    trueTime = trueTime.plusMillis(1);
+    assertThatThrownBy(() -> setAlarm(5)).hasMessageContaining("before its delay has passed");
+  }
+
+  @Test
+  void detectsAlarmRelativeToTimeThatIsFarAhead() {
+    trueTime = trueTime.minusSeconds(11);
+    assertThatThrownBy(() -> setAlarm(5)).hasMessageContaining("far ahead");
   }
 
   @Test
