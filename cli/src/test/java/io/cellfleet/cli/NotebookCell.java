@@ -3,13 +3,17 @@ package io.cellfleet.cli;
 import io.cellfleet.api.Cell;
 import io.cellfleet.api.CellContext;
 import io.cellfleet.api.Command;
+import io.cellfleet.api.Query;
 import io.cellfleet.api.StoredMap;
 import io.cellfleet.api.StoredValue;
+import java.util.List;
 
 /** Stores a value and a map. Its command throws on a node whose version is {@code faulty}. */
 @Cell("notebook")
 public final class NotebookCell {
   public record Note(String text) {}
+
+  public record Notes(List<String> texts) {}
 
   private final StoredValue<Note> latest;
   private final StoredMap<Long, String> notes;
@@ -26,5 +30,10 @@ public final class NotebookCell {
     }
     latest.set(note);
     notes.put((long) notes.size(), note.text());
+  }
+
+  @Query
+  public Notes listNotes() {
+    return new Notes(notes.scanFirst(notes.size()).stream().map(StoredMap.Entry::value).toList());
   }
 }

@@ -102,6 +102,10 @@ final class NotebookFleet implements AutoCloseable {
     return CommandResult.runCommand(getEnvironment(), arguments);
   }
 
+  int getCellPort(int nodeIndex) {
+    return ports.getCellUrl(nodeIndex).getPort();
+  }
+
   BucketClient getBucket() {
     return new BucketClient(http, store.getEndpoint().getPort());
   }

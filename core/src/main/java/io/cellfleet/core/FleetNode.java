@@ -211,6 +211,7 @@ public final class FleetNode implements Node {
     incarnation = null;
     ended.components.router.failPendingRequests(NOT_JOINED);
     ended.dispatcher.failPendingRequests();
+    environment.executor().releaseResults();
     if (drainRequested) {
       drained.complete(null);
     }

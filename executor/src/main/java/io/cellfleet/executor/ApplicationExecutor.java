@@ -10,7 +10,9 @@ import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.state.Table;
 import io.cellfleet.core.state.Transaction;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -37,24 +39,31 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
 
   private final TransactionRunner runner;
   private final ScheduledExecutorService eventLoop;
+  private final ResultBudget budget;
   private final ExecutionLimits limits;
   private final Watchdog watchdog;
   private final WorkerPool workers;
   private final Quarantine quarantine;
+  private final Set<ResultBudget.Reservation> retainedResults = new HashSet<>();
   private boolean tickScheduled;
   private volatile boolean closed;
 
   /**
    * Creates an executor that is called on, and completes on, the single-threaded {@code eventLoop}.
    */
-  public ApplicationExecutor(Application application, ScheduledExecutorService eventLoop) {
-    this(application, eventLoop, ExecutionLimits.DEFAULT);
+  public ApplicationExecutor(
+      Application application, ScheduledExecutorService eventLoop, ResultBudget budget) {
+    this(application, eventLoop, budget, ExecutionLimits.DEFAULT);
   }
 
   ApplicationExecutor(
-      Application application, ScheduledExecutorService eventLoop, ExecutionLimits limits) {
+      Application application,
+      ScheduledExecutorService eventLoop,
+      ResultBudget budget,
+      ExecutionLimits limits) {
     runner = new TransactionRunner(application, ApplicationExecutor::logException);
     this.eventLoop = eventLoop;
+    this.budget = budget;
     this.limits = limits;
     watchdog = new Watchdog(limits);
     quarantine = new Quarantine(limits.quarantineDuration());
@@ -72,14 +81,53 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
   @Override
   public CompletableFuture<List<ExecutionResult>> executeCommands(
       List<CellRequest> commands, Table state) {
-    var batch = new CommandBatch(runner, commands, state);
+    var batch = new CommandBatch(runner, commands, state, budget);
     return submitInvocation(commands.getFirst(), state, batch::runLaterCommands)
         .thenApply(batch::collectResults);
   }
 
+  @Override
+  public void retainResult(ExecutionResult result, CompletableFuture<?> response) {
+    if (result instanceof ExecutionResult.Returned returned
+        && budget.needsReservation(returned.body().size())) {
+      releaseAfter(response, budget.forceReserve(returned.body().size()));
+    }
+  }
+
+  @Override
+  public boolean tryRetainReplay(int bodyBytes, CompletableFuture<?> response) {
+    if (!budget.needsReservation(bodyBytes)) {
+      return true;
+    }
+    ResultBudget.Reservation reservation = budget.tryReserve(bodyBytes);
+    if (reservation != null) {
+      releaseAfter(response, reservation);
+    }
+    return reservation != null;
+  }
+
+  @Override
+  public void releaseResults() {
+    retainedResults.forEach(ResultBudget.Reservation::release);
+    retainedResults.clear();
+  }
+
+  private void releaseAfter(CompletableFuture<?> response, ResultBudget.Reservation reservation) {
+    retainedResults.add(reservation);
+    // In a later task, when the connection that sends the response has reserved its bytes.
+    var _ =
+        response.thenRunAsync(
+            () -> {
+              retainedResults.remove(reservation);
+              reservation.release();
+            },
+            this::submitTask);
+  }
+
   private CompletableFuture<ExecutionResult> submitInvocation(
       CellRequest request, StateSnapshot state, Consumer<ExecutionResult> continuation) {
-    Invocation invocation = new Invocation(runner, request, state, continuation);
+    Invocation invocation =
+        new Invocation(runner, request, new MemoryMeter(state, budget), continuation);
     ExecutionResult refusal = findRefusal(invocation);
     if (refusal != null) {
       return refuseRequest(refusal);
@@ -130,6 +178,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
       startQuarantine(invocation, error);
     }
     invocation.getFuture().complete(result);
+    invocation.getMeter().release();
   }
 
   private void startQuarantine(Invocation failed, CellError cause) {

@@ -177,7 +177,8 @@ public final class CellMethod {
   /**
    * Runs the method on a new cell instance and returns its JSON result, or throws what it throws.
    */
-  ByteString invokeMethod(Application application, CellRequest request, Transaction transaction)
+  ByteString invokeMethod(
+      Application application, CellRequest request, Transaction transaction, MemoryMeter meter)
       throws Throwable {
     Object argument =
         hasTrigger(request)
@@ -188,7 +189,8 @@ public final class CellMethod {
     if (kind != MethodKind.QUERY) {
       transaction.allowWrites();
     }
-    return resultCodec.encodeValue((Object) handle.invokeExact(cell, argument), null);
+    return resultCodec.encodeValue(
+        (Object) handle.invokeExact(cell, argument), null, meter::countResultBytes);
   }
 
   @Override

@@ -12,9 +12,9 @@ import java.util.stream.Stream;
 /**
  * Runs a cell's further commands on the worker that has just run the first.
  *
- * <p>Invariant: only the first result can be a failure. A later command that fails, or that the
- * {@link Watchdog} finds slow, ends the batch and runs again as the first of the next, where it has
- * the full limits and can quarantine the cell.
+ * <p>Invariant: only the first result can be a failure. A later command that fails, needs a
+ * reservation, or that the {@link Watchdog} finds slow, ends the batch and runs again as the first
+ * of the next, where it has the full limits and can quarantine the cell.
  */
 final class CommandBatch {
   /** No further command starts after this time. */
@@ -23,14 +23,20 @@ final class CommandBatch {
   private final TransactionRunner runner;
   private final List<CellRequest> commands;
   private final Table initialState;
+  private final ResultBudget budget;
 
   /** Appended to by the worker, and read by the event loop, possibly before the batch has ended. */
   private final Queue<ExecutionResult> laterResults = new ConcurrentLinkedQueue<>();
 
-  CommandBatch(TransactionRunner runner, List<CellRequest> commands, Table initialState) {
+  CommandBatch(
+      TransactionRunner runner,
+      List<CellRequest> commands,
+      Table initialState,
+      ResultBudget budget) {
     this.runner = runner;
     this.commands = commands;
     this.initialState = initialState;
+    this.budget = budget;
   }
 
   void runLaterCommands(ExecutionResult firstResult) {
@@ -42,7 +48,9 @@ final class CommandBatch {
     ExecutionResult result = firstResult;
     for (CellRequest command : commands.subList(1, commands.size())) {
       state = state.applyResult(result);
-      result = runner.runTransaction(command, state);
+      var meter = new MemoryMeter(state, budget);
+      meter.release(); // A large result would wait for its turn outside the budget.
+      result = runner.runMeteredTransaction(command, meter);
       if (result instanceof ExecutionResult.Failed) {
         return;
       }

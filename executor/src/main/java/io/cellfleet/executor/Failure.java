@@ -27,6 +27,10 @@ enum Failure {
   private static final Set<String> QUARANTINE_CODES =
       Set.of(CELL_TIMEOUT.code, CELL_STACK_OVERFLOW.code, CELL_MEMORY_EXCEEDED.code);
 
+  static final ExecutionResult.Failed RESULTS_OVERLOADED =
+      EXECUTOR_OVERLOADED.createResult(
+          "The cell's owner has reached its limit of large reads and results in progress");
+
   private final ErrorKind kind;
   private final String code = name().toLowerCase(Locale.ROOT);
 

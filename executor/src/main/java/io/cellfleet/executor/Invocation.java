@@ -3,7 +3,6 @@ package io.cellfleet.executor;
 import io.cellfleet.core.cell.SystemCommands;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.ExecutionResult;
-import io.cellfleet.core.spi.StateSnapshot;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -22,7 +21,7 @@ final class Invocation {
   private final CellKey cell;
   private final TransactionRunner runner;
   private final CellRequest request;
-  private final StateSnapshot state;
+  private final MemoryMeter meter;
   private final CompletableFuture<ExecutionResult> future = new CompletableFuture<>();
 
   /**
@@ -37,13 +36,13 @@ final class Invocation {
   Invocation(
       TransactionRunner runner,
       CellRequest request,
-      StateSnapshot state,
+      MemoryMeter meter,
       Consumer<ExecutionResult> continuation) {
     this.continuation = continuation;
     cell = new CellKey(request.getType(), request.getId());
     this.runner = runner;
     this.request = request;
-    this.state = state;
+    this.meter = meter;
   }
 
   CellKey getCell() {
@@ -54,6 +53,10 @@ final class Invocation {
   Quarantine.Scope getQuarantineScope() {
     return new Quarantine.Scope(
         cell, SystemCommands.isSystemCommand(request) ? request.getMethod() : null);
+  }
+
+  MemoryMeter getMeter() {
+    return meter;
   }
 
   boolean isCommand() {
@@ -78,7 +81,7 @@ final class Invocation {
   ExecutionResult runOnWorker() {
     try {
       attachWorker();
-      ExecutionResult result = runner.runTransaction(request, state);
+      ExecutionResult result = runner.runMeteredTransaction(request, meter);
       methodResult = result;
       continuation.accept(result);
       return result;

@@ -16,6 +16,8 @@ import java.util.function.BiConsumer;
  * <p>Invariant: mutations leave only if the method returned and its result was encoded.
  */
 public final class TransactionRunner {
+  private static final ResultBudget UNLIMITED_BUDGET = new ResultBudget(Long.MAX_VALUE);
+
   private final Application application;
   private final BiConsumer<CellRequest, Throwable> exceptionListener;
 
@@ -28,6 +30,10 @@ public final class TransactionRunner {
 
   /** Returns the result of {@code request} on {@code state}. Any thread may call it. */
   public ExecutionResult runTransaction(CellRequest request, StateSnapshot state) {
+    return runMeteredTransaction(request, new MemoryMeter(state, UNLIMITED_BUDGET));
+  }
+
+  ExecutionResult runMeteredTransaction(CellRequest request, MemoryMeter meter) {
     CellMethod method = application.findMethod(request.getType(), request.getMethod()).orElse(null);
     if (method == null || !method.acceptsRequest(request)) {
       // The entry node or the sender has checked the method, so it runs another version.
@@ -35,10 +41,10 @@ public final class TransactionRunner {
           "The application version of the cell's owner has no %s %s"
               .formatted(request.getCommand() ? "command" : "query", formatMethod(request)));
     }
-    Transaction transaction = new Transaction(state);
+    Transaction transaction = new Transaction(meter);
     ExecutionResult result;
     try (var _ = new ContextClassLoaderScope(application.getClassLoader(request.getType()))) {
-      ByteString body = method.invokeMethod(application, request, transaction);
+      ByteString body = method.invokeMethod(application, request, transaction, meter);
       result = new ExecutionResult.Returned(body, transaction.takeMutations());
     } catch (TimeUnavailableError _) {
       return Failure.TIME_UNAVAILABLE.createResult(
@@ -46,7 +52,13 @@ public final class TransactionRunner {
               + " reads the time, and the store's date is far ahead of the clocks of the cell's owner");
     } catch (Throwable thrown) {
       exceptionListener.accept(request, thrown);
+      if (thrown instanceof OutOfMemoryError && meter.isContended()) {
+        return Failure.RESULTS_OVERLOADED;
+      }
       result = convertThrowable(thrown, request);
+    }
+    if (meter.isRefused()) {
+      return Failure.RESULTS_OVERLOADED;
     }
     return transaction.isLimitExceeded()
         ? Failure.CELL_MEMORY_EXCEEDED.createResult(

@@ -27,6 +27,9 @@ final class Watchdog {
   /** Bounds how long a finished command waits for a later one of its {@link CommandBatch}. */
   private static final int MAX_CONTINUATION_TICKS = 10;
 
+  /** The runtime's own garbage for each entry of a scan: a JSON parser allocates 864 bytes. */
+  private static final int PARSER_GARBAGE_BYTES = 850;
+
   /**
    * The outcome of a tick.
    *
@@ -46,6 +49,8 @@ final class Watchdog {
     long runningNanos;
     int continuationTicks;
     long initialAllocatedBytes;
+    long requestedBytes;
+    long lastProgressNanos;
   }
 
   private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -130,7 +135,16 @@ final class Watchdog {
 
   private Optional<ExecutionResult.Failed> checkRunning(
       Invocation invocation, Usage usage, WorkerThread worker) {
+    MemoryMeter meter = invocation.getMeter();
+    if (meter.getRequestedBytes() > usage.requestedBytes) {
+      usage.requestedBytes = meter.getRequestedBytes();
+      usage.lastProgressNanos = usage.runningNanos;
+    }
     if (usage.runningNanos > limits.runTimeout().toNanos()) {
+      // A scan that still advances has shared the CPU with the other scans, and is not defective.
+      if (usage.lastProgressNanos > usage.runningNanos / 2 && meter.isContended()) {
+        return Optional.of(Failure.RESULTS_OVERLOADED);
+      }
       return Optional.of(
           Failure.CELL_TIMEOUT.createResult(
               "%s ran for more than %d ms"
@@ -141,7 +155,8 @@ final class Watchdog {
     if (usage.runningTicks == 1) {
       usage.initialAllocatedBytes = allocatedBytes;
     }
-    if (allocatedBytes - usage.initialAllocatedBytes <= limits.maxAllocatedBytes()) {
+    long garbageBytes = meter.getScannedEntryCount() * PARSER_GARBAGE_BYTES;
+    if (allocatedBytes - usage.initialAllocatedBytes - garbageBytes <= limits.maxAllocatedBytes()) {
       return Optional.empty();
     }
     return Optional.of(

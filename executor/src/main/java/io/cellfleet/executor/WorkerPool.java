@@ -27,7 +27,7 @@ final class WorkerPool {
   /** Typical methods take microseconds, so more threads would only add wakeups. */
   private static final int BASE_WORKER_COUNT = 2;
 
-  private static final int MAX_WORKER_COUNT = 256;
+  static final int MAX_WORKER_COUNT = 256;
   private static final int MAX_QUERIES_PER_CELL = 8;
 
   private static final class CellQueries {

@@ -45,6 +45,10 @@ class IsolationTest {
         application, new ExecutionLimits(runTimeout, LONG, quarantineDuration, 256 << 20, 1000));
   }
 
+  private static MemoryMeter createMeter() {
+    return new MemoryMeter(MemoryState.EMPTY, ResultBudget.createForHeap());
+  }
+
   private static long countThreadsInCellCode() {
     return Thread.getAllStackTraces().values().stream()
         .filter(frames ->
@@ -109,7 +113,7 @@ class IsolationTest {
         CellRequest.newBuilder().setType("faulty").setId("1").setMethod("countEntries").build();
     try {
       for (int count = 0; count < 100; count++) {
-        workers.submitInvocation(new Invocation(runner, query, MemoryState.EMPTY, _ -> {}));
+        workers.submitInvocation(new Invocation(runner, query, createMeter(), _ -> {}));
       }
       eventLoopTasks.remove().run();
 
@@ -247,7 +251,7 @@ class IsolationTest {
         CellRequest.newBuilder().setType("faulty").setId("1").setMethod("blockForever").build();
     var invocation =
         new Invocation(
-            new TransactionRunner(application, (_, _) -> {}), query, MemoryState.EMPTY, _ -> {});
+            new TransactionRunner(application, (_, _) -> {}), query, createMeter(), _ -> {});
     var watchdog = new Watchdog(ExecutionLimits.DEFAULT);
     watchdog.addInvocation(invocation);
     new WorkerThread(invocation::runOnWorker).start();

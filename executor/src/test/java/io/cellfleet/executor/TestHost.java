@@ -19,16 +19,17 @@ import java.util.stream.Stream;
 
 /** Plays the core's part: calls the executor on an event loop and applies the mutations. */
 final class TestHost implements AutoCloseable {
+  final ResultBudget budget = new ResultBudget(100 << 20);
   boolean dateUnconfirmed;
 
   private final ScheduledExecutorService eventLoop = Executors.newSingleThreadScheduledExecutor();
   private final Map<List<String>, MemoryState> states = new HashMap<>();
   private final Application application;
-  private final ApplicationExecutor executor;
+  final ApplicationExecutor executor;
 
   TestHost(Application application, ExecutionLimits limits) {
     this.application = application;
-    executor = new ApplicationExecutor(application, eventLoop, limits);
+    executor = new ApplicationExecutor(application, eventLoop, budget, limits);
   }
 
   /** Returns the response body, or for a failure its kind, code and detail. */

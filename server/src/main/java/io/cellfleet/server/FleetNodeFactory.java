@@ -7,6 +7,7 @@ import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerTransport;
 import io.cellfleet.executor.Application;
 import io.cellfleet.executor.ApplicationExecutor;
+import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.FatalErrors;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.s3.S3ObjectStore;
@@ -31,9 +32,13 @@ public record FleetNodeFactory(
 
   @Override
   public NodeServer.HostedNode createNode(
-      NodeEventLoop loop, Clock clock, PeerTransport transport, BoundPorts ports) {
+      NodeEventLoop loop,
+      Clock clock,
+      PeerTransport transport,
+      ResultBudget resultBudget,
+      BoundPorts ports) {
     S3ObjectStore store = storeFactory.apply(loop.getNettyLoop());
-    var executor = new ApplicationExecutor(application, loop.getNettyLoop());
+    var executor = new ApplicationExecutor(application, loop.getNettyLoop(), resultBudget);
     var environment =
         new NodeEnvironment(
             clock,

@@ -7,6 +7,7 @@ import io.cellfleet.core.Node;
 import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.spi.PeerTransport;
 import io.cellfleet.executor.Application;
+import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.http.AdminApi;
@@ -41,7 +42,11 @@ public final class NodeServer implements AutoCloseable {
   @FunctionalInterface
   public interface NodeFactory {
     HostedNode createNode(
-        NodeEventLoop loop, Clock clock, PeerTransport transport, BoundPorts ports)
+        NodeEventLoop loop,
+        Clock clock,
+        PeerTransport transport,
+        ResultBudget resultBudget,
+        BoundPorts ports)
         throws IOException;
   }
 
@@ -91,6 +96,7 @@ public final class NodeServer implements AutoCloseable {
     this.loop = loop;
     var detector =
         new PauseDetector(loop, config.pauseThreshold(), System::nanoTime, InstantSource.system());
+    ResultBudget resultBudget = ResultBudget.createForHeap();
     var nodeFuture = new CompletableFuture<Node>();
     var adminApi =
         new AdminApi(
@@ -107,8 +113,10 @@ public final class NodeServer implements AutoCloseable {
             config.certificate(),
             adminApi,
             HttpLimits.ADMIN,
+            resultBudget,
             (_, _, _) -> {});
-    int peerPort = PeerServer.listen(loop, detector, config.peerAddress(), nodeFuture).getPort();
+    int peerPort =
+        PeerServer.listen(loop, detector, config.peerAddress(), nodeFuture, resultBudget).getPort();
     var cellApi = new CompletableFuture<HttpApi>();
     refusalLog =
         new RefusalLog(
@@ -126,10 +134,17 @@ public final class NodeServer implements AutoCloseable {
             config.certificate(),
             new DeferredApi(cellApi),
             HttpLimits.DEFAULT,
+            resultBudget,
             refusalLog);
     var ports =
         new BoundPorts(peerPort, cellServer.getAddress().getPort(), config.certificate() != null);
-    hosted = nodeFactory.createNode(loop, detector, new TcpPeerTransport(loop, detector), ports);
+    hosted =
+        nodeFactory.createNode(
+            loop,
+            detector,
+            new TcpPeerTransport(loop, detector, resultBudget),
+            resultBudget,
+            ports);
     metrics = metricsFuture.join();
     nodeFuture.complete(hosted.node());
     cellApi.complete(new CellApi(hosted.node(), hosted.application(), loop, config.apiToken()));

@@ -41,7 +41,7 @@ final class NodeServerTest {
         NodeServer.bind(
             TestConfigs.createServerConfig(
                 new BearerToken("admin"), SHUTDOWN_DELAY, PauseDetector.DEFAULT_THRESHOLD),
-            (eventLoop, _, _, _) -> hostNode(eventLoop));
+            (eventLoop, _, _, _, _) -> hostNode(eventLoop));
   }
 
   @AfterEach
@@ -74,7 +74,7 @@ final class NodeServerTest {
     server =
         NodeServer.bind(
             createConfig(ANY_PORT, adminAddress),
-            (eventLoop, _, _, _) -> {
+            (eventLoop, _, _, _, _) -> {
               assertThat(fetchStatus(adminAddress, "GET /livez")).isEqualTo(200);
               assertThat(fetchStatus(adminAddress, "GET /readyz")).isEqualTo(503);
               return hostNode(eventLoop);
@@ -228,7 +228,8 @@ final class NodeServerTest {
   void namesAddressThatIsInUse() {
     ServerConfig config = createConfig(server.getCellAddress(), ANY_PORT);
 
-    assertThatThrownBy(() -> NodeServer.bind(config, (eventLoop, _, _, _) -> hostNode(eventLoop)))
+    assertThatThrownBy(
+            () -> NodeServer.bind(config, (eventLoop, _, _, _, _) -> hostNode(eventLoop)))
         .hasMessageContaining("Cannot listen on")
         .hasMessageContaining(":" + server.getCellAddress().getPort());
   }

@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.spi.PeerTransport;
+import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.http.BearerToken;
 import io.cellfleet.server.peer.TcpPeerTransport;
@@ -40,7 +41,8 @@ final class ProcessPauseTest {
 
   @AutoClose private final NodeEventLoop loop = new NodeEventLoop();
   private final PeerTransport transport =
-      new TcpPeerTransport(loop, TestConfigs.createPauseDetector(loop));
+      new TcpPeerTransport(
+          loop, TestConfigs.createPauseDetector(loop), ResultBudget.createForHeap());
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -116,7 +118,7 @@ final class ProcessPauseTest {
             return completedFuture(FakeNode.createReply(ByteString.copyFromUtf8("" + count)));
           };
       NodeServer.NodeFactory factory =
-          (_, _, _, ports) -> {
+          (_, _, _, _, ports) -> {
             node.peerAddress = createPeerAddress(ports.peerPort());
             return new NodeServer.HostedNode(node, FakeNode.APPLICATION, () -> {});
           };

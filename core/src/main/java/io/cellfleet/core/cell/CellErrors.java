@@ -7,6 +7,20 @@ import io.cellfleet.core.proto.ErrorKind;
 
 /** Builds error responses. */
 public final class CellErrors {
+  /** Replaces a query's result that does not fit the node's memory for results. */
+  public static final CellResponse QUERY_RESULT_DISCARDED =
+      buildResponse(
+          ErrorKind.OVERLOADED,
+          "overloaded",
+          "This node has reached its limit of result bytes in progress");
+
+  /** The same for a command, which has already run and therefore must not be refused. */
+  public static final CellResponse COMMAND_RESULT_DISCARDED =
+      buildResponse(
+          ErrorKind.OUTCOME_UNKNOWN,
+          "outcome_unknown",
+          "A node had no memory for the command's result; retry it with the same Idempotency-Key");
+
   private CellErrors() {}
 
   public static CellResponse buildResponse(ErrorKind kind, String code, String detail) {

@@ -133,9 +133,11 @@ public final class CellRunner {
     shard.getRequestRate().countRequest();
     return scope
         .bind(() -> executor.execute(clock.stampRequest(invocation.request()), state.data()))
-        .thenAccept(result ->
-            gate.releaseObservation(
-                invocation, 0, buildResponse(invocation, result, state.version())));
+        .thenAccept(result -> {
+          executor.retainResult(result, invocation.response());
+          gate.releaseObservation(
+              invocation, 0, buildResponse(invocation, result, state.version()));
+        });
   }
 
   private void runQueuedCommands(CellId cellId, CommandQueue queue) {
@@ -172,6 +174,7 @@ public final class CellRunner {
     return queue
         .executeFirst(state, scope, executor, clock)
         .thenCompose(result -> {
+          executor.retainResult(result, invocation.response());
           if (result instanceof ExecutionResult.Answered answered
               && needsRecord(invocation, answered)) {
             return applyWrite(invocation, state, observedSequence, answered);
@@ -197,6 +200,10 @@ public final class CellRunner {
   }
 
   private void answerRepeat(Invocation invocation, long observedSequence, StoredReply reply) {
+    if (!executor.tryRetainReplay(reply.getBody().size(), invocation.response())) {
+      invocation.refuse(CellErrors.COMMAND_RESULT_DISCARDED);
+      return;
+    }
     CellResponse response =
         reply.getFingerprint() == IdempotencyRecords.computeFingerprint(invocation.request())
             ? CellResponse.newBuilder()

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends typed requests to peers, and records in {@link Membership} whether they answer.
@@ -63,11 +64,21 @@ public final class PeerClient {
 
   public CompletableFuture<Reply> sendRequest(
       Member target, PeerRequest.Builder request, Duration timeout) {
+    return sendRequest(target, request, timeout, /* overloadResponse= */ null);
+  }
+
+  /** The encoded {@code overloadResponse} replaces a response for which this node has no memory. */
+  public CompletableFuture<Reply> sendRequest(
+      Member target,
+      PeerRequest.Builder request,
+      Duration timeout,
+      @Nullable ByteString overloadResponse) {
     return sendBytes(
         target,
         PeerTransport.Channel.INTERACTIVE,
         addHeader(target, request).toByteString(),
-        timeout);
+        timeout,
+        overloadResponse);
   }
 
   /** Sends a large request, which is encoded off the event loop. */
@@ -82,7 +93,8 @@ public final class PeerClient {
                 bytes,
                 CONTROL_TIMEOUT
                     .multipliedBy(2)
-                    .plusMillis(bytes.size() / MIN_BULK_BYTES_PER_MILLISECOND)))
+                    .plusMillis(bytes.size() / MIN_BULK_BYTES_PER_MILLISECOND),
+                /* overloadResponse= */ null))
         .thenApply(Reply::response);
   }
 
@@ -110,8 +122,12 @@ public final class PeerClient {
   }
 
   private CompletableFuture<Reply> sendBytes(
-      Member target, PeerTransport.Channel channel, ByteString request, Duration timeout) {
-    return callAfterProof(target, channel, request, timeout)
+      Member target,
+      PeerTransport.Channel channel,
+      ByteString request,
+      Duration timeout,
+      @Nullable ByteString overloadResponse) {
+    return callAfterProof(target, channel, request, timeout, overloadResponse)
         .thenApply(result -> {
           membership.recordCallResult(target, result);
           return switch (result) {
@@ -125,16 +141,21 @@ public final class PeerClient {
   }
 
   private CompletableFuture<PeerResult> callAfterProof(
-      Member target, PeerTransport.Channel channel, ByteString request, Duration timeout) {
+      Member target,
+      PeerTransport.Channel channel,
+      ByteString request,
+      Duration timeout,
+      @Nullable ByteString overloadResponse) {
     if (target.proven) {
-      return scope.bind(() -> transport.call(target.getAddress(), channel, request, timeout));
+      return scope.bind(
+          () -> transport.call(target.getAddress(), channel, request, timeout, overloadResponse));
     }
     return proofRequests
         .computeIfAbsent(target.getIncarnation(), _ -> requestProof(target))
         .thenCompose(result -> {
           proofRequests.keySet().remove(target.getIncarnation());
           if (target.proven) {
-            return callAfterProof(target, channel, request, timeout);
+            return callAfterProof(target, channel, request, timeout, overloadResponse);
           }
           return completedFuture(
               result instanceof PeerResult.Gone

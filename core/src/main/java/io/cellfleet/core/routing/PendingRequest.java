@@ -1,11 +1,13 @@
 package io.cellfleet.core.routing;
 
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.cell.CellErrors;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.ForwardRequest;
 import io.cellfleet.core.proto.ForwardResponse;
+import io.cellfleet.core.proto.PeerResponse;
 import io.cellfleet.core.proto.Route;
 import io.cellfleet.core.state.CellId;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * the client is not told that nothing was applied, unless that attempt provably cannot take effect.
  */
 final class PendingRequest {
+  private static final ByteString QUERY_OVERLOAD_RESPONSE =
+      encodeAnswer(CellErrors.QUERY_RESULT_DISCARDED);
+  private static final ByteString COMMAND_OVERLOAD_RESPONSE =
+      encodeAnswer(CellErrors.COMMAND_RESULT_DISCARDED);
+
   final CompletableFuture<CellResponse> response = new CompletableFuture<>();
   final long arrivalNanos;
   private final ForwardRequest.Builder template;
@@ -52,6 +59,11 @@ final class PendingRequest {
 
   @Nullable Route getAttemptRoute() {
     return attemptRoute;
+  }
+
+  /** Returns the encoded answer that replaces an owner's for which this node has no memory. */
+  ByteString getOverloadResponse() {
+    return template.getRequest().getCommand() ? COMMAND_OVERLOAD_RESPONSE : QUERY_OVERLOAD_RESPONSE;
   }
 
   int getAttemptCount() {
@@ -110,5 +122,12 @@ final class PendingRequest {
                 "outcome_unknown",
                 "The command may have been applied; retry it with the same Idempotency-Key");
     response.complete(metHandoff ? outcome.toBuilder().setMetHandoff(true).build() : outcome);
+  }
+
+  private static ByteString encodeAnswer(CellResponse response) {
+    return PeerResponse.newBuilder()
+        .setForward(ForwardResponse.newBuilder().setResponse(response))
+        .build()
+        .toByteString();
   }
 }

@@ -157,7 +157,8 @@ public final class Router {
               .sendRequest(
                   owner,
                   PeerRequest.newBuilder().setForward(pending.startAttempt(route)),
-                  CellAccess.REQUEST_TIMEOUT)
+                  CellAccess.REQUEST_TIMEOUT,
+                  pending.getOverloadResponse())
               .thenAccept(reply -> {
                 if (reply.response().hasForward()) {
                   handleAnswer(pending, attemptNumber, route, reply.response().getForward());

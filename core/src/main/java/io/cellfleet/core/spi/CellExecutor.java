@@ -22,6 +22,17 @@ public interface CellExecutor {
     return execute(commands.getFirst(), state).thenApply(List::of);
   }
 
+  /** Counts {@code result} in the node's memory for results until {@code response} completes. */
+  default void retainResult(ExecutionResult result, CompletableFuture<?> response) {}
+
+  /** The same for a stored reply, which has no reservation yet. Returns whether it fits. */
+  default boolean tryRetainReplay(int bodyBytes, CompletableFuture<?> response) {
+    return true;
+  }
+
+  /** Frees all retained results, because their incarnation has ended and will not answer. */
+  default void releaseResults() {}
+
   /**
    * Returns whether no cell can run, because code that ignores its cancellation occupies every
    * worker that the application may use. It becomes false again if that code ends.

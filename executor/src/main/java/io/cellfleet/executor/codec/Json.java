@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import java.io.OutputStream;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -36,7 +37,12 @@ public final class Json {
   }
 
   private static final class BoundedOutput extends OutputStream {
+    private final IntConsumer sizeListener;
     private ByteString content = ByteString.EMPTY;
+
+    BoundedOutput(IntConsumer sizeListener) {
+      this.sizeListener = sizeListener;
+    }
 
     /** The generator buffers, so a small document arrives in one call and is copied once. */
     @Override
@@ -44,6 +50,7 @@ public final class Json {
       if (length > MAX_DOCUMENT_BYTES - content.size()) {
         throw new DocumentTooLargeException();
       }
+      sizeListener.accept(length);
       content = content.concat(ByteString.copyFrom(bytes, offset, length));
     }
 
@@ -57,7 +64,12 @@ public final class Json {
 
   /** Returns the UTF-8 document that {@code writer} generates. */
   public static ByteString writeDocument(Consumer<JsonGenerator> writer) {
-    BoundedOutput output = new BoundedOutput();
+    return writeDocument(writer, _ -> {});
+  }
+
+  /** Passes the size of each part to {@code sizeListener}, which may throw, before it keeps it. */
+  static ByteString writeDocument(Consumer<JsonGenerator> writer, IntConsumer sizeListener) {
+    BoundedOutput output = new BoundedOutput(sizeListener);
     try (JsonGenerator generator = FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
       writer.accept(generator);
     }

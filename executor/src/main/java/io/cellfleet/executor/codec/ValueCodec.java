@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkNotNull;
 import com.google.common.primitives.Primitives;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -58,9 +59,15 @@ public final class ValueCodec<T> {
 
   /** Encodes {@code value}, which replaces the stored {@code previousJson} unless that is null. */
   public ByteString encodeValue(Object value, @Nullable ByteString previousJson) {
+    return encodeValue(value, previousJson, _ -> {});
+  }
+
+  /** Also passes the size of each part of the document to {@code sizeListener}, which may throw. */
+  public ByteString encodeValue(
+      Object value, @Nullable ByteString previousJson, IntConsumer sizeListener) {
     checkNotNull(value, "Expected a value of %s, got null", type);
     return Json.writeDocument(
-        generator -> codec.replaceValue(generator, type.cast(value), previousJson));
+        generator -> codec.replaceValue(generator, type.cast(value), previousJson), sizeListener);
   }
 
   /** Decodes a value that any application version stored in the state {@code stateName}. */

@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -229,7 +230,8 @@ public final class CellApi implements HttpApi {
     FullHttpResponse response =
         Responses.createJson(
             reply.getRejected() ? HttpResponseStatus.CONFLICT : HttpResponseStatus.OK,
-            Unpooled.wrappedBuffer(reply.getBody().asReadOnlyByteBuffer()));
+            Unpooled.wrappedBuffer(
+                reply.getBody().asReadOnlyByteBufferList().toArray(ByteBuffer[]::new)));
     response
         .headers()
         .add(CELL_VERSION, Long.toString(reply.getVersion()))

@@ -6,7 +6,7 @@ import java.time.Duration;
  * The bounds of one HTTP listener.
  *
  * @param maxRequestsInProgress further requests get 429
- * @param maxBytesInProgress the same, for the bytes of requests and of unsent responses
+ * @param maxBytesInProgress the same, for the bytes of requests and of small unsent responses
  * @param transferTimeout the time in which a client must send a body, or read a response
  * @param pipelineTimeout how long a request may wait behind earlier ones on its connection
  * @param responseTimeout the time from the arrival of a request to a 504, if it is still running

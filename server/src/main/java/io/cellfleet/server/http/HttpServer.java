@@ -1,5 +1,6 @@
 package io.cellfleet.server.http;
 
+import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.Listener;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
@@ -56,6 +57,7 @@ public final class HttpServer {
   final PauseDetector pauseDetector;
   final HttpLimits limits;
   final RequestBudget budget;
+  final ResultBudget resultBudget;
   final Observer observer;
   final SweepLag sweepLag = new SweepLag(SWEEP_INTERVAL);
 
@@ -76,6 +78,7 @@ public final class HttpServer {
       @Nullable ApiCertificate certificate,
       HttpApi api,
       HttpLimits limits,
+      ResultBudget resultBudget,
       Observer observer)
       throws IOException {
     this.loop = loop;
@@ -84,6 +87,7 @@ public final class HttpServer {
     this.api = api;
     this.limits = limits;
     this.budget = new RequestBudget(limits);
+    this.resultBudget = resultBudget;
     this.observer = observer;
     this.listener = new Listener(loop, pauseDetector, address, this::installHandlers);
     loop.scheduleRepeating(SWEEP_INTERVAL, this::sweepBusyConnections);

@@ -2,6 +2,7 @@ package io.cellfleet.server.http;
 
 import static io.cellfleet.server.http.ResponseEncoder.encodeResponse;
 
+import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.LinuxSockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -14,7 +15,9 @@ import java.time.Duration;
 /**
  * The output of one connection, and the time at which it last made progress.
  *
- * <p>Invariant: the body of every unsent response is counted in the {@link RequestBudget}.
+ * <p>Invariant: the body of every unsent response is counted: a large one in the {@link
+ * ResultBudget}, where it stops only further large results, and a small one in the {@link
+ * RequestBudget}.
  *
  * <p>Not thread-safe. The event loop owns each instance.
  */
@@ -73,13 +76,13 @@ final class ResponseWriter {
   }
 
   private void writeResponse(ByteBuf encoded, int bodyBytes, boolean isLast) {
-    server.budget.forceAcquire(bodyBytes);
+    Runnable releaseBody = reserveBody(bodyBytes);
     unsentCount++;
     finishing |= isLast;
     channel
         .writeAndFlush(encoded)
         .addListener(write -> {
-          server.budget.release(0, bodyBytes);
+          releaseBody.run();
           unsentCount--;
           recordProgress();
           if (!write.isSuccess()) {
@@ -88,6 +91,15 @@ final class ResponseWriter {
             finishOutput();
           }
         });
+  }
+
+  /** Returns the action that releases the bytes. */
+  private Runnable reserveBody(int bodyBytes) {
+    if (server.resultBudget.needsReservation(bodyBytes)) {
+      return server.resultBudget.forceReserve(bodyBytes)::release;
+    }
+    server.budget.forceAcquire(bodyBytes);
+    return () -> server.budget.release(0, bodyBytes);
   }
 
   void sendContinue() {

@@ -17,13 +17,21 @@ import org.jspecify.annotations.Nullable;
 final class FrameDecoder extends ByteToMessageDecoder {
   private static final Frame.Type[] TYPES = Frame.Type.values();
 
+  /** Decides from a frame's header whether its payload is received or skipped. */
+  interface PayloadFilter {
+    boolean admitPayload(Frame.Type type, long callId, int payloadBytes);
+  }
+
   private record PartialFrame(Frame.Type type, long callId, ByteBuffer payload) {}
 
   private final IntSupplier maxPayloadBytes;
+  private final PayloadFilter filter;
   private @Nullable PartialFrame partial;
+  private int bytesToSkip;
 
-  FrameDecoder(IntSupplier maxPayloadBytes) {
+  FrameDecoder(IntSupplier maxPayloadBytes, PayloadFilter filter) {
     this.maxPayloadBytes = maxPayloadBytes;
+    this.filter = filter;
   }
 
   @Override
@@ -32,11 +40,20 @@ final class FrameDecoder extends ByteToMessageDecoder {
       input.skipBytes(input.readableBytes());
       return;
     }
+    if (bytesToSkip > 0) {
+      int skippedBytes = Math.min(bytesToSkip, input.readableBytes());
+      input.skipBytes(skippedBytes);
+      bytesToSkip -= skippedBytes;
+      return;
+    }
     if (partial == null) {
       if (input.readableBytes() < Frame.HEADER_BYTES) {
         return;
       }
       partial = readHeader(input);
+      if (partial == null) {
+        return;
+      }
     }
     ByteBuffer payload = partial.payload();
     payload.limit(Math.min(payload.capacity(), payload.position() + input.readableBytes()));
@@ -49,7 +66,8 @@ final class FrameDecoder extends ByteToMessageDecoder {
     }
   }
 
-  private PartialFrame readHeader(ByteBuf input) {
+  /** Returns null if the frame is skipped. */
+  private @Nullable PartialFrame readHeader(ByteBuf input) {
     byte version = input.readByte();
     if (version != Frame.PROTOCOL_VERSION) {
       throw new CorruptedFrameException(
@@ -62,6 +80,10 @@ final class FrameDecoder extends ByteToMessageDecoder {
     if (length > limit) {
       throw new CorruptedFrameException(
           "Frame has length=%d, expected at most %d".formatted(length, limit));
+    }
+    if (!filter.admitPayload(type, callId, (int) length)) {
+      bytesToSkip = (int) length;
+      return null;
     }
     return new PartialFrame(type, callId, ByteBuffer.allocate((int) length));
   }

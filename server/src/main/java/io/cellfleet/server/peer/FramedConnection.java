@@ -50,6 +50,7 @@ abstract class FramedConnection extends SimpleChannelInboundHandler<Frame> {
 
   private final Queue<ByteBuffer> sendQueue = new ArrayDeque<>();
   private long queuedBytes;
+  private long dequeuedBytes;
   private boolean flushScheduled;
 
   FramedConnection(NodeEventLoop loop, Channel channel) {
@@ -64,10 +65,16 @@ abstract class FramedConnection extends SimpleChannelInboundHandler<Frame> {
   /** Called after the send queue may have shrunk. */
   void handleSendProgress() {}
 
+  /** Called before a payload is allocated. Returns false to skip its frame. */
+  boolean admitPayload(Frame.Type type, long callId, int payloadBytes) {
+    return true;
+  }
+
   final void installHandlers(SslHandler tlsHandler) {
     var decoder =
         new FrameDecoder(
-            () -> authenticated ? PeerTransport.MAX_MESSAGE_BYTES : MAX_HANDSHAKE_PAYLOAD_BYTES);
+            () -> authenticated ? PeerTransport.MAX_MESSAGE_BYTES : MAX_HANDSHAKE_PAYLOAD_BYTES,
+            this::admitPayload);
     channel
         .config()
         .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
@@ -83,6 +90,11 @@ abstract class FramedConnection extends SimpleChannelInboundHandler<Frame> {
 
   final long getQueuedBytes() {
     return queuedBytes;
+  }
+
+  /** Returns how many bytes have left the send queue since the connection was opened. */
+  final long getDequeuedBytes() {
+    return dequeuedBytes;
   }
 
   final void sendFrame(Frame frame) {
@@ -133,6 +145,7 @@ abstract class FramedConnection extends SimpleChannelInboundHandler<Frame> {
       }
     }
     queuedBytes -= size;
+    dequeuedBytes += size;
     return output;
   }
 }

@@ -3,6 +3,7 @@ package io.cellfleet.server.peer;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.Node;
 import io.cellfleet.core.spi.PeerAddress;
+import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.FatalErrors;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
@@ -10,6 +11,8 @@ import io.cellfleet.server.eventloop.TlsChannels;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,9 +35,14 @@ final class InboundConnection extends FramedConnection {
 
   private static final long IDLE_TIMEOUT_MILLIS = OutboundConnection.IDLE_TIMEOUT_MILLIS + 15_000;
 
+  /** A large response, which has left once {@link #getDequeuedBytes} reaches {@code endOffset}. */
+  private record QueuedResponse(long endOffset, ResultBudget.Reservation reservation) {}
+
   private final PauseDetector pauseDetector;
   private final Node node;
   private final ByteString localCertificate;
+  private final ResultBudget resultBudget;
+  private final Queue<QueuedResponse> queuedResponses = new ArrayDeque<>();
   private @Nullable Handshake handshake;
   private boolean helloRejected;
   private boolean sentSinceTick;
@@ -44,11 +52,13 @@ final class InboundConnection extends FramedConnection {
       Channel channel,
       PauseDetector pauseDetector,
       Node node,
-      ByteString localCertificate) {
+      ByteString localCertificate,
+      ResultBudget resultBudget) {
     super(loop, channel);
     this.pauseDetector = pauseDetector;
     this.node = node;
     this.localCertificate = localCertificate;
+    this.resultBudget = resultBudget;
   }
 
   @Override
@@ -65,6 +75,7 @@ final class InboundConnection extends FramedConnection {
   @Override
   void handleSendProgress() {
     sentSinceTick = true;
+    releaseResponses(getDequeuedBytes());
     channel.config().setAutoRead(getQueuedBytes() < TcpPeerTransport.SEND_BUFFER_BYTES);
   }
 
@@ -93,6 +104,11 @@ final class InboundConnection extends FramedConnection {
     if (authenticated) {
       silenceMillis = 0;
     }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    releaseResponses(Long.MAX_VALUE);
   }
 
   @Override
@@ -138,9 +154,24 @@ final class InboundConnection extends FramedConnection {
           if (failure != null) {
             closeAfterFailure(failure);
           } else if (channel.isOpen()) {
-            sendFrame(new Frame(Frame.Type.RESPONSE, callId, response));
+            sendResponse(callId, response);
           }
         });
+  }
+
+  private void sendResponse(long callId, ByteString response) {
+    sendFrame(new Frame(Frame.Type.RESPONSE, callId, response));
+    if (resultBudget.needsReservation(response.size())) {
+      queuedResponses.add(
+          new QueuedResponse(
+              getDequeuedBytes() + getQueuedBytes(), resultBudget.forceReserve(response.size())));
+    }
+  }
+
+  private void releaseResponses(long offset) {
+    while (!queuedResponses.isEmpty() && queuedResponses.element().endOffset() <= offset) {
+      queuedResponses.remove().reservation().release();
+    }
   }
 
   private static void requireType(Frame frame, Frame.Type expected) {

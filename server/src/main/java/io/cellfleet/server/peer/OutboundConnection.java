@@ -3,6 +3,7 @@ package io.cellfleet.server.peer;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.spi.PeerResult;
+import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.FatalErrors;
 import io.cellfleet.server.eventloop.HostResolver;
 import io.cellfleet.server.eventloop.NodeEventLoop;
@@ -14,6 +15,7 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calling end of a connection to one incarnation. It is used until it fails, and never
@@ -36,6 +38,7 @@ final class OutboundConnection extends FramedConnection {
   private final PeerAddress target;
   private final Runnable closeHandler;
   private final PendingCalls calls;
+  private final ResultBudget resultBudget;
   private final ByteString nonce = Handshake.createNonce();
 
   /** No input followed the last request, whose call may have timed out since. */
@@ -43,9 +46,14 @@ final class OutboundConnection extends FramedConnection {
 
   private boolean closed;
 
-  OutboundConnection(NodeEventLoop loop, PeerAddress target, Runnable closeHandler) {
+  /** Covers the large response that is being received, if any. */
+  private ResultBudget.@Nullable Reservation responseReservation;
+
+  OutboundConnection(
+      NodeEventLoop loop, PeerAddress target, ResultBudget resultBudget, Runnable closeHandler) {
     super(loop, loop.openSocket());
     this.target = target;
+    this.resultBudget = resultBudget;
     this.closeHandler = closeHandler;
     this.calls = new PendingCalls(loop);
   }
@@ -78,11 +86,12 @@ final class OutboundConnection extends FramedConnection {
     return calls.getCallCount();
   }
 
-  CompletableFuture<PeerResult> call(ByteString request, Duration timeout) {
+  CompletableFuture<PeerResult> call(
+      ByteString request, Duration timeout, @Nullable ByteString overloadResponse) {
     if (authenticated && isIdle()) {
       silenceMillis = 0;
     }
-    CompletableFuture<PeerResult> result = calls.addCall(request, timeout);
+    CompletableFuture<PeerResult> result = calls.addCall(request, timeout, overloadResponse);
     if (authenticated) {
       awaitingInput = true;
       calls.sendRequests(this::sendFrame);
@@ -98,6 +107,7 @@ final class OutboundConnection extends FramedConnection {
     if (!closed) {
       closed = true;
       channel.close();
+      releaseResponse();
       // First, so that a call that is retried on completion gets a new connection.
       closeHandler.run();
       calls.failAll(unsentResult, reason);
@@ -118,12 +128,34 @@ final class OutboundConnection extends FramedConnection {
     }
   }
 
+  /** Skips a response instead of pausing the socket, which would delay every commit behind it. */
+  @Override
+  boolean admitPayload(Frame.Type type, long callId, int payloadBytes) {
+    if (type != Frame.Type.RESPONSE
+        || !authenticated
+        || !resultBudget.needsReservation(payloadBytes)) {
+      return true;
+    }
+    ByteString overloadResponse = calls.findOverloadResponse(callId);
+    if (overloadResponse == null) {
+      return calls.isPending(callId);
+    }
+    responseReservation = resultBudget.tryReserve(payloadBytes);
+    if (responseReservation == null) {
+      calls.completeCall(callId, new PeerResult.Answered(overloadResponse));
+      return false;
+    }
+    return true;
+  }
+
   @Override
   protected void channelRead0(ChannelHandlerContext context, Frame frame) {
     if (authenticated) {
       switch (frame.type()) {
-        case RESPONSE ->
-            calls.completeCall(frame.callId(), new PeerResult.Answered(frame.payload()));
+        case RESPONSE -> {
+          calls.completeCall(frame.callId(), new PeerResult.Answered(frame.payload()));
+          releaseResponse();
+        }
         case GONE -> calls.completeCall(frame.callId(), new PeerResult.Gone());
         case PONG -> {}
         default -> throw new CorruptedFrameException("Unexpected frame type=" + frame.type());
@@ -167,6 +199,13 @@ final class OutboundConnection extends FramedConnection {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     FatalErrors.escalateIfFatal(cause);
     close("Connection to %s failed: %s".formatted(target, cause));
+  }
+
+  private void releaseResponse() {
+    if (responseReservation != null) {
+      responseReservation.release();
+      responseReservation = null;
+    }
   }
 
   private boolean isIdle() {

@@ -1,6 +1,7 @@
 package io.cellfleet.server.peer;
 
 import io.cellfleet.core.Node;
+import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.Listener;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
@@ -19,7 +20,11 @@ public final class PeerServer {
    */
   @SuppressWarnings("FutureReturnValueIgnored") // A failed close needs no handling.
   public static InetSocketAddress listen(
-      NodeEventLoop loop, PauseDetector pauseDetector, InetSocketAddress address, Future<Node> node)
+      NodeEventLoop loop,
+      PauseDetector pauseDetector,
+      InetSocketAddress address,
+      Future<Node> node,
+      ResultBudget resultBudget)
       throws IOException {
     PeerTls tls = PeerTls.getInstance();
     var listener =
@@ -30,7 +35,12 @@ public final class PeerServer {
             channel -> {
               if (node.isDone()) {
                 new InboundConnection(
-                        loop, channel, pauseDetector, node.resultNow(), tls.getLocalCertificate())
+                        loop,
+                        channel,
+                        pauseDetector,
+                        node.resultNow(),
+                        tls.getLocalCertificate(),
+                        resultBudget)
                     .installHandlers(tls.createTargetHandler(channel));
               } else {
                 channel.close();

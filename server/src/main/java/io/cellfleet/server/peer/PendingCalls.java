@@ -24,7 +24,11 @@ final class PendingCalls {
   /** Deadlines are rounded up to this, so that calls that time out together share one scan. */
   private static final long RESOLUTION_NANOS = 4_000_000;
 
-  private record Call(long id, long deadlineNanos, CompletableFuture<PeerResult> result) {}
+  private record Call(
+      long id,
+      long deadlineNanos,
+      @Nullable ByteString overloadResponse,
+      CompletableFuture<PeerResult> result) {}
 
   private final Scheduler scheduler;
   private final Map<Long, Call> calls = new LinkedHashMap<>();
@@ -46,10 +50,11 @@ final class PendingCalls {
     return unsentBytes;
   }
 
-  CompletableFuture<PeerResult> addCall(ByteString request, Duration timeout) {
+  CompletableFuture<PeerResult> addCall(
+      ByteString request, Duration timeout, @Nullable ByteString overloadResponse) {
     long deadlineNanos =
         Math.ceilDiv(System.nanoTime() + timeout.toNanos(), RESOLUTION_NANOS) * RESOLUTION_NANOS;
-    var call = new Call(++lastCallId, deadlineNanos, new CompletableFuture<>());
+    var call = new Call(++lastCallId, deadlineNanos, overloadResponse, new CompletableFuture<>());
     calls.put(call.id(), call);
     unsentRequests.put(call.id(), request);
     unsentBytes += request.size();
@@ -66,6 +71,15 @@ final class PendingCalls {
       unsentBytes -= frame.payload().size();
       sender.accept(frame);
     }
+  }
+
+  boolean isPending(long callId) {
+    return calls.containsKey(callId);
+  }
+
+  @Nullable ByteString findOverloadResponse(long callId) {
+    Call call = calls.get(callId);
+    return call == null ? null : call.overloadResponse();
   }
 
   /** Completes a call, unless it has already timed out. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.spi.PeerTransport;
+import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.HostResolver;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Multiplexes calls over one connection per target incarnation and channel, opened on demand.
@@ -33,12 +35,15 @@ public final class TcpPeerTransport implements PeerTransport {
   private record ConnectionKey(PeerAddress target, Channel channel) {}
 
   private final NodeEventLoop loop;
+  private final ResultBudget resultBudget;
   private final PeerTls tls = PeerTls.getInstance();
   private final HostResolver resolver = new HostResolver();
   private final Map<ConnectionKey, OutboundConnection> connections = new HashMap<>();
 
-  public TcpPeerTransport(NodeEventLoop loop, PauseDetector pauseDetector) {
+  public TcpPeerTransport(
+      NodeEventLoop loop, PauseDetector pauseDetector, ResultBudget resultBudget) {
     this.loop = loop;
+    this.resultBudget = resultBudget;
     loop.scheduleRepeating(
         FramedConnection.TICK_INTERVAL, () -> forEachConnection(OutboundConnection::handleTick));
     pauseDetector.addPauseHandler(
@@ -48,6 +53,16 @@ public final class TcpPeerTransport implements PeerTransport {
   @Override
   public CompletableFuture<PeerResult> call(
       PeerAddress target, Channel channel, ByteString request, Duration timeout) {
+    return call(target, channel, request, timeout, /* overloadResponse= */ null);
+  }
+
+  @Override
+  public CompletableFuture<PeerResult> call(
+      PeerAddress target,
+      Channel channel,
+      ByteString request,
+      Duration timeout,
+      @Nullable ByteString overloadResponse) {
     if (request.size() > MAX_MESSAGE_BYTES) {
       return refuseCall(
           "Request has size=%d, expected at most %d".formatted(request.size(), MAX_MESSAGE_BYTES));
@@ -59,7 +74,8 @@ public final class TcpPeerTransport implements PeerTransport {
         return refuseCall("The calling node is shutting down");
       }
       try {
-        connection = new OutboundConnection(loop, target, () -> connections.remove(key));
+        connection =
+            new OutboundConnection(loop, target, resultBudget, () -> connections.remove(key));
       } catch (ChannelException e) {
         return refuseCall("Cannot open a socket: " + e.getMessage());
       }
@@ -72,7 +88,7 @@ public final class TcpPeerTransport implements PeerTransport {
           "The send buffer for %s is full: bufferedBytes=%d callCount=%d"
               .formatted(target, connection.getBufferedBytes(), connection.getCallCount()));
     }
-    return connection.call(request, timeout);
+    return connection.call(request, timeout, overloadResponse);
   }
 
   private CompletableFuture<PeerResult> refuseCall(String reason) {

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.spi.PeerTransport.Channel;
+import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.http.BearerToken;
 import io.cellfleet.server.http.CellApi;
 import io.cellfleet.server.http.HttpLimits;
@@ -49,7 +50,15 @@ final class EventLoopStallTest {
         };
     var api = new CellApi(node, FakeNode.APPLICATION, loop, BearerToken.NONE);
     var server =
-        new HttpServer(loop, detector, ANY_PORT, null, api, HttpLimits.DEFAULT, (_, _, _) -> {});
+        new HttpServer(
+            loop,
+            detector,
+            ANY_PORT,
+            null,
+            api,
+            HttpLimits.DEFAULT,
+            ResultBudget.createForHeap(),
+            (_, _, _) -> {});
 
     try (var client = new RawHttpClient(server.getAddress())) {
       client.sendText("POST /v1/cells/cart/c1/add HTTP/1.1\r\n\r\n".repeat(2));
@@ -76,7 +85,15 @@ final class EventLoopStallTest {
         };
     var api = new CellApi(node, FakeNode.APPLICATION, loop, BearerToken.NONE);
     var server =
-        new HttpServer(loop, detector, ANY_PORT, null, api, HttpLimits.DEFAULT, (_, _, _) -> {});
+        new HttpServer(
+            loop,
+            detector,
+            ANY_PORT,
+            null,
+            api,
+            HttpLimits.DEFAULT,
+            ResultBudget.createForHeap(),
+            (_, _, _) -> {});
     String request = "POST /v1/cells/cart/c1/add HTTP/1.1\r\n\r\n";
 
     try (var accepted = new RawHttpClient(server.getAddress())) {
@@ -95,10 +112,13 @@ final class EventLoopStallTest {
   @Test
   void dropsSecondPeerRequest() throws IOException {
     node.peerHandler = this::pauseAndReturn;
-    int port = PeerServer.listen(loop, detector, ANY_PORT, completedFuture(node)).getPort();
+    int port =
+        PeerServer.listen(
+                loop, detector, ANY_PORT, completedFuture(node), ResultBudget.createForHeap())
+            .getPort();
     var target = new PeerAddress("i1", "127.0.0.1", port, ByteString.copyFromUtf8("secret"));
     node.peerAddress = target;
-    var transport = new TcpPeerTransport(loop, detector);
+    var transport = new TcpPeerTransport(loop, detector, ResultBudget.createForHeap());
     Supplier<CompletableFuture<PeerResult>> call =
         () -> transport.call(target, Channel.INTERACTIVE, ByteString.EMPTY, Duration.ofMinutes(1));
 

@@ -17,6 +17,7 @@ import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.executor.Application;
 import io.cellfleet.executor.ApplicationExecutor;
+import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.BoundPorts;
 import io.cellfleet.server.NodeServer;
 import io.cellfleet.server.eventloop.NodeEventLoop;
@@ -76,8 +77,8 @@ final class FixtureFleet implements AutoCloseable {
           nodeId,
           NodeServer.bind(
               config,
-              (loop, clock, transport, ports) ->
-                  createNode(nodeId, loop, clock, transport, ports)));
+              (loop, clock, transport, resultBudget, ports) ->
+                  createNode(nodeId, loop, clock, transport, resultBudget, ports)));
     }
     servers.values().stream().map(NodeServer::startNode).toList().forEach(CompletableFuture::join);
   }
@@ -144,10 +145,15 @@ final class FixtureFleet implements AutoCloseable {
   }
 
   private NodeServer.HostedNode createNode(
-      String nodeId, NodeEventLoop loop, Clock clock, PeerTransport transport, BoundPorts ports) {
+      String nodeId,
+      NodeEventLoop loop,
+      Clock clock,
+      PeerTransport transport,
+      ResultBudget resultBudget,
+      BoundPorts ports) {
     peerPorts.add(ports.peerPort());
     Application application = Application.fromClasses(List.of(FixtureCell.class));
-    var executor = new ApplicationExecutor(application, loop.getNettyLoop());
+    var executor = new ApplicationExecutor(application, loop.getNettyLoop(), resultBudget);
     S3ObjectStore nodeClient = createStoreClient(loop);
     var environment =
         new NodeEnvironment(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.cellfleet.core.proto.NodeDescription;
+import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.testing.FakeNode;
 import io.cellfleet.server.testing.TestConfigs;
@@ -65,6 +66,7 @@ final class DashboardTest {
                   null,
                   api,
                   HttpLimits.DEFAULT,
+                  ResultBudget.createForHeap(),
                   (_, _, _) -> {})
               .getAddress();
     }

@@ -220,9 +220,27 @@ final class HttpConnectionTest extends HttpServerFixture {
     waitForRequestCount(1);
     node.clientHandler = echo;
 
-    await().until(() -> fetchResponse(COMMAND, "").status() == 200);
+    assertThat(fetchResponse(COMMAND, "").status()).isEqualTo(200);
+    await().until(() -> resultBudget.getReservedBytes() == 0);
 
     assertThat(client.readResponse().body().length()).isLessThan(32 << 20);
+  }
+
+  @Test
+  void reservesLargeResponseUntilItIsReadAndServesOtherRequests() throws IOException {
+    startServer(new HttpLimits(100, 9, 1000, LONG, LONG, LONG, LONG), BearerToken.NONE);
+    var echo = node.clientHandler;
+    heldReply.complete(FakeNode.createReply(ByteString.copyFrom(new byte[32 << 20])));
+    node.clientHandler = _ -> heldReply;
+    RawHttpClient client = openConnection().sendRequest(COMMAND, "");
+    waitForRequestCount(1);
+    node.clientHandler = echo;
+
+    assertThat(fetchResponse(COMMAND, "").status()).isEqualTo(200);
+    assertThat(resultBudget.getReservedBytes()).isEqualTo(32 << 20);
+
+    assertThat(client.readResponse().body().length()).isEqualTo(32 << 20);
+    await().until(() -> resultBudget.getReservedBytes() == 0);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.cellfleet.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.testing.FakeNode;
 import io.cellfleet.server.testing.RawHttpClient;
@@ -21,6 +22,7 @@ abstract class HttpServerFixture {
 
   final NodeEventLoop loop = new NodeEventLoop();
   final FakeNode node = new FakeNode();
+  final ResultBudget resultBudget = new ResultBudget(128 << 20);
   private final List<RawHttpClient> clients = new ArrayList<>();
   HttpServer server;
   ApiCertificate certificate;
@@ -42,6 +44,7 @@ abstract class HttpServerFixture {
             certificate,
             new CellApi(node, FakeNode.APPLICATION, loop, token),
             limits,
+            resultBudget,
             (_, _, _) -> {});
   }
 

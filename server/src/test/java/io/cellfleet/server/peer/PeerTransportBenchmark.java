@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.spi.PeerTransport;
+import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.testing.FakeNode;
@@ -46,7 +47,10 @@ final class PeerTransportBenchmark {
     node.peerAddress = new PeerAddress("i1", "127.0.0.1", 0, small.substring(0, 32));
     long startNanos = System.nanoTime();
     for (int index = 0; index < LISTENER_COUNT; index++) {
-      int port = PeerServer.listen(loop, detector, ANY_PORT, completedFuture(node)).getPort();
+      int port =
+          PeerServer.listen(
+                  loop, detector, ANY_PORT, completedFuture(node), ResultBudget.createForHeap())
+              .getPort();
       targets.add(new PeerAddress("i1", "127.0.0.1", port, node.peerAddress.secret()));
     }
     System.out.printf("listen: wallMillis=%d%n", (System.nanoTime() - startNanos) / 1_000_000);
@@ -69,7 +73,7 @@ final class PeerTransportBenchmark {
 
   private void openConnections(int count, ByteString request) {
     for (int index = 0; index < count / LISTENER_COUNT; index++) {
-      var transport = new TcpPeerTransport(loop, detector);
+      var transport = new TcpPeerTransport(loop, detector, ResultBudget.createForHeap());
       List<CompletableFuture<PeerResult>> results = new ArrayList<>();
       for (PeerAddress target : targets) {
         Function<ByteString, CompletableFuture<PeerResult>> connection =

@@ -15,6 +15,7 @@ import io.cellfleet.core.spi.PeerResult.Gone;
 import io.cellfleet.core.spi.PeerResult.Indeterminate;
 import io.cellfleet.core.spi.PeerResult.NotSent;
 import io.cellfleet.core.spi.PeerTransport.Channel;
+import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.testing.FakeNode;
 import io.cellfleet.server.testing.TestCertificates;
@@ -24,9 +25,11 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
@@ -45,8 +48,10 @@ final class TcpPeerTransportTest {
   @AutoClose private final NodeEventLoop callerLoop = new NodeEventLoop();
   @AutoClose private final NodeEventLoop targetLoop = new NodeEventLoop();
   @AutoClose private PartitionProxy proxy;
+  private final ResultBudget callerBudget = new ResultBudget(100 << 20);
+  private final ResultBudget targetBudget = new ResultBudget(100 << 20);
   private final TcpPeerTransport transport =
-      new TcpPeerTransport(callerLoop, TestConfigs.createPauseDetector(callerLoop));
+      new TcpPeerTransport(callerLoop, TestConfigs.createPauseDetector(callerLoop), callerBudget);
   private final FakeNode node = new FakeNode();
   private final Random random = new Random(1);
   private PeerAddress direct;
@@ -55,7 +60,9 @@ final class TcpPeerTransportTest {
   @BeforeEach
   void startTarget() throws IOException {
     var detector = TestConfigs.createPauseDetector(targetLoop);
-    int port = PeerServer.listen(targetLoop, detector, ANY_PORT, completedFuture(node)).getPort();
+    int port =
+        PeerServer.listen(targetLoop, detector, ANY_PORT, completedFuture(node), targetBudget)
+            .getPort();
     proxy = new PartitionProxy(port);
     direct = new PeerAddress("i1", "127.0.0.1", port, SECRET);
     proxied = new PeerAddress("i1", "localhost", proxy.getPort(), SECRET);
@@ -82,6 +89,51 @@ final class TcpPeerTransportTest {
     results.forEach(
         (request, result) -> assertThat(result.join()).isEqualTo(new Answered(request)));
     assertThat(proxy.connectionCount).hasValue(2);
+  }
+
+  @Test
+  void replacesOnlyTheResponseThatDoesNotFitTheBudget() {
+    ByteString large = createBytes(12 << 20);
+    ByteString small = createBytes(1 << 20);
+    ByteString overloadResponse = ByteString.copyFromUtf8("overloaded");
+    Function<ByteString, PeerResult> echo =
+        request ->
+            callerLoop
+                .submit(() ->
+                    transport.call(proxied, Channel.INTERACTIVE, request, LONG, overloadResponse))
+                .join();
+    var reservations =
+        List.of(callerBudget.forceReserve(40 << 20), callerBudget.forceReserve(40 << 20));
+
+    assertThat(echo.apply(large)).isEqualTo(new Answered(overloadResponse));
+    assertThat(echo.apply(small)).isEqualTo(new Answered(small));
+    assertThat(startCall(proxied, large, LONG).join()).isEqualTo(new Answered(large));
+
+    reservations.forEach(ResultBudget.Reservation::release);
+    assertThat(echo.apply(large)).isEqualTo(new Answered(large));
+    assertThat(proxy.connectionCount).hasValue(1);
+    await().until(() -> callerBudget.getReservedBytes() + targetBudget.getReservedBytes() == 0);
+  }
+
+  @Test
+  void reservesUnreadResponseUntilConnectionCloses() {
+    ByteString response = createBytes(32 << 20);
+    var heldResponse = new CompletableFuture<ByteString>();
+    node.peerHandler = _ -> heldResponse;
+    var _ = startCall(direct, REQUEST, LONG);
+    await().until(() -> !node.peerRequests.isEmpty());
+
+    // The caller reads nothing while its event loop runs this task.
+    CompletableFuture.runAsync(
+            () -> {
+              targetLoop.execute(() -> heldResponse.complete(response));
+              await().until(() -> targetBudget.getReservedBytes() == response.size());
+              targetLoop.close();
+            },
+            callerLoop)
+        .join();
+
+    await().until(() -> callerBudget.getReservedBytes() + targetBudget.getReservedBytes() == 0);
   }
 
   @Test

@@ -1,0 +1,115 @@
+package io.cellfleet.executor;
+
+import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.spi.StateSnapshot;
+import io.cellfleet.core.state.Table;
+import java.util.Iterator;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One execution's view of its cell's state. It reserves {@link ResultBudget} for each value before
+ * that is decoded, and for each part of the result before that is buffered.
+ *
+ * <p>The worker owns each instance. The event loop may call {@link #release}, {@link #isContended}
+ * and the getters.
+ */
+final class MemoryMeter implements StateSnapshot {
+  /** An estimate of the decoded objects of a value, in addition to twice its bytes. */
+  private static final int VALUE_OVERHEAD_BYTES = 128;
+
+  private final StateSnapshot state;
+  private final ResultBudget budget;
+  private final ResultBudget.Reservation reservation;
+
+  /** Reads beyond the size of the cell repeat earlier ones, whose objects are usually garbage. */
+  private long unreadBytes;
+
+  private long decodedBytes;
+  private long resultBytes;
+  private boolean refused;
+  private volatile boolean released;
+  private volatile long requestedBytes;
+  private volatile long scannedEntryCount;
+
+  MemoryMeter(StateSnapshot state, ResultBudget budget) {
+    this.state = state;
+    this.budget = budget;
+    reservation = budget.openReservation();
+    unreadBytes = state instanceof Table table ? table.getEncodedBytes() : Long.MAX_VALUE;
+  }
+
+  @Override
+  public @Nullable ByteString get(ByteString key) {
+    ByteString value = state.get(key);
+    if (value != null) {
+      countValue(key, value);
+    }
+    return value;
+  }
+
+  @Override
+  public Iterator<Map.Entry<ByteString, ByteString>> scanFrom(ByteString fromKey) {
+    return Iterators.transform(
+        state.scanFrom(fromKey),
+        entry -> {
+          scannedEntryCount = getScannedEntryCount() + 1;
+          countValue(entry.getKey(), entry.getValue());
+          return entry;
+        });
+  }
+
+  void countResultBytes(int bytes) {
+    resultBytes += bytes;
+    reserveMemory();
+  }
+
+  /** Returns whether the budget has refused this execution, even if cell code caught the error. */
+  boolean isRefused() {
+    return refused;
+  }
+
+  /** Returns whether this execution is one of several that hold much memory. */
+  boolean isContended() {
+    return reservation.isContended();
+  }
+
+  long getRequestedBytes() {
+    return requestedBytes;
+  }
+
+  long getScannedEntryCount() {
+    return scannedEntryCount;
+  }
+
+  /** Frees the reservation. From then on, whatever needs one is refused. */
+  void release() {
+    released = true;
+    if (requestedBytes > 0) {
+      reservation.release();
+    }
+  }
+
+  private void countValue(ByteString key, ByteString value) {
+    if (unreadBytes > 0) {
+      long bytes = (long) key.size() + value.size();
+      unreadBytes -= bytes;
+      decodedBytes += 2 * bytes + VALUE_OVERHEAD_BYTES;
+      reserveMemory();
+    }
+  }
+
+  private void reserveMemory() {
+    // Decoded values live only on a worker, so the number of workers bounds the small ones.
+    if (budget.needsReservation(resultBytes)
+        || decodedBytes > budget.getLimitBytes() / WorkerPool.MAX_WORKER_COUNT) {
+      // In the opposite order to release(), so that at least one of the two sees the other.
+      requestedBytes = decodedBytes + resultBytes;
+      if (released || !reservation.growOrRelease(requestedBytes)) {
+        refused = true;
+        throw new InvocationAbortedError();
+      }
+    }
+  }
+}
