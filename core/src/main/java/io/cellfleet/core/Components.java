@@ -219,7 +219,9 @@ final class Components {
     loader = new CellLoader(scope, layers, shards, horizon, memory, counters);
     checkpointer =
         new Checkpointer(scope, layers, shards, commitLog, deletions, horizon, memory, counters);
-    var transfers = new TransferBuilder(scope, config.tuning(), layers, horizon, memory);
+    var backlog = new BacklogBudget(scope, config, shards, commitLog, rollUps);
+    var transfers =
+        new TransferBuilder(scope, config.tuning(), layers, horizon, memory, backlog::isFull);
 
     // Failover.
     recovery =
@@ -269,10 +271,7 @@ final class Components {
     // A refusal by the owner has already cost a forward, so its limit exceeds any router's.
     admission =
         new AdmissionControl(
-            config,
-            new BacklogBudget(scope, config, shards, commitLog, rollUps),
-            new LoadShedder(scope, eventLoop, /* extraPeriods= */ 2),
-            activity);
+            config, backlog, new LoadShedder(scope, eventLoop, /* extraPeriods= */ 2), activity);
     runner =
         new CellRunner(
             scope,
@@ -301,7 +300,13 @@ final class Components {
 
     // Handoffs, drains and the rollout gate.
     receiver =
-        new HandoffReceiver(scope, clock, shards, memory, this::isReady, claimer::resolveShard);
+        new HandoffReceiver(
+            scope,
+            clock,
+            shards,
+            memory,
+            () -> isReady() && !backlog.isFull(),
+            claimer::resolveShard);
     var sender =
         new HandoffSender(
             scope, config.tuning(), clock, shards, checkpointer, transfers, memory, peers, moves);

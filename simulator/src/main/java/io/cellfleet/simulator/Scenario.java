@@ -149,7 +149,7 @@ public record Scenario(
         maxCellBytes,
         (int) random.nextLogUniform(64, 8 << 10),
         (int) random.nextLogUniform(128, 8 << 10),
-        random.nextLogUniform(256, 64 << 10),
+        random.applyFocus(Choice.SMALL_RECORDS, 16L, random.nextLogUniform(256, 64 << 10)),
         Duration.ofMillis(random.nextLogUniform(200, 30_000)),
         random.nextLogUniform(256, 64 << 10),
         /* hotShardRequestRate= */ maxShardCells,

@@ -17,6 +17,7 @@ import io.cellfleet.simulator.history.Operation;
 import io.cellfleet.simulator.history.TestCell;
 import io.cellfleet.simulator.invariant.AccurateCorruptionErrors;
 import io.cellfleet.simulator.invariant.BoundedBucketGrowth;
+import io.cellfleet.simulator.invariant.BoundedOwnershipRecords;
 import io.cellfleet.simulator.invariant.Convergence;
 import io.cellfleet.simulator.invariant.DrainDeadline;
 import io.cellfleet.simulator.invariant.FailoverDeadline;
@@ -66,6 +67,7 @@ public final class Simulation {
                 new ReadyOnlyWithLiveLease(queue),
                 new HealthyNodeNeverFenced(),
                 new MutableKeysNeverDeleted(),
+                new BoundedOwnershipRecords(),
                 new AccurateCorruptionErrors(corruption),
                 bucketGrowth,
                 new InitialDates(world)));

@@ -8,16 +8,13 @@ import io.cellfleet.core.checkpoint.ShardContent;
 import io.cellfleet.core.layer.LayerStore;
 import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.ownership.ShardId;
-import io.cellfleet.core.proto.BlockHandle;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.recovery.BucketReader;
 import io.cellfleet.core.recovery.BucketReader.OwnerLog;
 import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -124,7 +121,7 @@ final class CellScanner {
     for (OwnershipRecord record : tree.readLeaves(shard, hashes)) {
       ShardContent content = BucketReader.getContent(record, log == null ? OwnerLog.EMPTY : log);
       for (Range<Long> range :
-          splitRange(content, hashes.intersection(ShardId.of(record).getHashRange()))) {
+          content.splitRange(hashes.intersection(ShardId.of(record).getHashRange()), RANGE_BYTES)) {
         if (stopped) {
           return;
         }
@@ -140,11 +137,7 @@ final class CellScanner {
 
   private List<CorruptObjectException> scanRange(
       OwnershipRecord record, ShardContent content, Range<Long> range, boolean current) {
-    int bytes =
-        Math.clamp(
-            content.layers().stream().mapToLong(layer -> LayerStore.countBytes(layer, range)).sum(),
-            0,
-            MAX_BUFFERED_BYTES);
+    int bytes = Math.clamp(LayerStore.countBytes(content.layers(), range), 0, MAX_BUFFERED_BYTES);
     bufferBytes.acquireUninterruptibly(bytes);
     try {
       Map<CellId, CellState> cells = readCells(record, content, range);
@@ -194,29 +187,6 @@ final class CellScanner {
     Lease lease = connection.callReader(reader -> reader.readLease(incarnation));
     leases.put(incarnation, lease);
     return lease;
-  }
-
-  /** Splits {@code hashes} at the ends of blocks, into ranges of about {@link #RANGE_BYTES}. */
-  private static List<Range<Long>> splitRange(ShardContent content, Range<Long> hashes) {
-    List<BlockHandle> blocks =
-        content.layers().stream()
-            .flatMap(layer -> layer.getBlocksList().stream())
-            .filter(block -> hashes.contains(block.getLastHash() + 1))
-            .sorted(Comparator.comparingLong(BlockHandle::getLastHash))
-            .toList();
-    List<Range<Long>> ranges = new ArrayList<>();
-    long startHash = hashes.lowerEndpoint();
-    long bytes = 0;
-    for (BlockHandle block : blocks) {
-      bytes += block.getLength();
-      if (bytes >= RANGE_BYTES && block.getLastHash() >= startHash) {
-        ranges.add(Range.closedOpen(startHash, block.getLastHash() + 1));
-        startHash = block.getLastHash() + 1;
-        bytes = 0;
-      }
-    }
-    ranges.add(Range.closedOpen(startHash, hashes.upperEndpoint()));
-    return ranges;
   }
 
   private <T> void runConcurrently(Collection<T> inputs, int maxConcurrency, Consumer<T> task) {

@@ -52,6 +52,11 @@ public final class BacklogBudget {
     this.budgetBytes = config.getMaxUncheckpointedBytes();
   }
 
+  /** Returns whether there is no room for the inline changes of a further shard. */
+  public boolean isFull() {
+    return shards.sumOverShards(Shard::getUncheckpointedBytes) >= budgetBytes;
+  }
+
   /**
    * Returns the name of a limit that leaves no room for a change of {@code changeBytes}, if any.
    */

@@ -181,9 +181,7 @@ public final class CellLoader {
   }
 
   private static long countBytes(Shard shard, ShardId range) {
-    return shard.getLayers().stream()
-        .mapToLong(layer -> LayerStore.countBytes(layer, range.getHashRange()))
-        .sum();
+    return LayerStore.countBytes(shard.getLayers(), range.getHashRange());
   }
 
   private CompletableFuture<Void> loadRange(Shard shard, ShardId range, Priority priority) {

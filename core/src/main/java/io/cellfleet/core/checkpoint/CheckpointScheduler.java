@@ -1,5 +1,6 @@
 package io.cellfleet.core.checkpoint;
 
+import com.google.common.collect.Range;
 import com.google.common.math.IntMath;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.config.NodeConfig;
@@ -109,7 +110,7 @@ public final class CheckpointScheduler {
           && shard.getId().isSplittable()
           && ((shard.getId().getDepth() < minDepth && isSplitAllowed()) || isOverloaded(shard))) {
         splitNanos = scope.readNanos();
-        startOperation(shard, checkpointer::splitShard);
+        startOperation(shard, parent -> checkpointer.splitShard(parent, 2 * maxShardBytes));
       } else if (backlogBytes > backlogTargetBytes || isCheckpointDue(shard)) {
         backlogBytes -= shard.getUncheckpointedBytes();
         startOperation(shard, checkpointer::checkpointAndCompact);
@@ -159,7 +160,28 @@ public final class CheckpointScheduler {
     int cellCount = shard.getCache().getCells().size();
     return cellCount > tuning.maxShardCells()
         || (cellCount > 1 && shard.getRequestRate().getSustainedRate() > HOT_REQUEST_RATE)
-        || shard.getLayers().stream().anyMatch(this::isOversized);
+        || shard.getLayers().stream().anyMatch(this::isOversized)
+        || isTooLargeToCompact(shard);
+  }
+
+  /**
+   * A handoff or a claim adds layers without merging any, so together they can be too large
+   * although none is oversized. The largest cell does not count, because no split divides it.
+   */
+  private boolean isTooLargeToCompact(Shard shard) {
+    List<Layer> layers = shard.getLayers();
+    long excessBytes = layers.stream().mapToLong(LayerStore::countBytes).sum() - 2 * maxShardBytes;
+    if (excessBytes <= 0) {
+      return false;
+    }
+    long largestCellHash =
+        layers.stream()
+            .flatMap(layer -> layer.getBlocksList().stream())
+            .max(Comparator.comparingInt(BlockHandle::getLength))
+            .orElseThrow()
+            .getFirstHash();
+    return excessBytes
+        > LayerStore.countBytes(layers, Range.closedOpen(largestCellHash, largestCellHash + 1));
   }
 
   /**

@@ -2,6 +2,8 @@ package io.cellfleet.core.checkpoint;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
@@ -86,25 +88,41 @@ public final class Checkpointer {
     return writeCheckpoint(shard, shard.getLayers().size());
   }
 
-  /** Splits the shard. Each child gets a layer of its own, so no layer is ever shared. */
-  CompletableFuture<Void> splitShard(Shard shard) {
+  /**
+   * Splits the shard, merging about {@code rangeBytes} of its layers at a time. Each child gets
+   * layers of its own, so no layer is ever shared.
+   */
+  CompletableFuture<Void> splitShard(Shard shard, long rangeBytes) {
     long sequence = commitLog.getCommittedSequence();
     OwnershipRecord parent = PurgeSchedule.updateDates(shard, true, horizon);
+    var content =
+        new ShardContent(parent.getLayersList(), shard.listUncheckpointedChanges(sequence));
+    List<OwnershipRecord.Builder> children =
+        shard.getId().getChildren().stream()
+            .map(child ->
+                buildCheckpoint(parent, List.of(), sequence)
+                    .setShard(child.bits())
+                    .setSplitState(SplitState.NEW_LEAF))
+            .toList();
+    CompletableFuture<Void> written = completedFuture(null);
+    for (Range<Long> range : content.splitRange(shard.getId().getHashRange(), rangeBytes)) {
+      written =
+          written.thenCompose(
+              _ -> mergeChanges(content, range, changes -> addChildLayers(children, changes)));
+    }
     CompletableFuture<Void> split =
-        mergeChanges(
-                shard,
-                parent.getLayersList(),
-                sequence,
-                changes ->
-                    Futures.mapAll(
-                        shard.getId().getChildren(),
-                        child -> writeChildLayer(parent, child, changes, sequence)))
-            .thenCompose(children ->
+        written
+            .whenComplete((_, failure) -> {
+              if (failure != null) {
+                children.forEach(child -> deleteLayers(child.getLayersList()));
+              }
+            })
+            .thenCompose(_ ->
                 shards.updateRecord(
                     shard,
                     buildCheckpoint(parent, List.of(), sequence)
                         .setSplitState(SplitState.SPLIT_PENDING)
-                        .addAllChildren(children)))
+                        .addAllChildren(Lists.transform(children, OwnershipRecord.Builder::build))))
             .thenCompose(pending -> shards.finishSplit(shard, pending))
             .thenRun(() -> {
               deleteLayers(parent.getLayersList());
@@ -113,15 +131,13 @@ public final class Checkpointer {
     return markIfDamaged(shard, split);
   }
 
-  /** Writes the first layer of {@code child}, and returns its first record. */
-  private CompletableFuture<OwnershipRecord> writeChildLayer(
-      OwnershipRecord parent, ShardId child, List<CellChange> changes, long sequence) {
-    return writeLayer(child, parent.getGeneration(), changes)
-        .thenApply(layer ->
-            buildCheckpoint(parent, layer, sequence)
-                .setShard(child.bits())
-                .setSplitState(SplitState.NEW_LEAF)
-                .build());
+  private CompletableFuture<Void> addChildLayers(
+      List<OwnershipRecord.Builder> children, List<CellChange> changes) {
+    return Futures.runAll(
+        children,
+        child ->
+            writeLayer(new ShardId(child.getShard()), child.getGeneration(), changes)
+                .thenAccept(child::addAllLayers));
   }
 
   private CompletableFuture<Void> writeCheckpoint(Shard shard, int retainedCount) {
@@ -130,9 +146,8 @@ public final class Checkpointer {
     List<Layer> retained = shard.getLayers().subList(0, retainedCount);
     List<Layer> replaced = shard.getLayers().subList(retainedCount, shard.getLayers().size());
     return mergeChanges(
-            shard,
-            replaced,
-            sequence,
+            new ShardContent(replaced, shard.listUncheckpointedChanges(sequence)),
+            shard.getId().getHashRange(),
             changes -> writeLayer(shard.getId(), shard.getGeneration(), changes))
         .thenCompose(written ->
             shards.updateRecord(
@@ -167,23 +182,18 @@ public final class Checkpointer {
         .setCheckpointSequence(sequence);
   }
 
-  /**
-   * Passes {@code writer} the merge of {@code sources} and the shard's changes up to {@code
-   * sequence}.
-   */
+  /** Passes {@code writer} the merged cells of {@code content} that are in {@code hashes}. */
   private <T> CompletableFuture<T> mergeChanges(
-      Shard shard,
-      List<Layer> sources,
-      long sequence,
+      ShardContent content,
+      Range<Long> hashes,
       Function<List<CellChange>, CompletableFuture<T>> writer) {
     Supplier<CompletableFuture<T>> merge =
         () ->
-            new ShardContent(sources, shard.listUncheckpointedChanges(sequence))
-                .readMerged(
-                    scope, layers, shard.getId().getHashRange(), horizon, Priority.CHECKPOINT)
+            content
+                .readMerged(scope, layers, hashes, horizon, Priority.CHECKPOINT)
                 .thenCompose(writer);
-    long sourceBytes = sources.stream().mapToLong(LayerStore::countBytes).sum();
-    return sources.isEmpty()
+    long sourceBytes = LayerStore.countBytes(content.layers(), hashes);
+    return sourceBytes == 0
         ? merge.get()
         : memory.getBufferLimiter(sourceBytes).submit(sourceBytes, merge);
   }

@@ -7,16 +7,42 @@ import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.layer.LayerStore;
+import io.cellfleet.core.proto.BlockHandle;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.state.CellChanges;
 import io.cellfleet.core.time.ExpiryHorizon;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Consecutive layers of a shard, oldest first, and the changes that follow them. */
 public record ShardContent(List<Layer> layers, List<CellChange> laterChanges) {
+  /** Splits {@code hashes} at the ends of blocks, into ranges of about {@code rangeBytes}. */
+  public List<Range<Long>> splitRange(Range<Long> hashes, long rangeBytes) {
+    List<BlockHandle> blocks =
+        layers.stream()
+            .flatMap(layer -> layer.getBlocksList().stream())
+            .filter(block -> hashes.contains(block.getLastHash() + 1))
+            .sorted(Comparator.comparingLong(BlockHandle::getLastHash))
+            .toList();
+    List<Range<Long>> ranges = new ArrayList<>();
+    long startHash = hashes.lowerEndpoint();
+    long bytes = 0;
+    for (BlockHandle block : blocks) {
+      bytes += block.getLength();
+      if (bytes >= rangeBytes && block.getLastHash() >= startHash) {
+        ranges.add(Range.closedOpen(startHash, block.getLastHash() + 1));
+        startHash = block.getLastHash() + 1;
+        bytes = 0;
+      }
+    }
+    ranges.add(Range.closedOpen(startHash, hashes.upperEndpoint()));
+    return ranges;
+  }
+
   /** Returns one change per cell in {@code hashes}, at the cost of at most one GET per layer. */
   public CompletableFuture<List<CellChange>> readMerged(
       TaskScope scope,

@@ -21,6 +21,7 @@ import io.cellfleet.core.time.ExpiryHorizon;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -37,6 +38,7 @@ public final class TransferBuilder {
   private final LayerStore layers;
   private final ExpiryHorizon horizon;
   private final MemoryBudget memory;
+  private final BooleanSupplier backlogFull;
   private final long maxInlineBytes;
   private final long batchBytes;
 
@@ -45,11 +47,13 @@ public final class TransferBuilder {
       Tuning tuning,
       LayerStore layers,
       ExpiryHorizon horizon,
-      MemoryBudget memory) {
+      MemoryBudget memory,
+      BooleanSupplier backlogFull) {
     this.scope = scope;
     this.layers = layers;
     this.horizon = horizon;
     this.memory = memory;
+    this.backlogFull = backlogFull;
     this.maxInlineBytes = tuning.getMaxInlineBytes();
     this.batchBytes = tuning.getMergeBatchBytes();
   }
@@ -101,7 +105,8 @@ public final class TransferBuilder {
       List<CellChange> merged,
       Iterator<List<LogRecord>> batches) {
     if (!batches.hasNext()) {
-      if (!fitsInline(merged)) {
+      // Inline changes stay in the memory of the new owner until its next checkpoint.
+      if (!fitsInline(merged) || (!merged.isEmpty() && backlogFull.getAsBoolean())) {
         return spillChanges(transfer, merged);
       }
       transfer.addAllInlineChanges(merged);

@@ -4,6 +4,7 @@ import io.cellfleet.core.ownership.CellCache;
 import io.cellfleet.core.ownership.ResidentCell;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.HashInterval;
+import io.cellfleet.core.spi.PeerTransport;
 import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
 import java.util.ArrayList;
@@ -17,6 +18,9 @@ import java.util.Map;
  * cover.
  */
 record ShardSnapshot(Map<CellId, CellState> states, List<HashInterval> unloadedHashes) {
+  /** A cell travels in one message. The target loads a larger one from the bucket. */
+  private static final long MAX_CELL_BYTES = PeerTransport.MAX_MESSAGE_BYTES - (1 << 20);
+
   /** Captures the most recently used cells that fit {@code budgetBytes}. No state is copied. */
   static ShardSnapshot capture(CellCache cache, long budgetBytes) {
     List<ResidentCell> cells = new ArrayList<>(cache.getCells());
@@ -27,7 +31,7 @@ record ShardSnapshot(Map<CellId, CellState> states, List<HashInterval> unloadedH
     List<ResidentCell> omitted = new ArrayList<>();
     long remainingBytes = budgetBytes;
     for (ResidentCell cell : cells) {
-      if (cell.getHeapBytes() <= remainingBytes) {
+      if (cell.getHeapBytes() <= Math.min(remainingBytes, MAX_CELL_BYTES)) {
         remainingBytes -= cell.getHeapBytes();
         states.put(cell.getId(), cell.getAppliedState());
       } else {

@@ -108,6 +108,10 @@ public final class LayerStore {
     return sumLengths(selectBlocks(layer, hashes));
   }
 
+  public static long countBytes(List<Layer> layers, Range<Long> hashes) {
+    return layers.stream().mapToLong(layer -> countBytes(layer, hashes)).sum();
+  }
+
   public static long countBytes(Layer layer) {
     return sumLengths(layer.getBlocksList());
   }

@@ -2,7 +2,9 @@ package io.cellfleet.core.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Range;
 import io.cellfleet.core.activity.MoveHistory;
+import io.cellfleet.core.async.ConcurrencyLimiter;
 import io.cellfleet.core.bucket.CasResult;
 import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.bucket.Priority;
@@ -15,6 +17,7 @@ import io.cellfleet.core.membership.StatusExchange;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.ownership.ShardId;
+import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.LogRecord;
@@ -33,6 +36,9 @@ import java.util.function.BooleanSupplier;
  */
 public final class ShardClaimer {
 
+  /** Bounds the recovered records that all claims together hold in memory. */
+  private static final long MAX_CLAIMING_BYTES = 48 << 20;
+
   private final TransferBuilder transfers;
   private final OwnershipStore store;
   private final LayerStore layers;
@@ -42,6 +48,7 @@ public final class ShardClaimer {
   private final BooleanSupplier acceptingShards;
   private final MoveHistory moves;
   private final StatusExchange statuses;
+  private final ConcurrencyLimiter limiter = new ConcurrencyLimiter(MAX_CLAIMING_BYTES);
   private int claimCount;
 
   public ShardClaimer(
@@ -92,7 +99,7 @@ public final class ShardClaimer {
       return completedFuture(null);
     }
     if (owner.isEmpty()) {
-      return claimShard(record, List.of());
+      return claimShard(record, Layer.getDefaultInstance());
     }
     if (membership.findMember(owner) != null) {
       return completedFuture(null);
@@ -122,17 +129,25 @@ public final class ShardClaimer {
 
   private CompletableFuture<Void> claimIfRecovered(
       Versioned<OwnershipRecord> record, Lease ownerLease) {
-    if (!LeaseStore.hasFinalRecords(ownerLease)) {
-      return completedFuture(null);
-    }
+    return LeaseStore.hasFinalRecords(ownerLease)
+        ? claimShard(record, ownerLease.getRecoveredRecords())
+        : completedFuture(null);
+  }
+
+  private CompletableFuture<OwnershipRecord.Builder> buildClaim(
+      OwnershipRecord record, Layer recovered) {
     // Records are matched by hash range, because the shard may have split since they were logged.
-    return layers
-        .readRange(
-            ownerLease.getRecoveredRecords(),
-            ShardId.of(record.value()).getHashRange(),
-            Priority.OWNERSHIP)
-        .thenCompose(
-            recovered -> claimShard(record, selectMissingChanges(record.value(), recovered)));
+    Range<Long> hashes = ShardId.of(record).getHashRange();
+    return limiter.submit(
+        LayerStore.countBytes(recovered, hashes),
+        () ->
+            layers
+                .readRange(recovered, hashes, Priority.OWNERSHIP)
+                .thenCompose(records ->
+                    transfers.buildTransfer(
+                        record,
+                        membership.getOwnIncarnation(),
+                        selectMissingChanges(record, records))));
   }
 
   static List<LogRecord> selectMissingChanges(OwnershipRecord record, List<LogRecord> recovered) {
@@ -142,14 +157,12 @@ public final class ShardClaimer {
         .toList();
   }
 
-  private CompletableFuture<Void> claimShard(
-      Versioned<OwnershipRecord> record, List<LogRecord> missingChanges) {
+  private CompletableFuture<Void> claimShard(Versioned<OwnershipRecord> record, Layer recovered) {
     if (!acceptingShards.getAsBoolean()) {
       return completedFuture(null);
     }
     claimCount++;
-    return transfers
-        .buildTransfer(record.value(), membership.getOwnIncarnation(), missingChanges)
+    return buildClaim(record.value(), recovered)
         .thenCompose(transfer -> store.replaceRecord(record, transfer, Priority.OWNERSHIP))
         .thenCompose(result -> {
           if (result instanceof CasResult.Applied<OwnershipRecord>) {

@@ -55,6 +55,17 @@ class LayerStoreTest {
     assertThat(requestLengths).isEqualTo(expectedBytes == 0 ? List.of() : List.of(expectedBytes));
   }
 
+  @Property(seed = "1", tries = 200)
+  void findsFirstHashFromAnyLowerBound(
+      @ForAll @Size(min = 1, max = 80) List<@LongRange(max = 40) Long> hashes,
+      @ForAll @IntRange(min = 1, max = 200) int blockBytes,
+      @ForAll @LongRange(max = 42) long minHash) {
+    Layer layer = writeLayer(buildRecords(hashes), blockBytes);
+
+    assertThat(environment.loop.awaitResult(layers.findFirstHash(layer, minHash, Priority.RESTORE)))
+        .isEqualTo(hashes.stream().filter(hash -> hash >= minHash).min(Long::compare));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void confinesDamageToItsBlock(boolean truncate) {

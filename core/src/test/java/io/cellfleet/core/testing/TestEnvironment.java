@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** One node's host services, without peers. One seed gives one execution. */
@@ -30,6 +31,7 @@ public final class TestEnvironment {
   public final NodeEnvironment services;
   public final TaskScope scope;
   public CellRequest lastExecutedRequest;
+  public Function<CellRequest, ExecutionResult> cellMethod = TestEnvironment::storeArgument;
 
   public TestEnvironment(long seed) {
     random = new SplittableRandom(seed);
@@ -43,7 +45,7 @@ public final class TestEnvironment {
             (_, _, _, _) -> loop.compute(PeerResult.Gone::new),
             (request, _) -> {
               lastExecutedRequest = request;
-              return loop.compute(() -> storeArgument(request));
+              return loop.compute(() -> cellMethod.apply(request));
             },
             invariantViolations::add);
     scope = new TaskScope(services, invariantViolations::add);
@@ -88,7 +90,7 @@ public final class TestEnvironment {
         Tuning.DEFAULT);
   }
 
-  /** The only cell method: it stores its argument and returns it. */
+  /** The default cell method: it stores its argument and returns it. */
   public static ExecutionResult.Returned storeArgument(CellRequest request) {
     return new ExecutionResult.Returned(
         request.getArgument(),
