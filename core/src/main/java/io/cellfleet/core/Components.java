@@ -68,6 +68,7 @@ import io.cellfleet.core.recovery.RecoveryResultWriter;
 import io.cellfleet.core.recovery.ShardClaimer;
 import io.cellfleet.core.routing.RouteTable;
 import io.cellfleet.core.routing.Router;
+import io.cellfleet.core.schema.SchemaHistory;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.time.ExpiryHorizon;
@@ -389,7 +390,7 @@ final class Components {
         .setPort(config.peerPort())
         .setSecret(ByteString.copyFrom(secret))
         .setAppVersion(config.appVersion())
-        .addAllCellTypes(config.cellTypes())
+        .addAllCellTypes(SchemaHistory.listCellTypes(config.schema().getMembersList()))
         .setMachineId(config.machineId())
         .setZone(config.zone())
         .setCellUrl(config.cellUrl())

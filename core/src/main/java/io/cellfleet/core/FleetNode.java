@@ -17,6 +17,8 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.NodeDescription;
+import io.cellfleet.core.schema.SchemaHistory;
+import io.cellfleet.core.schema.SchemaStore;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.time.StoreClock;
@@ -65,8 +67,11 @@ public final class FleetNode implements Node {
   public CompletableFuture<Void> start() {
     var bucket = new Bucket(scope, environment.store(), clock, counters);
     var leases = new LeaseStore(scope, bucket);
+    // These checks run beside the probe, which takes more round trips than they do.
+    List<String> cellTypes = SchemaHistory.listCellTypes(config.schema().getMembersList());
     CompletableFuture<Void> compatible =
-        new ApplicationCheck(scope, leases, config.cellTypes()).checkFleet();
+        new SchemaStore(bucket, config.schema())
+            .recordSchema(new ApplicationCheck(scope, leases, cellTypes).checkFleet());
     // The root is created before any lease, so a missing root beside a lease is damage, not a new
     // fleet.
     CompletableFuture<Boolean> initialized = leases.containsAnyLease();

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.ForwardRequest;
@@ -54,7 +55,7 @@ public class PeerRequestFuzzTest {
           /* cellUrl= */ "",
           "",
           "v1",
-          /* cellTypes= */ List.of(),
+          ApplicationSchema.getDefaultInstance(),
           "",
           64 << 20,
           Duration.ofMillis(4),

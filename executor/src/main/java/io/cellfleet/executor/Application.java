@@ -3,7 +3,9 @@ package io.cellfleet.executor;
 import static java.util.Objects.requireNonNull;
 
 import io.cellfleet.api.Cell;
+import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.executor.schema.SchemaBuilder;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -63,8 +65,20 @@ public final class Application {
     return new Application(types);
   }
 
-  public List<String> listTypeNames() {
-    return List.copyOf(types.keySet());
+  /**
+   * Returns the names and types that this version stores in state, alarms and messages.
+   *
+   * @throws IllegalArgumentException if a {@code @Replaces} annotation is invalid
+   */
+  public ApplicationSchema describeSchema() {
+    var builder = new SchemaBuilder();
+    for (CellType type : types.values()) {
+      builder.addCellType(type.name(), type.cellClass());
+      type.storedMethods()
+          .forEach(
+              (name, method) -> builder.addMethod(type.name(), name, method.getArgumentType()));
+    }
+    return builder.buildSchema();
   }
 
   /** Returns the commands and queries, ordered by type and then by name. */
@@ -79,6 +93,14 @@ public final class Application {
   public Optional<CellMethod> findMethod(String type, String method) {
     CellType cellType = types.get(type);
     return Optional.ofNullable(cellType == null ? null : cellType.methods().get(method));
+  }
+
+  /** Returns the method of {@code request}, which an alarm or message gives by its stored name. */
+  Optional<CellMethod> findMethod(CellRequest request) {
+    return CellMethod.hasTrigger(request)
+        ? Optional.ofNullable(types.get(request.getType()))
+            .map(type -> type.storedMethods().get(request.getMethod()))
+        : findMethod(request.getType(), request.getMethod());
   }
 
   /** Explains why clients cannot call {@code type.method}, and lists the valid names. */

@@ -9,6 +9,7 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.state.Transaction;
 import io.cellfleet.executor.codec.ArgumentCodec;
 import io.cellfleet.executor.codec.Handles;
+import io.cellfleet.executor.codec.Naming;
 import io.cellfleet.executor.codec.ValueCodec;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -26,10 +27,12 @@ public final class CellMethod {
 
   private final String typeName;
   private final String name;
+  private final String storedName;
   private final Class<?> argumentType;
   private final Class<?> resultType;
   private final MethodKind kind;
   private final ArgumentCodec argumentCodec;
+  private final ArgumentCodec storedArgumentCodec;
   private final ValueCodec<?> resultCodec;
 
   /** Takes a context and returns a cell instance. */
@@ -43,6 +46,7 @@ public final class CellMethod {
     this.typeName = typeName;
     this.constructor = constructor;
     name = method.getName();
+    storedName = Naming.STORED.getName(method, name);
     List<MethodKind> kinds = MethodKind.listAnnotatedKinds(method);
     checkArgument(
         kinds.size() == 1, "expected one of @Command, @Query and @Handler, got %s", kinds);
@@ -65,6 +69,7 @@ public final class CellMethod {
         kind == MethodKind.QUERY
             ? ArgumentCodec.forQueryString(argumentType)
             : ArgumentCodec.forJsonBody(argumentType);
+    storedArgumentCodec = ArgumentCodec.forStorage(argumentType);
     resultCodec = new ValueCodec<>(resultType);
   }
 
@@ -100,6 +105,11 @@ public final class CellMethod {
     return name;
   }
 
+  /** Returns the name under which alarms and messages store this method. */
+  String getStoredName() {
+    return storedName;
+  }
+
   public MethodKind getKind() {
     return kind;
   }
@@ -114,7 +124,7 @@ public final class CellMethod {
 
   /** Returns the request that a client would send to call this method with {@code argument}. */
   public CellRequest.Builder createRequest(String cellId, Record argument) {
-    return createRequest(cellId).setArgument(encodeArgument(argument));
+    return createRequest(cellId).setArgument(encodeArgument(argumentCodec, argument));
   }
 
   private CellRequest.Builder createRequest(String cellId) {
@@ -131,14 +141,14 @@ public final class CellMethod {
 
   /** Encodes the argument of an alarm or message, and validates it like that of a client. */
   ByteString encodeStoredArgument(Record argument) {
-    ByteString json = encodeArgument(argument);
+    ByteString json = encodeArgument(storedArgumentCodec, argument);
     try {
       checkArgument(
           json.size() <= MAX_STORED_ARGUMENT_BYTES,
           "expected at most %s bytes of JSON, got %s",
           MAX_STORED_ARGUMENT_BYTES,
           json.size());
-      var _ = argumentCodec.decodeArgument(json);
+      var _ = storedArgumentCodec.decodeArgument(json);
     } catch (IllegalArgumentException e) {
       throw new InvalidArgumentException(
           "Invalid argument for %s: %s".formatted(this, e.getMessage()));
@@ -148,7 +158,7 @@ public final class CellMethod {
 
   private Object decodeStoredArgument(ByteString json) {
     try {
-      return argumentCodec.decodeStoredArgument(json);
+      return storedArgumentCodec.decodeStoredArgument(json);
     } catch (InvalidArgumentException e) {
       throw new InvalidArgumentException(
           "This version of %s cannot read the argument of an alarm or message: %s"
@@ -156,9 +166,9 @@ public final class CellMethod {
     }
   }
 
-  private ByteString encodeArgument(Record argument) {
+  private ByteString encodeArgument(ArgumentCodec codec, Record argument) {
     checkNotNull(argument, "The argument for %s is null", this);
-    return argumentCodec.encodeArgument(argumentType.cast(argument));
+    return codec.encodeArgument(argumentType.cast(argument));
   }
 
   /** Returns whether {@code request} has the verb and the origin that this method requires. */
@@ -170,7 +180,7 @@ public final class CellMethod {
     };
   }
 
-  private static boolean hasTrigger(CellRequest request) {
+  static boolean hasTrigger(CellRequest request) {
     return request.getTriggerCase() != CellRequest.TriggerCase.TRIGGER_NOT_SET;
   }
 

@@ -20,8 +20,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** A validated {@link Cell} class and its methods, in name order. Immutable. */
-record CellType(String name, Class<?> cellClass, Map<String, CellMethod> methods) {
+/**
+ * A validated {@link Cell} class. Immutable.
+ *
+ * @param methods all methods by their Java names, in name order
+ * @param storedMethods the commands and handlers by the names that alarms and messages store
+ */
+record CellType(
+    String name,
+    Class<?> cellClass,
+    Map<String, CellMethod> methods,
+    Map<String, CellMethod> storedMethods) {
   /** Throws {@link ApplicationLoadException} if {@code cellClass} is not a valid cell class. */
   static CellType fromClass(Class<?> cellClass) {
     try {
@@ -31,11 +40,28 @@ record CellType(String name, Class<?> cellClass, Map<String, CellMethod> methods
       MethodHandle constructor = findConstructor(cellClass);
       checkConstructorRuns(constructor);
       checkStaticFields(cellClass);
-      return new CellType(name, cellClass, findMethods(name, cellClass, constructor));
+      Map<String, CellMethod> methods = findMethods(name, cellClass, constructor);
+      return new CellType(name, cellClass, methods, indexStoredMethods(methods));
     } catch (IllegalArgumentException e) {
       throw new ApplicationLoadException(
           "Invalid cell class %s: %s".formatted(cellClass.getName(), e.getMessage()), e);
     }
+  }
+
+  private static Map<String, CellMethod> indexStoredMethods(Map<String, CellMethod> methods) {
+    Map<String, CellMethod> storedMethods = new LinkedHashMap<>();
+    for (CellMethod method : methods.values()) {
+      if (method.getKind() != MethodKind.QUERY) {
+        CellMethod duplicate = storedMethods.put(method.getStoredName(), method);
+        checkArgument(
+            duplicate == null,
+            "%s and %s are both stored as '%s'",
+            duplicate,
+            method,
+            method.getStoredName());
+      }
+    }
+    return Collections.unmodifiableMap(storedMethods);
   }
 
   private static MethodHandle findConstructor(Class<?> cellClass) {

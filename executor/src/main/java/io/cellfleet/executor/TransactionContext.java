@@ -97,7 +97,7 @@ final class TransactionContext implements CellContext {
         Alarm.newBuilder()
             .setName(name)
             .setDateSeconds(Alarms.roundUpToSeconds(time))
-            .setMethod(target.getName())
+            .setMethod(target.getStoredName())
             .setArgument(target.encodeStoredArgument(argument))
             .build());
   }
@@ -131,7 +131,7 @@ final class TransactionContext implements CellContext {
         OutboxEntry.newBuilder()
             .setType(target.getTypeName())
             .setId(cellId)
-            .setMethod(target.getName())
+            .setMethod(target.getStoredName())
             .setArgument(target.encodeStoredArgument(argument)));
   }
 

@@ -34,7 +34,7 @@ public final class TransactionRunner {
   }
 
   ExecutionResult runMeteredTransaction(CellRequest request, MemoryMeter meter) {
-    CellMethod method = application.findMethod(request.getType(), request.getMethod()).orElse(null);
+    CellMethod method = application.findMethod(request).orElse(null);
     if (method == null || !method.acceptsRequest(request)) {
       // The entry node or the sender has checked the method, so it runs another version.
       return Failure.METHOD_UNAVAILABLE.createResult(

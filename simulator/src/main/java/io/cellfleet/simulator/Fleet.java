@@ -2,6 +2,7 @@ package io.cellfleet.simulator;
 
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.config.NodeConfig;
+import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.StoreRequest;
@@ -166,7 +167,7 @@ public final class Fleet {
             /* cellUrl= */ "",
             host.name(),
             getAppVersion(),
-            /* cellTypes= */ List.of(),
+            ApplicationSchema.getDefaultInstance(),
             zone,
             scenario.memoryLimitBytes(),
             scenario.commitInterval(),

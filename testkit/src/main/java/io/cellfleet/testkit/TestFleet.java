@@ -13,7 +13,9 @@ import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.Delivery;
 import io.cellfleet.core.proto.OutboxEntry;
+import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.StoredReply;
+import io.cellfleet.core.schema.SchemaHistory;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.state.Alarms;
 import io.cellfleet.core.state.CellId;
@@ -62,6 +64,7 @@ public final class TestFleet {
   private final Map<CellId, CellState> states = new TreeMap<>();
   private final Map<ByteString, RejectionException> rejectionsByBody = new HashMap<>();
   private Application application;
+  private RecordedSchema recordedSchema;
   private Instant currentTime = START_TIME;
 
   /**
@@ -69,15 +72,21 @@ public final class TestFleet {
    * 2030-01-01T00:00:00Z.
    */
   public TestFleet(Class<?>... cellClasses) {
-    application = Application.fromClasses(List.of(cellClasses));
+    recordedSchema = RecordedSchema.getDefaultInstance();
+    deployVersion(cellClasses);
   }
 
   /**
    * Replaces the cell classes and keeps all state, alarms and messages, as an upgrade or a rollback
    * does.
+   *
+   * @throws IllegalArgumentException if a node would refuse to start with these classes, for
+   *     example after an undeclared rename. The previous version stays deployed.
    */
   public void deployVersion(Class<?>... cellClasses) {
-    application = Application.fromClasses(List.of(cellClasses));
+    Application version = Application.fromClasses(List.of(cellClasses));
+    recordedSchema = SchemaHistory.addVersion(recordedSchema, version.describeSchema());
+    application = version;
   }
 
   /** Returns a handle to a cell, which need not have been written. */

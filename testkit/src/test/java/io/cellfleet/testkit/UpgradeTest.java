@@ -61,6 +61,11 @@ class UpgradeTest {
     }
 
     @Command
+    public void sendProfile(Profile profile) {
+      context.sendMessage(context.getCellId(), NewUser::setProfile, profile);
+    }
+
+    @Command
     public void scheduleProfile(Profile profile) {
       context.setAlarm("update", context.getCurrentTime(), NewUser::setProfile, profile);
     }

@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import io.cellfleet.cli.converter.ByteSizeConverter;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.executor.Application;
 import io.cellfleet.server.FleetNodeFactory;
 import io.cellfleet.server.s3.BucketLocation;
@@ -147,7 +148,9 @@ final class NodeOptions extends OptionGroup {
                 ports.formatCellUrl(cellHost),
                 machine,
                 version,
-                applicationJars.isEmpty() ? List.of() : application.listTypeNames(),
+                applicationJars.isEmpty()
+                    ? ApplicationSchema.getDefaultInstance()
+                    : application.describeSchema(),
                 zone,
                 memoryLimit,
                 commitInterval,

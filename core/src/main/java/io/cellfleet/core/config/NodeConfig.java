@@ -1,7 +1,7 @@
 package io.cellfleet.core.config;
 
+import io.cellfleet.core.proto.ApplicationSchema;
 import java.time.Duration;
-import java.util.List;
 
 /**
  * The settings of one node.
@@ -9,7 +9,7 @@ import java.util.List;
  * @param peerHost the host that peers connect to
  * @param cellUrl the base URL at which clients reach this node
  * @param machineId equal for nodes that share a clock; empty if no other machine can join the fleet
- * @param cellTypes the names of the application's cell types; empty for the default, the examples
+ * @param schema the application's stored schema; empty for the default, the examples
  * @param witnessReads whether a peer may confirm reads; otherwise only the bucket does
  * @param memoryLimitBytes the bound on resident cell state
  * @param commitInterval the minimum time between the PUTs of a shared log; a longer one costs less
@@ -22,7 +22,7 @@ public record NodeConfig(
     String cellUrl,
     String machineId,
     String appVersion,
-    List<String> cellTypes,
+    ApplicationSchema schema,
     String zone,
     long memoryLimitBytes,
     Duration commitInterval,

@@ -6,6 +6,7 @@ import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
@@ -75,6 +76,8 @@ public final class TestEnvironment {
   }
 
   private static NodeConfig createConfig(long memoryLimitBytes, String... cellTypes) {
+    ApplicationSchema.Builder schema = ApplicationSchema.newBuilder();
+    List.of(cellTypes).forEach(name -> schema.addMembersBuilder().setPath(name));
     return new NodeConfig(
         "node",
         "localhost",
@@ -82,7 +85,7 @@ public final class TestEnvironment {
         "",
         "",
         "v1",
-        List.of(cellTypes),
+        schema.build(),
         "",
         memoryLimitBytes,
         Duration.ofMillis(2),

@@ -26,8 +26,8 @@ public final class ArgumentCodec {
   private final RecordCodec codec;
   private final boolean queryString;
 
-  private ArgumentCodec(Class<?> recordType, boolean queryString) {
-    codec = new RecordCodec(recordType, List.of());
+  private ArgumentCodec(Class<?> recordType, Naming naming, boolean queryString) {
+    codec = new RecordCodec(recordType, naming, List.of());
     this.queryString = queryString;
     if (queryString) {
       codec.checkMembersAreScalar();
@@ -36,12 +36,17 @@ public final class ArgumentCodec {
 
   /** Returns a codec for a JSON object. A blank body counts as an empty object. */
   public static ArgumentCodec forJsonBody(Class<?> recordType) {
-    return new ArgumentCodec(recordType, false);
+    return new ArgumentCodec(recordType, Naming.JAVA, false);
+  }
+
+  /** Returns a codec for the JSON object in an alarm or message, which has the stored names. */
+  public static ArgumentCodec forStorage(Class<?> recordType) {
+    return new ArgumentCodec(recordType, Naming.STORED, false);
   }
 
   /** Returns a codec for a percent-encoded query string. */
   public static ArgumentCodec forQueryString(Class<?> recordType) {
-    return new ArgumentCodec(recordType, true);
+    return new ArgumentCodec(recordType, Naming.JAVA, true);
   }
 
   /** Returns the record that a client's {@code argument} encodes. */

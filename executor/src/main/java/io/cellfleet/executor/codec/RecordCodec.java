@@ -24,7 +24,7 @@ final class RecordCodec implements TypeCodec {
   /** The canonical constructor, taking an array of the components. */
   private final MethodHandle constructor;
 
-  RecordCodec(Class<?> type, List<Class<?>> enclosingRecords) {
+  RecordCodec(Class<?> type, Naming naming, List<Class<?>> enclosingRecords) {
     checkArgument(!enclosingRecords.contains(type), "record %s contains itself", type.getName());
     this.type = type;
     List<Class<?>> records = new ArrayList<>(enclosingRecords);
@@ -32,7 +32,12 @@ final class RecordCodec implements TypeCodec {
     RecordComponent[] components = type.getRecordComponents();
     Class<?>[] parameterTypes = new Class<?>[components.length];
     for (int index = 0; index < components.length; index++) {
-      members.put(components[index].getName(), new RecordMember(index, components[index], records));
+      var member = new RecordMember(index, components[index], naming, records);
+      checkArgument(
+          members.put(member.getName(), member) == null,
+          "two components of record %s are stored as '%s'",
+          type.getName(),
+          member.getName());
       parameterTypes[index] = components[index].getType();
     }
     try {

@@ -36,9 +36,10 @@ final class RecordMember {
   private final boolean bounded;
   private final MethodHandle accessor;
 
-  RecordMember(int index, RecordComponent component, List<Class<?>> enclosingRecords) {
+  RecordMember(
+      int index, RecordComponent component, Naming naming, List<Class<?>> enclosingRecords) {
     this.index = index;
-    name = new SerializedString(component.getName());
+    name = new SerializedString(naming.getName(component, component.getName()));
     qualifiedName = component.getDeclaringRecord().getSimpleName() + "." + component.getName();
     optional = component.getType() == Optional.class;
     key = component.isAnnotationPresent(ElementKey.class);
@@ -47,7 +48,7 @@ final class RecordMember {
             ? generic.getActualTypeArguments()[0]
             : component.getGenericType();
     try {
-      codec = TypeCodecs.createCodec(type, enclosingRecords);
+      codec = TypeCodecs.createCodec(type, naming, enclosingRecords);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(qualifiedName + ": " + e.getMessage(), e);
     }
@@ -67,6 +68,15 @@ final class RecordMember {
 
   int getIndex() {
     return index;
+  }
+
+  String getName() {
+    return name.getValue();
+  }
+
+  /** Returns whether a stored record that lacks this member cannot be read. */
+  boolean isRequiredInStorage() {
+    return !optional && codec.findZeroValue().isEmpty();
   }
 
   boolean isOptional() {

@@ -13,7 +13,7 @@ import tools.jackson.core.JsonParser;
  *
  * <p>A parser is passed at the first token of a value, and left at its last token.
  */
-sealed interface TypeCodec permits ScalarCodec, RecordCodec, ListCodec, MapCodec {
+sealed interface TypeCodec permits ScalarCodec, StoredEnumCodec, RecordCodec, ListCodec, MapCodec {
   /** Where JSON comes from, which decides how strictly it is read. */
   enum Source {
     /** A client. Unknown, missing and out-of-range members are errors. */

@@ -14,19 +14,25 @@ final class TypeCodecs {
    *
    * @throws IllegalArgumentException if the type is not supported
    */
-  static TypeCodec createCodec(Type type, List<Class<?>> enclosingRecords) {
+  static TypeCodec createCodec(Type type, Naming naming, List<Class<?>> enclosingRecords) {
     if (type instanceof Class<?> plain) {
+      if (plain.isEnum() && naming == Naming.STORED) {
+        StoredEnumCodec codec = StoredEnumCodec.forType(plain);
+        if (codec.hasRenamedConstant()) {
+          return codec;
+        }
+      }
       return plain.isRecord()
-          ? new RecordCodec(plain, enclosingRecords)
+          ? new RecordCodec(plain, naming, enclosingRecords)
           : ScalarCodec.findCodec(plain).orElseThrow(() -> createUnsupportedTypeError(type));
     }
     if (type instanceof ParameterizedType generic) {
       Type[] arguments = generic.getActualTypeArguments();
       if (generic.getRawType().equals(List.class)) {
-        return new ListCodec(createCodec(arguments[0], enclosingRecords));
+        return new ListCodec(createCodec(arguments[0], naming, enclosingRecords));
       }
       if (generic.getRawType().equals(Map.class) && arguments[0].equals(String.class)) {
-        return new MapCodec(createCodec(arguments[1], enclosingRecords));
+        return new MapCodec(createCodec(arguments[1], naming, enclosingRecords));
       }
     }
     throw createUnsupportedTypeError(type);

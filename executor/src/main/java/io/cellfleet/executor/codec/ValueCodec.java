@@ -21,7 +21,7 @@ public final class ValueCodec<T> {
       new ClassValue<>() {
         @Override
         protected TypeCodec computeValue(Class<?> type) {
-          return TypeCodecs.createCodec(type, List.of());
+          return TypeCodecs.createCodec(type, Naming.JAVA, List.of());
         }
       };
 
@@ -29,7 +29,7 @@ public final class ValueCodec<T> {
       new ClassValue<>() {
         @Override
         protected TypeCodec computeValue(Class<?> type) {
-          TypeCodec codec = CODECS.get(type);
+          TypeCodec codec = TypeCodecs.createCodec(type, Naming.STORED, List.of());
           codec.checkStorable(0);
           return codec;
         }

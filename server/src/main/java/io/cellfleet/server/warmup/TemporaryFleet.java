@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.executor.Application;
 import io.cellfleet.server.FleetNodeFactory;
 import io.cellfleet.server.NodeServer;
@@ -19,7 +20,6 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -118,7 +118,7 @@ final class TemporaryFleet implements AutoCloseable {
                     ports.formatCellUrl(host),
                     /* machineId= */ nodeId,
                     /* appVersion= */ nodeId,
-                    /* cellTypes= */ List.of(),
+                    ApplicationSchema.getDefaultInstance(),
                     /* zone= */ "warm-up",
                     /* memoryLimitBytes= */ 32 << 20,
                     /* commitInterval= */ Duration.ofMillis(4),

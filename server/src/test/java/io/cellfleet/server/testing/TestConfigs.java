@@ -4,6 +4,7 @@ import static io.cellfleet.server.testing.RawHttpClient.ANY_PORT;
 
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.server.BoundPorts;
 import io.cellfleet.server.ServerConfig;
 import io.cellfleet.server.eventloop.NodeEventLoop;
@@ -11,7 +12,6 @@ import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.http.BearerToken;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.List;
 
 /** Settings for servers on free loopback ports. */
 public final class TestConfigs {
@@ -32,7 +32,7 @@ public final class TestConfigs {
         ports.formatCellUrl("127.0.0.1"),
         /* machineId= */ "",
         appVersion,
-        /* cellTypes= */ List.of(),
+        ApplicationSchema.getDefaultInstance(),
         /* zone= */ "a",
         /* memoryLimitBytes= */ 64 << 20,
         /* commitInterval= */ Duration.ofMillis(4),

@@ -2,6 +2,7 @@ package io.cellfleet.simulator.scale;
 
 import io.cellfleet.core.Node;
 import io.cellfleet.core.config.NodeConfig;
+import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.simulator.environment.Nanos;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -162,7 +163,7 @@ final class MeteredFleet {
             /* cellUrl= */ "",
             name,
             "v" + releaseNumber,
-            /* cellTypes= */ List.of(),
+            ApplicationSchema.getDefaultInstance(),
             "zone",
             /* memoryLimitBytes= */ 1L << 30,
             Duration.ofMillis(2),

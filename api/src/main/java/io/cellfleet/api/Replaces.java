@@ -1,0 +1,23 @@
+package io.cellfleet.api;
+
+import java.lang.annotation.Documented;
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/**
+ * Declares, on a {@link Cell} class, that members of an earlier version were removed on purpose, so
+ * that a member added beside them is not taken for a rename. The added member starts empty. The
+ * data of the removed ones stays in the bucket, where a rollback finds it.
+ */
+@Documented
+@Retention(RetentionPolicy.RUNTIME)
+@Target(ElementType.TYPE)
+public @interface Replaces {
+  /**
+   * The paths of the removed members, as the start-up error prints them: {@code
+   * "account.balance.cents"}, {@code "account.expireHold()"}.
+   */
+  String[] value();
+}

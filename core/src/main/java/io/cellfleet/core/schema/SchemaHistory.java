@@ -1,0 +1,99 @@
+package io.cellfleet.core.schema;
+
+import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.CodedOutputStream;
+import io.cellfleet.core.proto.ApplicationSchema;
+import io.cellfleet.core.proto.RecordedMember;
+import io.cellfleet.core.proto.RecordedSchema;
+import io.cellfleet.core.proto.SchemaMember;
+import java.util.HashSet;
+import java.util.List;
+
+/**
+ * Decides whether an application version may run on a bucket, as a pure function.
+ *
+ * <p>Invariant: a removed member keeps its recorded type, because its data may remain. The result
+ * has at most {@link #MAX_RECORDED_BYTES}; beyond that, the members that have been unused the
+ * longest are dropped.
+ */
+public final class SchemaHistory {
+  static final int MAX_RECORDED_BYTES = 4 << 20;
+  static final int MAX_FINGERPRINT_COUNT = 10_000;
+  private static final int MAX_SCHEMA_BYTES = MAX_RECORDED_BYTES / 2;
+
+  private SchemaHistory() {}
+
+  /**
+   * Returns {@code recorded} with the version {@code schema} added.
+   *
+   * @throws IncompatibleSchemaException if that version must not run
+   */
+  public static RecordedSchema addVersion(RecordedSchema recorded, ApplicationSchema schema) {
+    if (schema.getMembersCount() == 0) {
+      checkNothingRecorded(recorded);
+      return recorded;
+    }
+    if (schema.getSerializedSize() > MAX_SCHEMA_BYTES) {
+      throw new IllegalArgumentException(
+          "The application's stored schema has %d bytes, expected at most %d"
+              .formatted(schema.getSerializedSize(), MAX_SCHEMA_BYTES));
+    }
+    var comparison = new SchemaComparison(recorded, schema);
+    long fingerprint = computeFingerprint(schema);
+    boolean newVersion = !recorded.getFingerprintsList().contains(fingerprint);
+    RecordedSchema.Builder result = recorded.toBuilder().clearMembers();
+    if (newVersion) {
+      List<String> problems = comparison.listProblems();
+      if (!problems.isEmpty()) {
+        throw new IncompatibleSchemaException(problems);
+      }
+      result
+          .clearFingerprints()
+          .addFingerprints(fingerprint)
+          .addAllFingerprints(
+              Iterables.limit(recorded.getFingerprintsList(), MAX_FINGERPRINT_COUNT - 1));
+    }
+    List<RecordedMember> members = comparison.mergeMembers(newVersion).toList();
+    if (!newVersion && new HashSet<>(recorded.getMembersList()).containsAll(members)) {
+      // Versions that start together would otherwise take turns at reordering the members.
+      return recorded;
+    }
+    int byteCount = result.build().getSerializedSize();
+    for (RecordedMember member : members) {
+      byteCount +=
+          CodedOutputStream.computeMessageSize(RecordedSchema.MEMBERS_FIELD_NUMBER, member);
+      if (byteCount > MAX_RECORDED_BYTES) {
+        break;
+      }
+      result.addMembers(member);
+    }
+    return result.build();
+  }
+
+  /** Returns the names of the cell types among {@code members}. */
+  public static List<String> listCellTypes(List<SchemaMember> members) {
+    return members.stream()
+        .filter(member -> member.getKind() == SchemaMember.Kind.CELL_TYPE)
+        .map(SchemaMember::getPath)
+        .toList();
+  }
+
+  /** The example types, which a node without an application serves, could misread its cells. */
+  private static void checkNothingRecorded(RecordedSchema recorded) {
+    List<String> cellTypes =
+        listCellTypes(recorded.getMembersList().stream().map(RecordedMember::getMember).toList());
+    if (!cellTypes.isEmpty()) {
+      throw new IncompatibleSchemaException(
+          List.of(
+              "The bucket has the cell types %s, and this node has no application: set --app, or use another bucket or data directory."
+                  .formatted(cellTypes)));
+    }
+  }
+
+  private static long computeFingerprint(ApplicationSchema schema) {
+    return Hashing.sha256()
+        .hashBytes(schema.toBuilder().clearReplacedPaths().build().toByteArray())
+        .asLong();
+  }
+}

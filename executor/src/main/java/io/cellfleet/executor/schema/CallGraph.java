@@ -1,0 +1,125 @@
+package io.cellfleet.executor.schema;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.cellfleet.api.MethodReference;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+
+/**
+ * The application methods that can run in a request to one cell class: its own, their callees and
+ * lambdas, and the instance methods of every class that these instantiate. The target of an alarm
+ * or message runs in another request, and is left out. Not thread-safe.
+ */
+final class CallGraph {
+  private static final String METHOD_REFERENCE = Type.getInternalName(MethodReference.class);
+
+  record MethodCode(String owner, MethodNode node) {}
+
+  record CallSite(MethodCode caller, MethodInsnNode instruction) {}
+
+  private final ClassLoader loader;
+  private final ClassFiles classFiles;
+  private final Set<MethodCode> methods = new LinkedHashSet<>();
+  private final Set<String> lambdaTargetNames = new HashSet<>();
+  private final Queue<MethodCode> unvisited = new ArrayDeque<>();
+  private final ListMultimap<String, CallSite> callsByName = ArrayListMultimap.create();
+
+  CallGraph(Class<?> cellClass, ClassFiles classFiles) {
+    loader = cellClass.getClassLoader();
+    this.classFiles = classFiles;
+    addMethods(Type.getInternalName(cellClass), _ -> true);
+    while (!unvisited.isEmpty()) {
+      MethodCode method = unvisited.remove();
+      method.node().instructions.forEach(instruction -> visitInstruction(method, instruction));
+    }
+  }
+
+  Set<MethodCode> getMethods() {
+    return methods;
+  }
+
+  /** Returns the calls of any method with this name. */
+  List<CallSite> listCalls(String methodName) {
+    return callsByName.get(methodName);
+  }
+
+  /** Returns the calls that can reach {@code method}, also by inheritance or overriding. */
+  List<CallSite> listCallers(MethodCode method) {
+    return listCalls(method.node().name).stream()
+        .filter(call -> call.instruction().desc.equals(method.node().desc))
+        .filter(call ->
+            isSubtype(call.instruction().owner, method.owner())
+                || isSubtype(method.owner(), call.instruction().owner))
+        .toList();
+  }
+
+  /** Returns whether {@code method} may be a lambda's target, or a callback from the JDK. */
+  boolean hasUnknownCaller(MethodCode method) {
+    return lambdaTargetNames.contains(method.node().name) || listCallers(method).isEmpty();
+  }
+
+  private boolean isSubtype(String subtype, String supertype) {
+    return classFiles.listHierarchy(loader, subtype).stream()
+        .anyMatch(node -> node.name.equals(supertype));
+  }
+
+  private void visitInstruction(MethodCode method, AbstractInsnNode instruction) {
+    switch (instruction) {
+      case MethodInsnNode call -> {
+        callsByName.put(call.name, new CallSite(method, call));
+        addMethod(call.owner, call.name, call.desc);
+      }
+      case TypeInsnNode type when type.getOpcode() == Opcodes.NEW ->
+          addMethods(type.desc, node -> (node.access & Opcodes.ACC_STATIC) == 0);
+      case FieldInsnNode field when field.getOpcode() == Opcodes.GETSTATIC ->
+          addMethod(field.owner, "<clinit>", "()V");
+      case InvokeDynamicInsnNode lambda when !createsMethodReference(lambda) -> {
+        for (Object argument : lambda.bsmArgs) {
+          if (argument instanceof Handle target) {
+            lambdaTargetNames.add(target.getName());
+            addMethod(target.getOwner(), target.getName(), target.getDesc());
+            if (target.getTag() == Opcodes.H_NEWINVOKESPECIAL) {
+              visitInstruction(method, new TypeInsnNode(Opcodes.NEW, target.getOwner()));
+            }
+          }
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private static boolean createsMethodReference(InvokeDynamicInsnNode lambda) {
+    return Type.getReturnType(lambda.desc).getInternalName().startsWith(METHOD_REFERENCE);
+  }
+
+  private void addMethod(String owner, String name, String descriptor) {
+    addMethods(owner, node -> node.name.equals(name) && node.desc.equals(descriptor));
+  }
+
+  private void addMethods(String owner, Predicate<MethodNode> filter) {
+    for (ClassNode type : classFiles.listHierarchy(loader, owner)) {
+      for (MethodNode node : type.methods) {
+        var method = new MethodCode(type.name, node);
+        if (filter.test(node) && methods.add(method)) {
+          unvisited.add(method);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.cellfleet.executor.schema;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Primitives;
+import io.cellfleet.api.Replaces;
+import io.cellfleet.core.proto.ApplicationSchema;
+import io.cellfleet.core.proto.SchemaMember;
+import io.cellfleet.executor.codec.StoredTypes;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Collects the stored schema of an application. The result does not depend on the order of the
+ * calls. Not thread-safe.
+ */
+public final class SchemaBuilder {
+  private final Map<String, SchemaMember> members = new TreeMap<>();
+  private final Set<String> replacedPaths = new TreeSet<>();
+  private final ClassFiles classFiles = new ClassFiles();
+
+  /** Adds a cell type, and the state that its code can open. */
+  public void addCellType(String typeName, Class<?> cellClass) {
+    addMember(createMember(typeName, SchemaMember.Kind.CELL_TYPE));
+    new StateScanner(cellClass, classFiles)
+        .findStates()
+        .forEach(state -> addState(typeName, state));
+    Replaces replaces = cellClass.getAnnotation(Replaces.class);
+    if (replaces != null) {
+      replacedPaths.addAll(List.of(replaces.value()));
+    }
+  }
+
+  /** A value and the maps with its name have separate keys, so each is a member of its own. */
+  private void addState(String typeName, StateDeclaration state) {
+    Class<?> keyType = state.keyType();
+    String suffix = keyType == null ? "" : "[" + Primitives.wrap(keyType).getSimpleName() + "]";
+    String path = typeName + "." + state.name() + suffix;
+    addMember(
+        createMember(path, SchemaMember.Kind.STATE)
+            .addTypes(StoredTypes.formatType(state.valueType())));
+    // Under a computed name, a new component may belong to a new state.
+    boolean constantName = !state.name().contains(StateDeclaration.WILDCARD);
+    for (SchemaMember member : StoredTypes.listMembers(path, state.valueType())) {
+      addMember(member.toBuilder().setRequired(constantName && member.getRequired()));
+    }
+  }
+
+  /** Adds a command or handler. Any component may be added to its argument. */
+  public void addMethod(String typeName, String storedName, Class<?> argumentType) {
+    String path = typeName + "." + storedName + "()";
+    addMember(createMember(path, SchemaMember.Kind.METHOD));
+    StoredTypes.listMembers(path, argumentType)
+        .forEach(member -> addMember(member.toBuilder().clearRequired()));
+  }
+
+  /** Throws {@link IllegalArgumentException} if a member is both declared and replaced. */
+  public ApplicationSchema buildSchema() {
+    for (String path : replacedPaths) {
+      // A pattern stands for several states, of which one can be replaced while others remain.
+      checkArgument(
+          !members.containsKey(path) || path.contains(StateDeclaration.WILDCARD),
+          "@Replaces(\"%s\") names a member that this version still has; give its replacement another stored name",
+          path);
+    }
+    return ApplicationSchema.newBuilder()
+        .addAllMembers(members.values())
+        .addAllReplacedPaths(replacedPaths)
+        .build();
+  }
+
+  private void addMember(SchemaMember.Builder member) {
+    members.merge(member.getPath(), member.build(), SchemaBuilder::mergeMembers);
+  }
+
+  private static SchemaMember mergeMembers(SchemaMember first, SchemaMember second) {
+    Set<String> types = new TreeSet<>(first.getTypesList());
+    types.addAll(second.getTypesList());
+    return first.toBuilder().mergeFrom(second).clearTypes().addAllTypes(types).build();
+  }
+
+  private static SchemaMember.Builder createMember(String path, SchemaMember.Kind kind) {
+    return SchemaMember.newBuilder().setPath(path).setKind(kind);
+  }
+}

@@ -1,0 +1,13 @@
+package io.cellfleet.executor.schema;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The arguments of a call of {@code openValue} or {@code openMap}.
+ *
+ * @param name the state's name, with {@link #WILDCARD} for each computed part
+ * @param keyType null for a value
+ */
+record StateDeclaration(String name, @Nullable Class<?> keyType, Class<?> valueType) {
+  static final String WILDCARD = "*";
+}

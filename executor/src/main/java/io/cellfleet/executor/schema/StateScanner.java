@@ -1,0 +1,118 @@
+package io.cellfleet.executor.schema;
+
+import io.cellfleet.api.CellContext;
+import io.cellfleet.executor.codec.StoredTypes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+
+/**
+ * Finds the state that a cell class can open by reading its bytecode, so that state which only some
+ * requests open is known at start-up. Not thread-safe.
+ *
+ * <p>An argument that is not a literal is over-approximated: a name as a pattern, a key type as
+ * both key types, and a value type as every storable class literal in the cell's code.
+ */
+final class StateScanner {
+  private static final String CELL_CONTEXT = Type.getInternalName(CellContext.class);
+
+  /** Includes the placeholders in the recipe of a string concatenation. */
+  private static final Pattern NON_NAME_CHARACTERS = Pattern.compile("[^\\w-]+");
+
+  private final ClassLoader loader;
+  private final CallGraph graph;
+  private final ArgumentTracer tracer;
+
+  StateScanner(Class<?> cellClass, ClassFiles classFiles) {
+    loader = cellClass.getClassLoader();
+    graph = new CallGraph(cellClass, classFiles);
+    tracer = new ArgumentTracer(graph);
+  }
+
+  List<StateDeclaration> findStates() {
+    List<StateDeclaration> states = new ArrayList<>();
+    for (List<AbstractInsnNode> arguments : traceCalls("openValue")) {
+      for (Class<?> valueType : resolveValueTypes(arguments.get(1))) {
+        states.add(new StateDeclaration(resolveName(arguments.get(0)), null, valueType));
+      }
+    }
+    for (List<AbstractInsnNode> arguments : traceCalls("openMap")) {
+      for (Class<?> keyType : resolveKeyTypes(arguments.get(1))) {
+        for (Class<?> valueType : resolveValueTypes(arguments.get(2))) {
+          states.add(new StateDeclaration(resolveName(arguments.get(0)), keyType, valueType));
+        }
+      }
+    }
+    return states;
+  }
+
+  private List<List<AbstractInsnNode>> traceCalls(String methodName) {
+    return graph.listCalls(methodName).stream()
+        .filter(call -> call.instruction().owner.equals(CELL_CONTEXT))
+        .flatMap(call -> tracer.traceArguments(call).stream())
+        .toList();
+  }
+
+  private static String resolveName(AbstractInsnNode producer) {
+    Object text =
+        switch (producer) {
+          case LdcInsnNode literal -> literal.cst;
+          case InvokeDynamicInsnNode call
+              when call.bsm.getName().equals("makeConcatWithConstants") ->
+              call.bsmArgs[0];
+          default -> StateDeclaration.WILDCARD;
+        };
+    return NON_NAME_CHARACTERS.matcher(text.toString()).replaceAll(StateDeclaration.WILDCARD);
+  }
+
+  private List<Class<?>> resolveKeyTypes(AbstractInsnNode producer) {
+    return findClassLiteral(producer)
+        .<List<Class<?>>>map(List::of)
+        .orElse(List.of(String.class, Long.class));
+  }
+
+  private List<Class<?>> resolveValueTypes(AbstractInsnNode producer) {
+    Stream<AbstractInsnNode> candidates =
+        findClassLiteral(producer).isPresent()
+            ? Stream.of(producer)
+            : graph.getMethods().stream()
+                .flatMap(method -> Stream.of(method.node().instructions.toArray()));
+    return candidates
+        .flatMap(candidate -> findClassLiteral(candidate).stream())
+        .distinct()
+        .filter(StoredTypes::isStorable)
+        .toList();
+  }
+
+  private Optional<Class<?>> findClassLiteral(AbstractInsnNode instruction) {
+    return switch (instruction) {
+      case LdcInsnNode literal
+          when literal.cst instanceof Type type && type.getSort() == Type.OBJECT ->
+          loadClass(type.getClassName());
+      // long.class is compiled to Long.TYPE.
+      case FieldInsnNode field
+          when field.getOpcode() == Opcodes.GETSTATIC
+              && field.name.equals("TYPE")
+              && field.owner.startsWith("java/lang/") ->
+          loadClass(field.owner.replace('/', '.'));
+      default -> Optional.empty();
+    };
+  }
+
+  /** A library may refer to an optional dependency that is absent. */
+  private Optional<Class<?>> loadClass(String name) {
+    try {
+      return Optional.of(Class.forName(name, false, loader));
+    } catch (ClassNotFoundException | LinkageError _) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package io.cellfleet.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Compiles and deploys successive versions of a cell class. A row gives the part that differs, with
+ * {@code =>} between versions, and then the error of the last deploy, if any.
+ */
+class SchemaCheckTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          long x => long x, String y, Optional<A> z |
+          long x, long y => long x |
+          long x, A y => A y, Long x |
+          int x => long x => Optional<BigDecimal> x => int x |
+          long x => long x, long y => long y => long x |
+          long x => @StoredAs("x") long y => long x |
+          long x => long y // @Replaces("c.s.x") => long x |
+          long x => @StoredAs("x2") String x // @Replaces("c.s.x") |
+          long x, long y => long x => long x, long z |
+          long x => long y | c.s.x was removed and c.s.y added
+          long x => String y | @StoredAs("x")
+          long x => @StoredAs("x") long y => long y | @Replaces("c.s.x")
+          long x, long y => long z // @Replaces("c.s.x") | c.s.y was removed
+          Optional<Map<String, A>> x => Optional<Map<String, B>> x | c.s.x.a was removed
+          long a => Optional<A> x | c.s.a was removed and c.s.x, c.s.x.a added
+          long x => long x, long y => long x => long x, long z | c.s.y was removed
+          long x => double x | c.s.x is stored as long, but declared as double
+          int x => long x => int x, int y | stored as long, but declared as int
+          Optional<Long> x => long x | stored as Optional<long>, but declared as long
+          A x => Map<String, Long> x | stored as record, but declared as Map<long>
+          long x, long y => long x => long x, String y | c.s.y is stored as long
+          long x => String x // @Replaces("c.s.x") | names a member that this version still has
+          long x => long x, UUID y | Stored values lack c.s.y
+          """)
+  void checksRecordComponents(String versions, String expectedError) throws Exception {
+    checkDeploys(
+        "record S(%s) {} void openState(S s) { context.openValue(\"s\", S.class, s); }",
+        versions, expectedError);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          X => X, Y => Y |
+          X => @StoredAs("X") Y |
+          X, Y => X, Z | c.s[Long].Y was removed and c.s[Long].Z added
+          """)
+  void checksEnumConstants(String versions, String expectedError) throws Exception {
+    checkDeploys(
+        "enum E { %s } void openState() { context.openMap(\"s\", long.class, E.class); }",
+        versions, expectedError);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          @Handler public void x(A a) {} => @Command public void x(A a) {} |
+          @Query public A x() { return null; } => @Query public B y() { return null; } |
+          @Command public void x() {} => record U(UUID u) {} @Command public void x(U u) {} |
+          @Handler public void x() {} => @Handler public void y() {} // @Replaces("c.x()") |
+          @Handler public void x() {} => @Handler public void y() {} | c.x() was removed and c.y() added
+          @Command public void x() {} => @Command public void y() {} | @StoredAs("x")
+          @Handler public void x(A a) {} => @Handler public void x(B b) {} | c.x().a was removed
+          @Handler @StoredAs("deleteCell") public void x() {} | are both stored as
+          @Handler @StoredAs("x.y") public void x() {} | expected a Java identifier
+          record U(int a, @StoredAs("a") int b) {} @Handler public void x(U u) {} | two components
+          enum E { X, @StoredAs("X") Y } record U(E e) {} @Handler public void x(U u) {} | two constants
+          """)
+  void checksMethods(String versions, String expectedError) throws Exception {
+    checkDeploys("%s", versions, expectedError);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          context.openMap("x", String.class, A.class) => openMap("x", A.class) |
+          openMap("x", A.class); openMap("y", B.class) => openMap("y", B.class) |
+          context.sendMessage(id, Other::run) => openMap("x", A.class) |
+          openMap(id, Long.class) => openMap(id, String.class) // @Replaces("c.*[String]") |
+          openMap("x", A.class) => openMap("y", A.class) | c.x[String] was removed and c.y[String] added
+          openMap("x", A.class) => context.openMap("x", Long.class, A.class) | c.x[Long] added
+          openMap("x", Long.class) => context.openValue("x", long.class, 0L) | c.x added
+          openMap("x", Long.class) => openMap("x", String.class) | a new state name
+          openMap("x", A.class) => => openMap("x", B.class) | c.x[String].a was removed
+          openMap("x-" + id, A.class) => openMap("y-" + id, A.class) | c.x-*[String] was removed
+          openMap(id, A.class) => openMap(id, B.class) | c.*[String].a was removed
+          openMap(id.isEmpty() ? "x" : "y", A.class) => openMap(id.isEmpty() ? "x" : "z", A.class) | c.y[String] was removed
+          Runnable r = () -> openMap("x", A.class) => var type = B.class; openMap("x", type) | c.x[String].a was removed
+          Runnable r = new Opener(context, A.class) => Runnable r = new Opener(context, B.class) | c.x[Long].a was removed
+          """)
+  void checksStateWhereverItIsOpened(String versions, String expectedError) throws Exception {
+    checkDeploys(
+        """
+        @Cell("other") record Other(CellContext context) {
+          @Handler public void run() { context.openValue("other", Long.class, 0L); }
+        }
+        record Opener(CellContext context, Class<?> type) implements Runnable {
+          public void run() { context.openMap("x", Long.class, type); }
+        }
+        void openMap(String name, Class<?> type) { context.openMap(name, String.class, type); }
+        void openState(String id) { openMap("unchanged", Long.class); %s; }
+        """,
+        versions, expectedError);
+  }
+
+  /** The text after {@code //} in a version is an annotation of its cell class. */
+  private void checkDeploys(String bodyTemplate, String versions, String expectedError)
+      throws IOException, ClassNotFoundException {
+    List<String> variants = Splitter.on("=>").splitToList(versions);
+    var source =
+        new StringBuilder("import io.cellfleet.api.*; import java.math.*; import java.util.*;");
+    for (int index = 0; index < variants.size(); index++) {
+      List<String> parts = Splitter.on("//").splitToList(variants.get(index) + "//");
+      source.append(
+          """
+          %s @Cell("c") record Version%d(CellContext context) {
+            record A(long a) {}
+            record B(long b) {}
+            @Command public void deleteCell() { context.deleteCell(); }
+            %s
+          }
+          """
+              .formatted(parts.get(1), index, bodyTemplate.replace("%s", parts.get(0))));
+    }
+    Path file = Files.writeString(directory.resolve("Versions.java"), source);
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(null, null, null, "-proc:none", file.toString()))
+        .isZero();
+    try (var loader = new URLClassLoader(new URL[] {directory.toUri().toURL()})) {
+      var fleet = new TestFleet();
+      for (int index = 0; index < variants.size() - 1; index++) {
+        fleet.deployVersion(loader.loadClass("Version" + index));
+      }
+      Class<?> lastVersion = loader.loadClass("Version" + (variants.size() - 1));
+      if (expectedError == null) {
+        assertThatCode(() -> fleet.deployVersion(lastVersion)).doesNotThrowAnyException();
+      } else {
+        assertThatIllegalArgumentException()
+            .isThrownBy(() -> fleet.deployVersion(lastVersion))
+            .withMessageContaining(expectedError);
+      }
+    }
+  }
+}
