@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxConnectionsPerEndpoint also the limit of concurrent attempts on one endpoint
  * @param attemptTimeout should exceed the 10 s within which a running node answers
  * @param retryTimeout no retry is scheduled this long after the request was submitted
+ * @param hedgeDelay how long a first attempt may be unanswered before a second one joins it
  * @param tlsContext null for plain HTTP
  */
 public record ClientOptions(
@@ -19,9 +20,13 @@ public record ClientOptions(
     int maxConnectionsPerEndpoint,
     Duration attemptTimeout,
     Duration retryTimeout,
+    Duration hedgeDelay,
     @Nullable SslContext tlsContext) {
   /** A retry after the fleet's 2-minute deduplication window could apply a command twice. */
   public static final Duration MAX_RETRY_TIMEOUT = Duration.ofSeconds(90);
+
+  /** About twice the 99th percentile of a write. */
+  public static final Duration DEFAULT_HEDGE_DELAY = Duration.ofMillis(200);
 
   public ClientOptions {
     if (threadCount < 1 || maxConnectionsPerEndpoint < 1) {
@@ -39,6 +44,11 @@ public record ClientOptions(
           "attemptTimeout=%s must be positive and retryTimeout=%s must not be negative"
               .formatted(attemptTimeout, retryTimeout));
     }
+    if (hedgeDelay.compareTo(Duration.ofMillis(1)) < 0
+        || hedgeDelay.compareTo(MAX_RETRY_TIMEOUT) > 0) {
+      throw new IllegalArgumentException(
+          "hedgeDelay=%s must be from 1 ms to %s".formatted(hedgeDelay, MAX_RETRY_TIMEOUT));
+    }
     if (!apiToken.chars().allMatch(c -> c >= ' ' && c <= '~')) {
       throw new IllegalArgumentException("apiToken must consist of printable ASCII characters");
     }
@@ -51,6 +61,13 @@ public record ClientOptions(
       int maxConnectionsPerEndpoint,
       Duration attemptTimeout,
       Duration retryTimeout) {
-    this(apiToken, threadCount, maxConnectionsPerEndpoint, attemptTimeout, retryTimeout, null);
+    this(
+        apiToken,
+        threadCount,
+        maxConnectionsPerEndpoint,
+        attemptTimeout,
+        retryTimeout,
+        DEFAULT_HEDGE_DELAY,
+        null);
   }
 }

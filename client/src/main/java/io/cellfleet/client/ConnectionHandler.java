@@ -72,7 +72,8 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpRespon
             headers.get("Cell-Owner", ""),
             headers.contains("Cell-Handoff", "true", true),
             headers.contains("Idempotent-Replayed", "true", true),
-            headers.contains("Cell-Rejection-Recorded", "true", true),
+            response.status().code() == 409
+                && headers.contains("Cell-Rejection-Recorded", "true", true),
             response.content().toString(UTF_8)));
   }
 

@@ -66,7 +66,10 @@ final class ConnectionPools {
 
   /** Sends one attempt and calls {@code callback} exactly once, on the event loop. */
   void sendAttempt(
-      @Nullable InetSocketAddress endpoint, CellRequest request, Consumer<Attempt> callback) {
+      @Nullable InetSocketAddress endpoint,
+      CellRequest request,
+      Map<String, String> extraHeaders,
+      Consumer<Attempt> callback) {
     if (endpoint == null) {
       callback.accept(createUnsentAttempt(null, "no endpoint is available"));
       return;
@@ -88,7 +91,7 @@ final class ConnectionPools {
       }
       long startNanos = System.nanoTime();
       handler.sendRequest(
-          encodeRequest(endpoint, request),
+          encodeRequest(endpoint, request, extraHeaders),
           options.attemptTimeout(),
           outcome -> {
             var attempt = new Attempt(endpoint, startNanos, System.nanoTime(), outcome);
@@ -103,7 +106,8 @@ final class ConnectionPools {
     return new Attempt(endpoint, nowNanos, nowNanos, new Failure(FailureKind.NOT_SENT, detail));
   }
 
-  private FullHttpRequest encodeRequest(InetSocketAddress endpoint, CellRequest request) {
+  private FullHttpRequest encodeRequest(
+      InetSocketAddress endpoint, CellRequest request, Map<String, String> extraHeaders) {
     HttpMethod verb = request.idempotencyKey == null ? HttpMethod.GET : HttpMethod.POST;
     var encoded =
         new DefaultFullHttpRequest(
@@ -112,8 +116,7 @@ final class ConnectionPools {
     headers.set(
         HttpHeaderNames.HOST,
         NetUtil.toSocketAddressString(endpoint.getHostString(), endpoint.getPort()));
-    // A stopping node need not wait for this connection's next request.
-    headers.set("Cell-Monitors-Idle", "true");
+    extraHeaders.forEach(headers::set);
     if (!options.apiToken().isEmpty()) {
       headers.set(HttpHeaderNames.AUTHORIZATION, "Bearer " + options.apiToken());
     }

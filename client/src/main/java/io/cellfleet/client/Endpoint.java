@@ -1,8 +1,13 @@
 package io.cellfleet.client;
 
 import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -18,6 +23,7 @@ final class Endpoint {
   final InetSocketAddress address;
   private final Supplier<CompletableFuture<Boolean>> probe;
   private volatile boolean reachable;
+  private volatile long lastResponseNanos = System.nanoTime();
   private boolean probing;
   private long nextProbeNanos = System.nanoTime();
   private long probeDelayNanos = MIN_PROBE_DELAY_NANOS;
@@ -29,12 +35,40 @@ final class Endpoint {
     this.probe = probe;
   }
 
+  static Optional<Endpoint> selectReachable(
+      Collection<Endpoint> endpoints, Predicate<Endpoint> filter) {
+    List<Endpoint> candidates =
+        endpoints.stream().filter(filter).filter(Endpoint::checkReachable).toList();
+    return candidates.isEmpty() ? Optional.empty() : Optional.of(selectRandom(candidates));
+  }
+
+  static Endpoint selectRandom(List<Endpoint> endpoints) {
+    return endpoints.get(ThreadLocalRandom.current().nextInt(endpoints.size()));
+  }
+
+  /** A node can be both a seed and an entry of the table. */
+  boolean hasSameAddress(Endpoint other) {
+    return address.getPort() == other.address.getPort()
+        && address.getHostString().equals(other.address.getHostString());
+  }
+
   /** Returns whether the endpoint is reachable. If it is not, starts a probe when one is due. */
   boolean checkReachable() {
     if (!reachable) {
       startProbeIfDue();
     }
     return reachable;
+  }
+
+  void recordResponse() {
+    lastResponseNanos = System.nanoTime();
+  }
+
+  /** An endpoint that answers other requests meanwhile is only waiting for a slow cell. */
+  void markUnreachableIfSilentSince(long startNanos) {
+    if (lastResponseNanos - startNanos < 0) {
+      markUnreachable();
+    }
   }
 
   void markUnreachable() {

@@ -1,6 +1,7 @@
 package io.cellfleet.client;
 
 import java.net.InetSocketAddress;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the entry node of each attempt. Called on the client's threads; must not block. */
@@ -11,7 +12,20 @@ public interface EndpointSelector {
    */
   @Nullable InetSocketAddress selectEndpoint(int attemptIndex);
 
-  /** Receives each attempt, before the endpoint of the next is selected. */
+  /** Returns further headers for the attempt whose endpoint was selected last. */
+  default Map<String, String> getHeaders() {
+    return Map.of();
+  }
+
+  /** Receives each attempt that is still unanswered when a hedge is due. */
+  default void recordSlowAttempt(InetSocketAddress endpoint, long startNanos) {}
+
+  /** Returns whether another attempt should join the slow ones, if the budget permits one. */
+  default boolean shouldHedge(CellRequest request) {
+    return false;
+  }
+
+  /** Receives each attempt when it ends, which may be after its request has completed. */
   default void recordAttempt(Attempt attempt) {}
 
   /** Returns whether another attempt should follow, if the retry timeout permits one. */

@@ -115,6 +115,7 @@ public final class FleetClient implements AutoCloseable {
     private boolean routeToOwner = true;
     private Duration attemptTimeout = Duration.ofSeconds(12);
     private Duration retryTimeout = Duration.ofSeconds(30);
+    private Duration hedgeDelay = ClientOptions.DEFAULT_HEDGE_DELAY;
     private int threadCount = 2;
     private int maxConnectionsPerEndpoint = 1_024;
 
@@ -152,6 +153,14 @@ public final class FleetClient implements AutoCloseable {
       return this;
     }
 
+    /**
+     * Sets how long an attempt may be unanswered before another node gets one too. Default: 200 ms.
+     */
+    public Builder hedgeDelay(Duration hedgeDelay) {
+      this.hedgeDelay = hedgeDelay;
+      return this;
+    }
+
     /** Sets the number of I/O threads for requests. Default: 2. */
     public Builder threadCount(int threadCount) {
       this.threadCount = threadCount;
@@ -173,6 +182,7 @@ public final class FleetClient implements AutoCloseable {
               maxConnectionsPerEndpoint,
               attemptTimeout,
               retryTimeout,
+              hedgeDelay,
               createTlsContext());
       return new FleetClient(
           new CellClient(options),

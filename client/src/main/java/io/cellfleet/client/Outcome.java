@@ -28,7 +28,16 @@ public sealed interface Outcome {
     @Override
     public boolean isRetryable() {
       // A load balancer answers 502 when its connection to a node fails.
-      return status == 429 || status == 502 || status == 503 || status == 504;
+      return status == 429
+          || status == 502
+          || status == 503
+          || status == 504
+          || isFromAnotherFleet();
+    }
+
+    /** Returns whether the server refused the request because it was meant for another one. */
+    public boolean isFromAnotherFleet() {
+      return status == 421;
     }
   }
 
@@ -49,6 +58,8 @@ public sealed interface Outcome {
     /** The connection closed first. The attempt may have been applied. */
     CONNECTION_LOST,
     /** The attempt timeout passed. The attempt may have been applied, or may still be. */
-    TIMED_OUT
+    TIMED_OUT,
+    /** Another attempt was answered first, possibly with a replay of this one. */
+    ABANDONED
   }
 }

@@ -108,7 +108,7 @@ final class ReplyDecoder<T> {
       case Failure failure ->
           switch (failure.kind()) {
             case NOT_SENT, CERTIFICATE_REJECTED -> false;
-            case CONNECTION_LOST, TIMED_OUT -> true;
+            case CONNECTION_LOST, TIMED_OUT, ABANDONED -> true;
           };
       // Unlike a node, a proxy can answer 500 or 503 after it has forwarded the request.
       case Response response ->

@@ -18,10 +18,13 @@ import tools.jackson.databind.JsonNode;
 /**
  * A response of {@code GET /v1/routes}. Never modified after parsing.
  *
+ * @param fleetId empty if the node is of the first release, or has not joined its fleet
+ * @param hasOlderNodes whether the fleet may have a node of the first release
  * @param shards by their lowest cell hash
  */
-record RouteTable(Set<Node> nodes, NavigableMap<Long, Shard> shards) {
-  static final RouteTable EMPTY = new RouteTable(Set.of(), new TreeMap<>());
+record RouteTable(
+    String fleetId, boolean hasOlderNodes, Set<Node> nodes, NavigableMap<Long, Shard> shards) {
+  static final RouteTable EMPTY = new RouteTable("", true, Set.of(), new TreeMap<>());
 
   private static final int HASH_BITS = 62;
   private static final System.Logger LOG = System.getLogger(RouteTable.class.getName());
@@ -37,7 +40,7 @@ record RouteTable(Set<Node> nodes, NavigableMap<Long, Shard> shards) {
   static RouteTable parse(Outcome outcome, boolean usesTls) {
     if (outcome instanceof Outcome.Response response && response.status() == 200) {
       try {
-        return parseNodes(Json.MAPPER.readTree(response.body()).required("nodes"), usesTls);
+        return parseDocument(Json.MAPPER.readTree(response.body()), usesTls);
       } catch (JacksonException | IllegalArgumentException e) {
         LOG.log(System.Logger.Level.DEBUG, "Ignoring an invalid response of GET /v1/routes", e);
       }
@@ -45,9 +48,14 @@ record RouteTable(Set<Node> nodes, NavigableMap<Long, Shard> shards) {
     return EMPTY;
   }
 
-  private static RouteTable parseNodes(JsonNode entries, boolean usesTls) {
-    var table = new RouteTable(new HashSet<>(), new TreeMap<>());
-    for (JsonNode entry : entries) {
+  private static RouteTable parseDocument(JsonNode document, boolean usesTls) {
+    var table =
+        new RouteTable(
+            document.path("fleetId").asString(""),
+            document.path("hasOlderNodes").asBoolean(true),
+            new HashSet<>(),
+            new TreeMap<>());
+    for (JsonNode entry : document.required("nodes")) {
       String urlText = entry.path("url").asString("");
       BaseUrl url = urlText.isEmpty() ? null : BaseUrl.parse(urlText);
       if (url != null && url.usesTls() == usesTls) {
@@ -75,6 +83,14 @@ record RouteTable(Set<Node> nodes, NavigableMap<Long, Shard> shards) {
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("Every Java platform provides SHA-256", e);
     }
+  }
+
+  boolean isEmpty() {
+    return fleetId.isEmpty() && nodes.isEmpty();
+  }
+
+  RouteTable withFleetId(String newFleetId) {
+    return new RouteTable(newFleetId, hasOlderNodes, nodes, shards);
   }
 
   @Nullable Node findOwner(long cellHash) {

@@ -88,7 +88,10 @@ class ConnectionPoolsTest {
               socket.getOutputStream().write(REFUSAL);
             }
             pools.sendAttempt(
-                (InetSocketAddress) server.getLocalSocketAddress(), command, attempt::complete);
+                (InetSocketAddress) server.getLocalSocketAddress(),
+                command,
+                Map.of(),
+                attempt::complete);
             return null;
           });
 
@@ -106,7 +109,8 @@ class ConnectionPoolsTest {
     for (int index = 0; index < count; index++) {
       var attempt = new CompletableFuture<Attempt>();
       attempts.add(attempt);
-      pools.eventLoop.execute(() -> pools.sendAttempt(endpoint, query, attempt::complete));
+      pools.eventLoop.execute(
+          () -> pools.sendAttempt(endpoint, query, Map.of(), attempt::complete));
       sockets.add(server.accept());
     }
     for (Socket socket : sockets.subList(sockets.size() - count, sockets.size())) {

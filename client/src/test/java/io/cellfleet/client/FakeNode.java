@@ -1,6 +1,7 @@
 package io.cellfleet.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
@@ -9,9 +10,13 @@ import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** A cell API on a free loopback port that records requests and sends configured responses. */
 final class FakeNode implements AutoCloseable {
@@ -29,9 +34,15 @@ final class FakeNode implements AutoCloseable {
 
   final List<Request> requests = new CopyOnWriteArrayList<>();
   final AtomicInteger routeRequestCount = new AtomicInteger();
+  final AtomicInteger unpinnedRouteRequestCount = new AtomicInteger();
   volatile String owner = "a";
   volatile Headers extraHeaders = Headers.of();
-  private volatile String routes = "{\"nodes\":[]}";
+
+  /** Empty for a node of the first release. */
+  volatile String fleetId = "";
+
+  private volatile CompletableFuture<Void> resumed = CompletableFuture.completedFuture(null);
+  private volatile String routes = "";
   private volatile List<Response> responses = List.of(Response.OK);
   private final HttpServer server;
 
@@ -46,11 +57,24 @@ final class FakeNode implements AutoCloseable {
         "/v1/routes",
         exchange -> {
           routeRequestCount.incrementAndGet();
-          sendResponse(exchange, new Response(200, routes));
+          if (!exchange.getRequestHeaders().containsKey("Cell-Fleet")) {
+            unpinnedRouteRequestCount.incrementAndGet();
+          }
+          if (admitRequest(exchange)) {
+            String identity =
+                fleetId.isEmpty()
+                    ? ""
+                    : "\"fleetId\":\"%s\",\"hasOlderNodes\":false,".formatted(fleetId);
+            sendResponse(
+                exchange, new Response(200, "{%s\"nodes\":[%s]}".formatted(identity, routes)));
+          }
         });
     server.createContext(
         "/v1/cells",
         exchange -> {
+          if (!admitRequest(exchange)) {
+            return;
+          }
           Response response = responses.get(Math.min(requests.size(), responses.size() - 1));
           requests.add(
               new Request(
@@ -66,13 +90,37 @@ final class FakeNode implements AutoCloseable {
     server.start();
   }
 
+  /** Fails if any query fails. */
+  static void sendQueriesUntil(FleetClient client, BooleanSupplier condition) {
+    CellReference cell = client.getCell("cart", "alice");
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .pollInterval(Duration.ofMillis(10))
+        .until(() -> {
+          Stream.generate(() -> cell.sendQueryAsync("listItems", Void.class))
+              .limit(8)
+              .toList()
+              .forEach(CompletableFuture::join);
+          return condition.getAsBoolean();
+        });
+  }
+
+  /** Accepts connections but answers nothing, like a stopped process. */
+  void pauseRequests() {
+    resumed = new CompletableFuture<>();
+  }
+
+  void resumeRequests() {
+    resumed.complete(null);
+  }
+
   /** The last response repeats. */
   void setResponses(Response... sequence) {
     responses = List.of(sequence);
   }
 
   void setRoutes(String... entries) {
-    routes = "{\"nodes\":[" + String.join(",", entries) + "]}";
+    routes = String.join(",", entries);
   }
 
   String formatRoute(String nodeId, String shard) {
@@ -86,6 +134,16 @@ final class FakeNode implements AutoCloseable {
         + server.getAddress().getPort();
   }
 
+  private boolean admitRequest(HttpExchange exchange) throws IOException {
+    resumed.join();
+    String expectedId = exchange.getRequestHeaders().getFirst("Cell-Fleet");
+    if (fleetId.isEmpty() || expectedId == null || expectedId.equals(fleetId)) {
+      return true;
+    }
+    sendResponse(exchange, Response.createProblem(421, "wrong_fleet"));
+    return false;
+  }
+
   private static void sendResponse(HttpExchange exchange, Response response) throws IOException {
     try (exchange) {
       byte[] body = response.body().getBytes(UTF_8);
@@ -96,6 +154,7 @@ final class FakeNode implements AutoCloseable {
 
   @Override
   public void close() {
+    resumeRequests();
     server.stop(0);
   }
 }

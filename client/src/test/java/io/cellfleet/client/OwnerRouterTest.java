@@ -1,12 +1,10 @@
 package io.cellfleet.client;
 
+import static io.cellfleet.client.FakeNode.sendQueriesUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -15,37 +13,40 @@ class OwnerRouterTest {
   @AutoClose private final FakeNode seed = new FakeNode();
   @AutoClose private final FakeNode nodeA = new FakeNode();
   @AutoClose private final FakeNode nodeB = new FakeNode();
-  @AutoClose private final FleetClient client = FleetClient.builder(seed.getUrl()).build();
+
+  @AutoClose
+  private final FleetClient client =
+      FleetClient.builder(seed.getUrl()).hedgeDelay(Duration.ofSeconds(30)).build();
 
   OwnerRouterTest() throws IOException {}
 
   @Test
   void followsCellToNewOwnerAfterSeedHasStopped() {
     setOwner("a", nodeA);
-    sendQueriesUntil(() -> !nodeA.requests.isEmpty());
+    sendQueriesUntil(client, () -> !nodeA.requests.isEmpty());
     seed.close();
 
     setOwner("b", nodeB);
 
-    sendQueriesUntil(() -> !nodeB.requests.isEmpty());
+    sendQueriesUntil(client, () -> !nodeB.requests.isEmpty());
   }
 
   @Test
   void sendsRequestsOfUnlistedShardToListedNode() {
     Stream.of(seed, nodeA).forEach(node -> node.setRoutes(nodeA.formatRoute("a", "s0000000000")));
 
-    sendQueriesUntil(() -> !nodeA.requests.isEmpty());
+    sendQueriesUntil(client, () -> !nodeA.requests.isEmpty());
   }
 
   @Test
   void returnsToSeedWhenOwnerStops() {
     setOwner("a", nodeA);
-    sendQueriesUntil(() -> !nodeA.requests.isEmpty());
+    sendQueriesUntil(client, () -> !nodeA.requests.isEmpty());
     seed.requests.clear();
 
     nodeA.close();
 
-    sendQueriesUntil(() -> !seed.requests.isEmpty());
+    sendQueriesUntil(client, () -> !seed.requests.isEmpty());
   }
 
   @Test
@@ -53,7 +54,7 @@ class OwnerRouterTest {
     seed.setRoutes(nodeA.formatRoute("a", "s"));
     nodeA.setRoutes(nodeA.formatRoute("other", "s"));
 
-    sendQueriesUntil(() -> nodeA.routeRequestCount.get() >= 2);
+    sendQueriesUntil(client, () -> nodeA.routeRequestCount.get() >= 2);
 
     assertThat(nodeA.requests).isEmpty();
   }
@@ -63,11 +64,11 @@ class OwnerRouterTest {
     seed.setRoutes("{\"url\":\"not a URL\"}");
     long startNanos = System.nanoTime();
 
-    sendQueriesUntil(() -> seed.routeRequestCount.get() >= 3);
+    sendQueriesUntil(client, () -> seed.routeRequestCount.get() >= 3);
 
     int refreshCount = seed.routeRequestCount.get();
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-        .isGreaterThan(OwnerRouter.MIN_REFRESH_INTERVAL.multipliedBy(refreshCount - 1));
+        .isGreaterThan(FleetDirectory.MIN_REFRESH_INTERVAL.multipliedBy(refreshCount - 1));
   }
 
   private void setOwner(String nodeId, FakeNode owner) {
@@ -75,21 +76,6 @@ class OwnerRouterTest {
         .forEach(node -> {
           node.owner = nodeId;
           node.setRoutes(owner.formatRoute(nodeId, "s"));
-        });
-  }
-
-  /** Fails if any query fails. */
-  private void sendQueriesUntil(BooleanSupplier condition) {
-    CellReference cell = client.getCell("cart", "alice");
-    await()
-        .atMost(Duration.ofSeconds(30))
-        .pollInterval(Duration.ofMillis(10))
-        .until(() -> {
-          Stream.generate(() -> cell.sendQueryAsync("listItems", Void.class))
-              .limit(8)
-              .toList()
-              .forEach(CompletableFuture::join);
-          return condition.getAsBoolean();
         });
   }
 }

@@ -49,6 +49,7 @@ public final class FleetNode implements Node {
   private final TaskScope scope;
   private final StoreClock clock;
   private final Counters counters = new Counters();
+  private final FleetIdentity identity = new FleetIdentity();
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -129,6 +130,18 @@ public final class FleetNode implements Node {
   }
 
   @Override
+  public String getFleetId() {
+    return identity.getId();
+  }
+
+  @Override
+  public boolean hasOlderRevision() {
+    return incarnation == null
+        || incarnation.getState() == NodeState.STARTING
+        || incarnation.components.membership.hasOlderRevision();
+  }
+
+  @Override
   public NodeReport getReport() {
     if (incarnation != null) {
       return incarnation.reporter.buildReport();
@@ -193,7 +206,8 @@ public final class FleetNode implements Node {
   }
 
   private void startIncarnation(@Nullable String predecessor) {
-    var next = new Incarnation(config, environment, clock, counters, this::handleIncarnationEnd);
+    var next =
+        new Incarnation(config, environment, clock, counters, identity, this::handleIncarnationEnd);
     incarnation = next;
     counters.increment(Counters.Event.INCARNATIONS_STARTED);
     if (drainRequested) {

@@ -34,6 +34,7 @@ final class Incarnation implements Components.Lifecycle {
   final PeerRequestDispatcher dispatcher;
   private final NodeConfig config;
   private final TaskScope scope;
+  private final FleetIdentity identity;
   private final Runnable endHandler;
   private boolean joined;
   private boolean draining;
@@ -48,8 +49,10 @@ final class Incarnation implements Components.Lifecycle {
       NodeEnvironment environment,
       StoreClock clock,
       Counters counters,
+      FleetIdentity identity,
       Runnable endHandler) {
     this.config = config;
+    this.identity = identity;
     this.endHandler = endHandler;
     this.scope =
         new TaskScope(
@@ -59,6 +62,7 @@ final class Incarnation implements Components.Lifecycle {
               endIncarnation("of an unexpected " + failure);
             });
     this.components = new Components(config, environment, scope, clock, counters, this);
+    components.membership.addStatusListener(status -> identity.adoptIfSmaller(status.getFleetId()));
     this.reporter = new Reporter(scope, config, components, counters, this::getReportedState);
     this.dispatcher = new PeerRequestDispatcher(scope, components, reporter);
   }
@@ -109,6 +113,8 @@ final class Incarnation implements Components.Lifecycle {
               .getMembers()
               .forEach(
                   member -> components.clock.confirmJump(member.getStatus().getCellDateSeconds()));
+          identity.generateIfAbsent(
+              components.initialLease.getStartDateSeconds(), components.address.incarnation());
           joined = true;
           components.startBackgroundWork();
           components.statuses.announceChange();
@@ -212,6 +218,7 @@ final class Incarnation implements Components.Lifecycle {
         NodeStatus.newBuilder()
             .setAcceptingShards(state == NodeState.READY)
             .setDraining(draining)
+            .setFleetId(identity.getId())
             .setCellDateSeconds(components.clock.getEarliestSeconds())
             .setRestoring(components.coldStart.isRestoring())
             .addAllSuspects(

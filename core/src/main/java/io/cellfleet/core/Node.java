@@ -42,6 +42,12 @@ public interface Node {
   /** Returns whether a live peer runs another version of the application. */
   boolean hasMixedAppVersions();
 
+  /** Returns the id that tells this fleet from others, or an empty string before the first join. */
+  String getFleetId();
+
+  /** Returns false only if this node knows that no peer has an older protocol revision. */
+  boolean hasOlderRevision();
+
   NodeReport getReport();
 
   /**

@@ -90,6 +90,7 @@ final class FleetIntegrationTest {
 
   @Test
   void refusesNothingAndKeepsEveryWriteThroughRollingRestart() throws IOException {
+    String fleetId = awaitCommonFleetId();
     int version = 1;
     addStockToEveryCell(version);
     for (String nodeId : NODE_IDS) {
@@ -107,6 +108,7 @@ final class FleetIntegrationTest {
         assertThat(report.parseJson().get("state").asString()).isEqualTo("stopped");
       }
       bindServer(nodeId, "v2").startNode().join();
+      assertThat(awaitCommonFleetId()).isEqualTo(fleetId);
     }
 
     for (int cell = 0; cell < CELL_COUNT; cell++) {
@@ -126,10 +128,12 @@ final class FleetIntegrationTest {
     assertRecoveredStock(1);
 
     addStockToEveryCell(2);
+    String fleetId = awaitCommonFleetId();
     servers.values().forEach(NodeServer::close);
     servers.clear();
     bindServer("n4", "v1").startNode().join();
     assertRecoveredStock(2);
+    assertThat(awaitCommonFleetId()).isNotEqualTo(fleetId);
 
     Response repeat = reserveStock(servers.get("n4"));
     assertThat(repeat.status()).isEqualTo(409);
@@ -137,6 +141,23 @@ final class FleetIntegrationTest {
     assertThat(repeat.headers())
         .containsEntry("Cell-Version", "0")
         .containsEntry("Idempotent-Replayed", "true");
+  }
+
+  private String awaitCommonFleetId() {
+    return await()
+        .atMost(CONVERGENCE_TIMEOUT)
+        .until(this::fetchFleetIds, ids -> ids.size() == 1)
+        .iterator()
+        .next();
+  }
+
+  private Set<String> fetchFleetIds() throws IOException {
+    Set<String> ids = new HashSet<>();
+    for (NodeServer server : servers.values()) {
+      Response routes = fetchResponse(server.getCellAddress(), "GET /v1/routes", "");
+      ids.add(routes.parseJson().get("fleetId").asString());
+    }
+    return ids;
   }
 
   private static Response reserveStock(NodeServer server) throws IOException {

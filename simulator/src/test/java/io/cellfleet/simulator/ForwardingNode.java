@@ -58,6 +58,16 @@ class ForwardingNode implements Node {
   }
 
   @Override
+  public String getFleetId() {
+    return delegate.getFleetId();
+  }
+
+  @Override
+  public boolean hasOlderRevision() {
+    return delegate.hasOlderRevision();
+  }
+
+  @Override
   public NodeReport getReport() {
     return delegate.getReport();
   }

@@ -94,7 +94,7 @@ final class AttemptChecker {
       }
       if (hasDeadline && attempt.failure() != FailureKind.NOT_SENT && wasNodeRunning(attempt)) {
         boolean isAnswered =
-            attempt.failure() == null
+            (attempt.failure() == null || attempt.failure() == FailureKind.ABANDONED)
                 && attempt.endUs() - attempt.startUs() <= RESPONSE_DEADLINE_US;
         findings.recordCheck(Rule.RESPONSE_DEADLINE, isAnswered, operation.cell(), message);
       }

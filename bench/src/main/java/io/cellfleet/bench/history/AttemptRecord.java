@@ -55,6 +55,11 @@ public record AttemptRecord(
     return failure == null ? status == 200 || status == 504 : failure != FailureKind.NOT_SENT;
   }
 
+  /** Returns whether the attempt failed, rather than being answered or overtaken by another. */
+  public boolean isRefused() {
+    return reply == null && failure != FailureKind.ABANDONED;
+  }
+
   /** Returns the failure kind, or the status and error code. */
   public String describeOutcome() {
     if (failure != null) {

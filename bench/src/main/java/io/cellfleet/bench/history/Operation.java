@@ -3,6 +3,8 @@ package io.cellfleet.bench.history;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -39,6 +41,12 @@ public record Operation(
     checkArgument(
         method != null && input != null && origin != null, "method, input and origin are required");
     checkArgument(attempts != null && !attempts.isEmpty(), "attempts must not be empty");
+  }
+
+  /** Returns the attempt that started first. A hedge can end, and so be listed, before it. */
+  @JsonIgnore
+  public AttemptRecord getFirstAttempt() {
+    return Collections.min(attempts, Comparator.comparingLong(AttemptRecord::startUs));
   }
 
   @JsonIgnore

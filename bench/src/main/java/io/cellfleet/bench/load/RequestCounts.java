@@ -22,7 +22,7 @@ public final class RequestCounts {
 
   /** {@code operation} is null if it could not be recorded. */
   void recordEnd(@Nullable Operation operation) {
-    if (operation == null || operation.attempts().getFirst().reply() == null) {
+    if (operation == null || operation.getFirstAttempt().reply() == null) {
       hasRefusal = true;
     } else if (operation.getLatencyUs() > MAX_SUSTAINED_LATENCY_US) {
       slowCount.incrementAndGet();

@@ -163,7 +163,7 @@ final class FaultStatistics {
             .anyMatch(operation ->
                 operation.scheduledUs() < faultUs + SAMPLE_INTERVAL_US
                     && (enteredAtOtherNode(operation)
-                        || operation.attempts().getFirst().endUs() < faultUs + SAMPLE_INTERVAL_US));
+                        || operation.getFirstAttempt().endUs() < faultUs + SAMPLE_INTERVAL_US));
     if (isSampled) {
       long servedUs =
           affected.stream()
@@ -177,7 +177,7 @@ final class FaultStatistics {
   }
 
   private boolean enteredAtOtherNode(Operation operation) {
-    return !failedNodes.contains(operation.attempts().getFirst().node());
+    return !failedNodes.contains(operation.getFirstAttempt().node());
   }
 
   private boolean containsTime(long timeUs) {

@@ -13,7 +13,7 @@ record RequestSample(Operation operation, NodeAges ages, long originUs) {
   private static final int MAX_LISTED_ATTEMPTS = 6;
 
   String getEntryNode() {
-    return operation.attempts().getFirst().node();
+    return operation.getFirstAttempt().node();
   }
 
   String getOwner() {
@@ -24,7 +24,7 @@ record RequestSample(Operation operation, NodeAges ages, long originUs) {
   String classifyEntryAge() {
     return getEntryNode().isEmpty()
         ? ""
-        : ages.classifyAge(getEntryNode(), operation.attempts().getFirst().startUs());
+        : ages.classifyAge(getEntryNode(), operation.getFirstAttempt().startUs());
   }
 
   String classifyOwnerAge() {
@@ -42,7 +42,7 @@ record RequestSample(Operation operation, NodeAges ages, long originUs) {
         operation.method(),
         getOwner(),
         ages.findAgeSeconds(getOwner(), operation.attempts().getLast().endUs()),
-        ages.findAgeSeconds(getEntryNode(), operation.attempts().getFirst().startUs()),
+        ages.findAgeSeconds(getEntryNode(), operation.getFirstAttempt().startUs()),
         reply != null && reply.handoff(),
         operation.attempts().stream()
             .limit(MAX_LISTED_ATTEMPTS)

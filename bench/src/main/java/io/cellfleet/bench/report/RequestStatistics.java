@@ -51,7 +51,7 @@ record RequestStatistics(
       writes.recordDuration(latencyUs);
       writeTail.addSample(sample);
     }
-    scheduleLag.recordDuration(operation.attempts().getFirst().startUs() - operation.scheduledUs());
+    scheduleLag.recordDuration(operation.getFirstAttempt().startUs() - operation.scheduledUs());
     if (last.reply() == null) {
       unansweredCount.incrementAndGet();
     } else if (last.reply().handoff()) {
@@ -61,7 +61,7 @@ record RequestStatistics(
       acknowledgedWriteCount.incrementAndGet();
     }
     for (AttemptRecord attempt : operation.attempts()) {
-      if (attempt.reply() == null) {
+      if (attempt.isRefused()) {
         refusals.merge(attempt.describeOutcome(), 1L, Long::sum);
       }
     }

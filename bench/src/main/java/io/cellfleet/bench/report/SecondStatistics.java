@@ -27,7 +27,7 @@ record SecondStatistics(
       (operation.key() == null ? reads : writes).recordDuration(operation.getLatencyUs());
       (operation.key() == null ? slowestRead : slowestWrite).addSample(sample);
     }
-    refusalCount.addAndGet(operation.attempts().size() - (last.reply() == null ? 0L : 1L));
+    refusalCount.addAndGet(operation.attempts().stream().filter(AttemptRecord::isRefused).count());
   }
 
   void addAll(SecondStatistics other) {

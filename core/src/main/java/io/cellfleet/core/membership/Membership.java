@@ -52,6 +52,7 @@ public final class Membership {
   private final SequencedMap<String, Lease> endedLeases = new LinkedHashMap<>();
   private final Map<String, CompletableFuture<Void>> discoveries = new HashMap<>();
   private final List<Consumer<String>> listeners = new ArrayList<>();
+  private final List<Consumer<NodeStatus>> statusListeners = new ArrayList<>();
   private long lastDrainNanos;
 
   public Membership(TaskScope scope, LeaseStore leases, String ownIncarnation) {
@@ -64,6 +65,11 @@ public final class Membership {
   /** Calls {@code listener} with each incarnation that ends, stalls or changes its reachability. */
   public void addListener(Consumer<String> listener) {
     listeners.add(listener);
+  }
+
+  /** Calls {@code listener} with each new status of a member. */
+  public void addStatusListener(Consumer<NodeStatus> listener) {
+    statusListeners.add(listener);
   }
 
   public String getOwnIncarnation() {
@@ -215,6 +221,7 @@ public final class Membership {
       }
       member.status = status;
       member.introductionKey = status.getIntroductionKey();
+      statusListeners.forEach(listener -> listener.accept(status));
       member.stalled = scope.hasElapsed(member.renewalSeenNanos, LeaseKeeper.OVERDUE_AGE);
       if (member.stalled) {
         notifyListeners(member.getIncarnation());

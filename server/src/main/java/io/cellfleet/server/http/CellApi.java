@@ -23,7 +23,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -44,6 +43,7 @@ public final class CellApi implements HttpApi {
   private static final AsciiString CELL_GENERATION = AsciiString.cached("Cell-Generation");
   private static final AsciiString CELL_OWNER = AsciiString.cached("Cell-Owner");
   private static final AsciiString CELL_HANDOFF = AsciiString.cached("Cell-Handoff");
+  private static final AsciiString CELL_FLEET = AsciiString.cached("Cell-Fleet");
   private static final AsciiString IDEMPOTENT_REPLAYED = AsciiString.cached("Idempotent-Replayed");
   private static final AsciiString REJECTION_RECORDED =
       AsciiString.cached("Cell-Rejection-Recorded");
@@ -58,6 +58,12 @@ public final class CellApi implements HttpApi {
           HttpResponseStatus.BAD_REQUEST,
           "invalid_argument",
           "Expected a query's argument in the query string, got a body");
+
+  private static final Problem WRONG_FLEET =
+      new Problem(
+          HttpResponseStatus.MISDIRECTED_REQUEST,
+          "wrong_fleet",
+          "The Cell-Fleet header names another fleet, or this fleet before a restart of all its nodes");
 
   private final ProblemResponse overloadResponse =
       new Problem(
@@ -91,6 +97,11 @@ public final class CellApi implements HttpApi {
   }
 
   private Route chooseRoute(HttpRequest request, boolean overloaded) {
+    // Before the token: another fleet's client has another token, and must retry elsewhere.
+    String expectedFleetId = request.headers().get(CELL_FLEET);
+    if (expectedFleetId != null && !expectedFleetId.equals(node.getFleetId())) {
+      return node.getFleetId().isEmpty() ? DeferredApi.STARTING : WRONG_FLEET;
+    }
     if (!token.isAuthorized(request)) {
       return BearerToken.UNAUTHORIZED;
     }
@@ -117,11 +128,13 @@ public final class CellApi implements HttpApi {
 
   private CompletableFuture<FullHttpResponse> listRoutes() {
     record NodeRoutes(String nodeId, String url, List<String> shards) {}
+    record Routes(String fleetId, boolean hasOlderNodes, List<NodeRoutes> nodes) {}
     List<NodeRoutes> nodes =
         node.listRoutes().stream()
             .map(owner -> new NodeRoutes(owner.nodeId(), owner.cellUrl(), owner.shards()))
             .toList();
-    return encodeInBackground(() -> JsonMapper.shared().writeValueAsBytes(Map.of("nodes", nodes)));
+    var routes = new Routes(node.getFleetId(), node.hasOlderRevision(), nodes);
+    return encodeInBackground(() -> JsonMapper.shared().writeValueAsBytes(routes));
   }
 
   private CompletableFuture<FullHttpResponse> encodeInBackground(Supplier<byte[]> json) {

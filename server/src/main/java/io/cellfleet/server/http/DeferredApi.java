@@ -6,7 +6,7 @@ import java.util.concurrent.Future;
 
 /** Answers 503 until {@code api} is complete, so that a port can be bound before its API exists. */
 public record DeferredApi(Future<HttpApi> api) implements HttpApi {
-  private static final Problem STARTING =
+  static final Problem STARTING =
       new Problem(HttpResponseStatus.SERVICE_UNAVAILABLE, "not_ready", "The node is starting");
 
   @Override

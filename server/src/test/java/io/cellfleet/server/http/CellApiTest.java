@@ -116,6 +116,29 @@ final class CellApiTest extends HttpServerFixture {
   }
 
   @Test
+  void refusesRequestForAnotherFleetWithoutCallingNode() throws IOException {
+    assertProblem(fetchResponse(COMMAND, "", "Cell-Fleet: fleet2"), 421, "wrong_fleet");
+    assertProblem(fetchResponse("GET /v1/routes", "", "Cell-Fleet: fleet2"), 421, "wrong_fleet");
+    node.fleetId = "";
+    assertProblem(fetchResponse(COMMAND, "", "Cell-Fleet: fleet2"), 503, "not_ready");
+    assertThat(node.clientRequests).isEmpty();
+
+    node.fleetId = "fleet2";
+    assertThat(fetchResponse(COMMAND, "", "Cell-Fleet: fleet2").status()).isEqualTo(200);
+  }
+
+  @Test
+  void checksFleetIdBeforeToken() {
+    var api = new CellApi(node, FakeNode.APPLICATION, loop, new BearerToken("secret"));
+    var request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/v1/routes");
+
+    request.headers().set("Cell-Fleet", "fleet2");
+    assertThat(api.findRoute(request)).hasFieldOrPropertyWithValue("code", "wrong_fleet");
+    request.headers().set("Cell-Fleet", "fleet1");
+    assertThat(api.findRoute(request)).isEqualTo(BearerToken.UNAUTHORIZED);
+  }
+
+  @Test
   void checksTokenBeforeRefusingDuringOverload() {
     var api = new CellApi(node, FakeNode.APPLICATION, loop, new BearerToken("secret"));
     var request =
@@ -189,7 +212,9 @@ final class CellApiTest extends HttpServerFixture {
   @Test
   void listsRoutes() throws IOException {
     assertThat(fetchResponse("GET /v1/routes", "").body().replace('"', '\''))
-        .isEqualTo("{'nodes':[{'nodeId':'n1','url':'http://n1:8080','shards':['s0','s10']}]}");
+        .isEqualTo(
+            "{'fleetId':'fleet1','hasOlderNodes':false,"
+                + "'nodes':[{'nodeId':'n1','url':'http://n1:8080','shards':['s0','s10']}]}");
     assertProblem(fetchResponse("POST /v1/routes", ""), 405, "method_not_allowed");
   }
 

@@ -39,6 +39,7 @@ public final class FakeNode implements Node {
       CompletableFuture::completedFuture;
   public volatile PeerAddress peerAddress;
   public volatile boolean mixedAppVersions;
+  public volatile String fleetId = "fleet1";
   public volatile boolean sheddingLoad;
   public volatile String state = "ready";
   public volatile List<String> gateReasons = List.of();
@@ -106,6 +107,16 @@ public final class FakeNode implements Node {
   @Override
   public boolean hasMixedAppVersions() {
     return mixedAppVersions;
+  }
+
+  @Override
+  public String getFleetId() {
+    return fleetId;
+  }
+
+  @Override
+  public boolean hasOlderRevision() {
+    return false;
   }
 
   @Override

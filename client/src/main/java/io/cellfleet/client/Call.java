@@ -1,0 +1,202 @@
+package io.cellfleet.client;
+
+import io.cellfleet.client.Outcome.Failure;
+import io.cellfleet.client.Outcome.FailureKind;
+import io.cellfleet.client.Outcome.Response;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts of one request: a retry follows a failed attempt, and a hedge joins a slow one.
+ *
+ * <p>Invariant: a command completes with attempts in flight only on an answer that the fleet has
+ * recorded under its idempotency key, so none of them takes effect later. Owned by the event loop
+ * of {@code pools}.
+ */
+final class Call {
+  // Retry-After has a resolution of one second, several times the duration of a handoff. The
+  // backoff therefore starts lower. It ends higher, so that a backlog does not multiply the load.
+  private static final long INITIAL_BACKOFF_MS = 50;
+  private static final long MAX_BACKOFF_MS = 10_000;
+
+  /** The first hedge may reach the same node, through a load balancer or under another name. */
+  static final int MAX_CONCURRENT_ATTEMPTS = 3;
+
+  private static final Failure ABANDONED =
+      new Failure(FailureKind.ABANDONED, "another attempt was answered first");
+
+  private record PendingAttempt(int index, @Nullable InetSocketAddress endpoint, long startNanos) {}
+
+  final CompletableFuture<Outcome> result = new CompletableFuture<>();
+
+  private final ClientOptions options;
+  private final HedgeBudget hedgeBudget;
+  private final ConnectionPools pools;
+  private final CellRequest request;
+  private final EndpointSelector selector;
+  private final Consumer<Attempt> listener;
+  private final long submitNanos = System.nanoTime();
+  private final long submitEpochMs = System.currentTimeMillis();
+  private final List<PendingAttempt> pendingAttempts = new ArrayList<>(1);
+  private @Nullable Future<?> timer;
+
+  /** An outcome that rules out further attempts, but does not decide those in flight. */
+  private @Nullable Outcome permanentFailure;
+
+  private long backoffMs = INITIAL_BACKOFF_MS;
+  private int attemptCount;
+
+  Call(
+      ClientOptions options,
+      HedgeBudget hedgeBudget,
+      ConnectionPools pools,
+      CellRequest request,
+      EndpointSelector selector,
+      Consumer<Attempt> listener) {
+    this.options = options;
+    this.hedgeBudget = hedgeBudget;
+    this.pools = pools;
+    this.request = request;
+    this.selector = selector;
+    this.listener = listener;
+  }
+
+  /** May be called on any thread. */
+  void submitRequest() {
+    hedgeBudget.recordRequest();
+    runGuarded(() -> pools.eventLoop.execute(() -> runGuarded(this::startAttempt)));
+  }
+
+  private void startAttempt() {
+    int index = attemptCount++;
+    var pending = new PendingAttempt(index, selector.selectEndpoint(index), System.nanoTime());
+    pendingAttempts.add(pending);
+    scheduleHedge();
+    pools.sendAttempt(
+        pending.endpoint(),
+        request,
+        selector.getHeaders(),
+        attempt -> runGuarded(() -> handleAttempt(pending, attempt)));
+  }
+
+  private void scheduleHedge() {
+    replaceTimer(options.hedgeDelay().multipliedBy(attemptCount), this::hedgeRequest);
+  }
+
+  private void hedgeRequest() {
+    for (PendingAttempt pending : pendingAttempts) {
+      if (pending.endpoint() != null) {
+        selector.recordSlowAttempt(pending.endpoint(), pending.startNanos());
+      }
+    }
+    if (permanentFailure != null || !canStartAttempt()) {
+      return;
+    }
+    if (pendingAttempts.size() < MAX_CONCURRENT_ATTEMPTS
+        && selector.shouldHedge(request)
+        && hedgeBudget.tryAcquireHedge(request.body.length)) {
+      startAttempt();
+    } else {
+      scheduleHedge();
+    }
+  }
+
+  private void handleAttempt(PendingAttempt pending, Attempt attempt) {
+    selector.recordAttempt(attempt);
+    if (!pendingAttempts.remove(pending)) {
+      return;
+    }
+    if (decidesAllAttempts(attempt.outcome())) {
+      for (PendingAttempt other : pendingAttempts) {
+        listener.accept(
+            new Attempt(other.endpoint(), other.startNanos(), attempt.endNanos(), ABANDONED));
+      }
+      pendingAttempts.clear();
+      listener.accept(attempt);
+      completeCall(attempt.outcome());
+      return;
+    }
+    listener.accept(attempt);
+    if (options.retryTimeout().isZero() || !selector.shouldRetry(attempt)) {
+      permanentFailure = attempt.outcome();
+    }
+    if (!pendingAttempts.isEmpty()) {
+      return;
+    }
+    if (permanentFailure != null) {
+      completeCall(permanentFailure);
+    } else {
+      scheduleRetry(attempt.outcome());
+    }
+  }
+
+  private boolean decidesAllAttempts(Outcome outcome) {
+    return outcome instanceof Response response
+        && (request.idempotencyKey == null
+            ? !response.isRetryable()
+            : response.status() == 200 || response.rejectionRecorded());
+  }
+
+  private void scheduleRetry(Outcome lastOutcome) {
+    long delayMs =
+        Math.min(
+            ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs), computeRemainingMs());
+    backoffMs = Math.min(backoffMs * 3 / 2, MAX_BACKOFF_MS);
+    replaceTimer(Duration.ofMillis(delayMs), () -> retryRequest(lastOutcome));
+  }
+
+  /** Checks the timeout after the backoff, because this process may have been paused in it. */
+  private void retryRequest(Outcome lastOutcome) {
+    if (canStartAttempt()) {
+      startAttempt();
+    } else {
+      completeCall(lastOutcome);
+    }
+  }
+
+  private boolean canStartAttempt() {
+    return computeRemainingMs() > 0 && !result.isDone();
+  }
+
+  /** Reads both clocks, because the monotonic one stops while the machine is suspended. */
+  private long computeRemainingMs() {
+    long elapsedMs =
+        Math.max(
+            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - submitNanos),
+            System.currentTimeMillis() - submitEpochMs);
+    return options.retryTimeout().toMillis() - elapsedMs;
+  }
+
+  private void completeCall(Outcome outcome) {
+    cancelTimer();
+    result.complete(outcome);
+  }
+
+  private void replaceTimer(Duration delay, Runnable action) {
+    cancelTimer();
+    timer =
+        pools.eventLoop.schedule(() -> runGuarded(action), delay.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+  }
+
+  private void runGuarded(Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException e) {
+      result.completeExceptionally(e);
+    }
+  }
+}
