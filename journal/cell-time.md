@@ -1,10 +1,18 @@
 # The time that cell code sees
 
+## Decision
+
+`StoreClock` estimates the store's time as an interval. Alarms fire and idempotency records expire by its earliest time. Cell code
+reads its latest time, rounded up. While a jump of the `Date` is unconfirmed, the interval spans both sides, and methods that read
+the time get 503 `time_unavailable`. No stored or transmitted date has changed its meaning.
+
 ## Problem
 
 Cell code sets alarms relative to `getCurrentTime()`, so a time that is behind empties a cart early. The store's `Date` is the only
 time that nodes share, but a node knows only the last one that it has seen, and a header can be wrong. Four
-[audit rounds](final-audit.md) in a row found a stale time. The simulator found only one case, because it has no wall clock.
+[audit rounds](final-audit.md) in a row found a stale time. The simulator found only one case, because it had no wall clock.
+Even without a fault, the last `Date` is a lower bound, which is safe for firing an alarm and unsafe for setting one. With a store
+latency of 20-150 ms, 9fe86a9 fired 14 of 24 alarms of 5 s early, after 4.23 to 5.35 s.
 
 ## Options
 
@@ -16,11 +24,32 @@ Each row adds to the ones before it.
 | The wall clock or a peer confirms a jump | 19 s, until the store's first response |
 | The lease must be live by the wall clock too | 14 s, also after a plain store outage: the stamp preceded the wait for the lease |
 | Only the owner stamps, after that wait | 1.5 s in those trials, but 20 s after two suspensions in a row |
-| **Both stamp the raw `Date`; the gradual clock only decides whether to refuse** | See round 9 of the audit |
+| Both stamp the raw `Date`; the gradual clock only decides whether to refuse (9fe86a9) | See round 9 of the audit |
 
 The first four tried to guess whether the store or the node was wrong, and each guess left a case open. A node cannot know, so it now
 answers 503 `time_unavailable` to the methods that read the time, and serves all others. The price
 is up to 90 s of refusals for those methods when clocks disagree.
+
+The interval replaced the gradual clock and the lease's wall clock check, and kept that refusal. Alarms of 5 s then fired after 5.53 to
+6.63 s (14 alarms). In a fleet of one old and one new node, the new owner's 15 alarms took 5.67 to 6.51 s through either entry
+node, and 6 of the old owner's 9 were still early.
+
+These alternatives were rejected without being built:
+
+| Alternative | Reason |
+| --- | --- |
+| Take the latest time from the last header alone | It is 1 to 2 s ahead after rounding. Intersecting the headers finds the start of the store's second, and gives under 0.8 s on average with one request a second. |
+| Extrapolate the earliest time too | Alarms of an idle node would be about 0.5 s less late, but would rely on its clocks. |
+| Let cells read the earliest time, and add a margin to alarms | A time that a cell stores or sends to another cell loses the margin. |
+| Take request deadlines and lease expiry from the bounds | A node whose clocks both jump would refuse every request, and expire no lease, for 90 s. Both keep the plain `Date`, and are also timed by the monotonic clock. |
+| Let every peer confirm a jump at any time | One process that starts under a wrong `Date` would spread it to the fleet. |
+
+## The remaining limit
+
+A node whose clocks both stopped is in the same state as one that was never suspended, until a message arrives. So only a store round
+trip between a request's arrival and its execution can exclude the old time. The commit's own response comes too late: the alarm is
+durable by then, and the owner can crash before it corrects it. That round trip would double the latency of every command that reads
+the time, and block its cell's queue meanwhile, so the limit stays.
 
 ## Wrong guesses
 

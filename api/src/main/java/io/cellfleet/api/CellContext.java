@@ -35,17 +35,17 @@ public interface CellContext {
   <K, V> StoredMap<K, V> openMap(String name, Class<K> keyType, Class<V> valueType);
 
   /**
-   * Returns the object store's date, in whole seconds, as last seen by the cell's owner. It is
-   * usually up to 2 s behind, and at most 4 s earlier than the request's arrival. It is constant
-   * during a call, and may be a few seconds earlier than in the cell's previous call. While the
-   * owner's clocks contradict that date, this method ends the call with a retryable error.
+   * Returns the object store's time, rounded up to a whole second. It is not earlier than the
+   * request's arrival, and usually less than 2 s ahead. It is constant during a call, and may be a
+   * few seconds earlier than in the cell's previous call. While the owner's clocks contradict the
+   * store's, this method ends the call with a retryable error.
    */
   Instant getCurrentTime();
 
   /**
    * Sets the alarm {@code name}, replacing any with that name. It calls {@code method} of this cell
-   * once {@link #getCurrentTime} has reached {@code time}, rounded up to a whole second. An alarm
-   * is removed before its method runs, so the method can set it again.
+   * once the store's time has reached {@code time}, rounded up to a whole second. An alarm is
+   * removed before its method runs, so the method can set it again.
    *
    * @throws InvalidArgumentException unless {@code name} has 1 to 256 bytes of UTF-8, and {@code
    *     argument} satisfies its {@link Range} bounds and has at most 256 KiB of JSON
