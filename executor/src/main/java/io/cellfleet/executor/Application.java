@@ -21,8 +21,6 @@ public final class Application {
   /** Few enough that repeated samples meet existing state as well as new cells. */
   private static final int SAMPLE_CELL_COUNT = 64;
 
-  static final Application EMPTY = new Application(Map.of());
-
   private final Map<String, CellType> types;
 
   private Application(Map<String, CellType> types) {
@@ -73,7 +71,7 @@ public final class Application {
   public ApplicationSchema describeSchema() {
     var builder = new SchemaBuilder();
     for (CellType type : types.values()) {
-      builder.addCellType(type.name(), type.cellClass());
+      builder.addCellType(type.name(), type.cellClass(), type.states());
       type.storedMethods()
           .forEach(
               (name, method) -> builder.addMethod(type.name(), name, method.getArgumentType()));

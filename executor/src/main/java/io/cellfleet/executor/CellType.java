@@ -4,10 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.cellfleet.api.Cell;
 import io.cellfleet.api.CellContext;
-import io.cellfleet.core.proto.CellRequest;
-import io.cellfleet.core.state.CellState;
-import io.cellfleet.core.state.Transaction;
 import io.cellfleet.executor.codec.Handles;
+import io.cellfleet.executor.schema.ClassFiles;
+import io.cellfleet.executor.schema.StateDeclaration;
+import io.cellfleet.executor.schema.StateScanner;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -25,23 +25,26 @@ import java.util.TreeMap;
  *
  * @param methods all methods by their Java names, in name order
  * @param storedMethods the commands and handlers by the names that alarms and messages store
+ * @param states the state that the class's code can open
  */
 record CellType(
     String name,
     Class<?> cellClass,
     Map<String, CellMethod> methods,
-    Map<String, CellMethod> storedMethods) {
+    Map<String, CellMethod> storedMethods,
+    List<StateDeclaration> states) {
   /** Throws {@link ApplicationLoadException} if {@code cellClass} is not a valid cell class. */
-  static CellType fromClass(Class<?> cellClass) {
+  static CellType fromClass(Class<?> cellClass, ClassFiles classFiles) {
     try {
       checkArgument(cellClass.isAnnotationPresent(Cell.class), "expected the annotation @Cell");
       String name = cellClass.getAnnotation(Cell.class).value();
       Names.checkName(name);
       MethodHandle constructor = findConstructor(cellClass);
-      checkConstructorRuns(constructor);
+      List<StateDeclaration> states = new StateScanner(cellClass, classFiles).findStates();
+      states.forEach(CellType::checkState);
       checkStaticFields(cellClass);
       Map<String, CellMethod> methods = findMethods(name, cellClass, constructor);
-      return new CellType(name, cellClass, methods, indexStoredMethods(methods));
+      return new CellType(name, cellClass, methods, indexStoredMethods(methods), states);
     } catch (IllegalArgumentException e) {
       throw new ApplicationLoadException(
           "Invalid cell class %s: %s".formatted(cellClass.getName(), e.getMessage()), e);
@@ -75,16 +78,15 @@ record CellType(
   }
 
   /** Finds invalid state names and types at start-up instead of at the first request. */
-  private static void checkConstructorRuns(MethodHandle constructor) {
+  private static void checkState(StateDeclaration state) {
     try {
-      var _ =
-          constructor.invoke(
-              new TransactionContext(
-                  Application.EMPTY,
-                  CellRequest.newBuilder().setId("sample-0").build(),
-                  new Transaction(CellState.EMPTY.data())));
-    } catch (Throwable e) {
-      throw new IllegalArgumentException("the constructor threw " + e, e);
+      Names.checkName(state.name().replace(StateDeclaration.WILDCARD, "_"));
+      if (state.keyType() != null) {
+        var _ = StateKeys.KeyFormat.forType(state.keyType());
+      }
+      var _ = ValueCodec.forState(state.valueType());
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("state %s: %s".formatted(state.name(), e.getMessage()), e);
     }
   }
 

@@ -111,6 +111,7 @@ class TransactionTest {
   }
 
   private static CellContext createContext(Transaction transaction) {
-    return new TransactionContext(Application.EMPTY, CellRequest.getDefaultInstance(), transaction);
+    return new TransactionContext(
+        Application.fromClasses(List.of()), CellRequest.getDefaultInstance(), transaction);
   }
 }

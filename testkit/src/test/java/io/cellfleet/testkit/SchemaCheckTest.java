@@ -103,6 +103,8 @@ class SchemaCheckTest {
           openMap("x", A.class); openMap("y", B.class) => openMap("y", B.class) |
           context.sendMessage(id, Other::run) => openMap("x", A.class) |
           openMap(id, Long.class) => openMap(id, String.class) // @Replaces("c.*[String]") |
+          openMap("x y", A.class) | invalid name 'x y'
+          openMap(id, Object.class) | unsupported type java.lang.Object
           openMap("x", A.class) => openMap("y", A.class) | c.x[String] was removed and c.y[String] added
           openMap("x", A.class) => context.openMap("x", Long.class, A.class) | c.x[Long] added
           openMap("x", Long.class) => context.openValue("x", long.class, 0L) | c.x added

@@ -16,7 +16,7 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.ClassNode;
 
 /** Parses each class file of an application once, without loading the class. Not thread-safe. */
-final class ClassFiles {
+public final class ClassFiles {
   private static final String API_PREFIX = Cell.class.getPackageName().replace('.', '/') + "/";
   private static final int MAJOR_VERSION_OFFSET = 6;
 

@@ -2,7 +2,6 @@ package io.cellfleet.executor.schema;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.primitives.Primitives;
 import io.cellfleet.api.Replaces;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.SchemaMember;
@@ -20,14 +19,11 @@ import java.util.TreeSet;
 public final class SchemaBuilder {
   private final Map<String, SchemaMember> members = new TreeMap<>();
   private final Set<String> replacedPaths = new TreeSet<>();
-  private final ClassFiles classFiles = new ClassFiles();
 
   /** Adds a cell type, and the state that its code can open. */
-  public void addCellType(String typeName, Class<?> cellClass) {
+  public void addCellType(String typeName, Class<?> cellClass, List<StateDeclaration> states) {
     addMember(createMember(typeName, SchemaMember.Kind.CELL_TYPE));
-    new StateScanner(cellClass, classFiles)
-        .findStates()
-        .forEach(state -> addState(typeName, state));
+    states.forEach(state -> addState(typeName, state));
     Replaces replaces = cellClass.getAnnotation(Replaces.class);
     if (replaces != null) {
       replacedPaths.addAll(List.of(replaces.value()));
@@ -37,7 +33,7 @@ public final class SchemaBuilder {
   /** A value and the maps with its name have separate keys, so each is a member of its own. */
   private void addState(String typeName, StateDeclaration state) {
     Class<?> keyType = state.keyType();
-    String suffix = keyType == null ? "" : "[" + Primitives.wrap(keyType).getSimpleName() + "]";
+    String suffix = keyType == null ? "" : "[" + keyType.getSimpleName() + "]";
     String path = typeName + "." + state.name() + suffix;
     addMember(
         createMember(path, SchemaMember.Kind.STATE)

@@ -8,6 +8,6 @@ import org.jspecify.annotations.Nullable;
  * @param name the state's name, with {@link #WILDCARD} for each computed part
  * @param keyType null for a value
  */
-record StateDeclaration(String name, @Nullable Class<?> keyType, Class<?> valueType) {
-  static final String WILDCARD = "*";
+public record StateDeclaration(String name, @Nullable Class<?> keyType, Class<?> valueType) {
+  public static final String WILDCARD = "*";
 }

@@ -21,23 +21,24 @@ import org.objectweb.asm.tree.LdcInsnNode;
  * <p>An argument that is not a literal is over-approximated: a name as a pattern, a key type as
  * both key types, and a value type as every storable class literal in the cell's code.
  */
-final class StateScanner {
+public final class StateScanner {
   private static final String CELL_CONTEXT = Type.getInternalName(CellContext.class);
 
-  /** Includes the placeholders in the recipe of a string concatenation. */
-  private static final Pattern NON_NAME_CHARACTERS = Pattern.compile("[^\\w-]+");
+  /** The placeholders in the recipe of a string concatenation. */
+  private static final Pattern PLACEHOLDERS = Pattern.compile("[\\x01\\x02]+");
 
   private final ClassLoader loader;
   private final CallGraph graph;
   private final ArgumentTracer tracer;
 
-  StateScanner(Class<?> cellClass, ClassFiles classFiles) {
+  public StateScanner(Class<?> cellClass, ClassFiles classFiles) {
     loader = cellClass.getClassLoader();
     graph = new CallGraph(cellClass, classFiles);
     tracer = new ArgumentTracer(graph);
   }
 
-  List<StateDeclaration> findStates() {
+  /** Returns the declarations, which may be invalid where their arguments are literals. */
+  public List<StateDeclaration> findStates() {
     List<StateDeclaration> states = new ArrayList<>();
     for (List<AbstractInsnNode> arguments : traceCalls("openValue")) {
       for (Class<?> valueType : resolveValueTypes(arguments.get(1))) {
@@ -51,7 +52,7 @@ final class StateScanner {
         }
       }
     }
-    return states;
+    return List.copyOf(states);
   }
 
   private List<List<AbstractInsnNode>> traceCalls(String methodName) {
@@ -70,7 +71,7 @@ final class StateScanner {
               call.bsmArgs[0];
           default -> StateDeclaration.WILDCARD;
         };
-    return NON_NAME_CHARACTERS.matcher(text.toString()).replaceAll(StateDeclaration.WILDCARD);
+    return PLACEHOLDERS.matcher(text.toString()).replaceAll(StateDeclaration.WILDCARD);
   }
 
   private List<Class<?>> resolveKeyTypes(AbstractInsnNode producer) {
@@ -80,12 +81,14 @@ final class StateScanner {
   }
 
   private List<Class<?>> resolveValueTypes(AbstractInsnNode producer) {
-    Stream<AbstractInsnNode> candidates =
-        findClassLiteral(producer).isPresent()
-            ? Stream.of(producer)
-            : graph.getMethods().stream()
-                .flatMap(method -> Stream.of(method.node().instructions.toArray()));
-    return candidates
+    return findClassLiteral(producer)
+        .<List<Class<?>>>map(List::of)
+        .orElseGet(this::listStorableClassLiterals);
+  }
+
+  private List<Class<?>> listStorableClassLiterals() {
+    return graph.getMethods().stream()
+        .flatMap(method -> Stream.of(method.node().instructions.toArray()))
         .flatMap(candidate -> findClassLiteral(candidate).stream())
         .distinct()
         .filter(StoredTypes::isStorable)
