@@ -129,6 +129,41 @@ class RolloutCommandTest {
         .contains("its state is starting");
   }
 
+  @Test
+  void refusesToRestartNodesThatShareAnId() {
+    nodes.put("duplicate", createNode("n1", "ready", "v1"));
+
+    CommandResult result =
+        runRollout(server.createRestartCommand(nodeId -> startNode(nodeId, "v2")));
+
+    assertThat(result.stderr()).contains("2 ready nodes have the id n1");
+    assertThat(result.parseJson().get("restarted")).isEmpty();
+  }
+
+  @Test
+  void failsIfEarlierIncarnationKeepsOldVersion() {
+    startNode("n1", "v2");
+    nodes.put("earlier", createNode("n1", "drained", "v1").put("startDateSeconds", 0));
+
+    CommandResult result = runRollout(List.of("true"), "--node-ids=n1", "--ready-timeout=1s");
+
+    assertThat(result.stderr()).contains("is still drained with version 'v1'").doesNotContain("n2");
+    assertThat(result.exitCode()).isEqualTo(1);
+  }
+
+  @Test
+  void failsIfNodeWithOldVersionJoinsMeanwhile() {
+    CommandResult result =
+        runRollout(
+            server.createRestartCommand(nodeId -> {
+              startNode("late", "v1");
+              startNode(nodeId, "v2");
+            }));
+
+    assertThat(result.stdout()).contains("\"remaining\":[\"late\"]");
+    assertThat(result.exitCode()).isEqualTo(1);
+  }
+
   private void startNode(String nodeId, String version) {
     nodes.put(nodeId, createNode(nodeId, "ready", version));
   }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariants: at most {@code maxUnavailable} restarts are in progress, which the gate cannot
  * ensure because it does not count stopped nodes; a running node is restarted only through an open
- * gate; and no restart begins after a failure. Confined to the calling thread.
+ * gate; no restart begins after a failure; and it succeeds only if every selected node runs the
+ * target version. Confined to the calling thread.
  */
 final class Rollout {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
@@ -87,6 +88,7 @@ final class Rollout {
       refreshFleet();
       List.copyOf(running).forEach(restart -> advanceRestart(restart, errorRates));
     }
+    waitUntilNoNodeIsOutdated();
     return new Result(
         settings.version(),
         restarted,
@@ -109,6 +111,50 @@ final class Rollout {
     printProgress(
         "%d nodes to restart; %d already run %s"
             .formatted(pending.size(), skipped.size(), settings.version()));
+    pending.forEach(this::checkIdIsUnique);
+  }
+
+  /** The restart command gets only the id, so it cannot tell two such nodes apart. */
+  private void checkIdIsUnique(String nodeId) {
+    long readyCount =
+        fleet.nodes().stream()
+            .filter(node -> node.isReady() && node.nodeId().equals(nodeId))
+            .count();
+    if (readyCount > 1) {
+      stopRollout(
+          "%d ready nodes have the id %s; give each its own --node-id"
+              .formatted(readyCount, nodeId));
+    }
+  }
+
+  /**
+   * The plan covers one incarnation per id, and none that joined later. One that is not ready may
+   * be leaving, so it has until the ready timeout.
+   */
+  private void waitUntilNoNodeIsOutdated() {
+    Stopwatch waitTime = Stopwatch.createStarted();
+    while (stopReasons.isEmpty() && !listOutdatedNodes().isEmpty()) {
+      boolean timedOut = waitTime.elapsed().compareTo(settings.readyTimeout()) >= 0;
+      for (FleetView.Node node : listOutdatedNodes()) {
+        if (node.isReady() || timedOut) {
+          failed.add(node.nodeId());
+          skipped.remove(node.nodeId());
+          stopRollout(
+              "%s (incarnation %s) is still %s with version '%s'"
+                  .formatted(node.nodeId(), node.incarnation(), node.state(), node.appVersion()));
+          checkIdIsUnique(node.nodeId());
+        }
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      refreshFleet();
+    }
+  }
+
+  private List<FleetView.Node> listOutdatedNodes() {
+    return fleet.nodes().stream()
+        .filter(node -> settings.nodeIds().isEmpty() || settings.nodeIds().contains(node.nodeId()))
+        .filter(node -> !node.appVersion().equals(settings.version()))
+        .toList();
   }
 
   private boolean runsTargetVersion(String nodeId) {
