@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cellfleet.api.Cell;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.executor.schema.ClassFiles;
 import io.cellfleet.executor.schema.SchemaBuilder;
 import java.io.Serializable;
 import java.nio.file.Path;
@@ -48,10 +49,11 @@ public final class Application {
    */
   public static Application fromClasses(List<Class<?>> cellClasses) {
     Map<String, CellType> types = new TreeMap<>();
+    var classFiles = new ClassFiles();
     for (Class<?> cellClass : cellClasses) {
       CellType type;
       try (var _ = new ContextClassLoaderScope(cellClass.getClassLoader())) {
-        type = CellType.fromClass(cellClass);
+        type = CellType.fromClass(cellClass, classFiles);
       }
       CellType duplicate = types.put(type.name(), type);
       if (duplicate != null) {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.cellfleet.api.Cell;
 import io.cellfleet.api.CellContext;
 import io.cellfleet.executor.codec.Handles;
+import io.cellfleet.executor.codec.ValueCodec;
 import io.cellfleet.executor.schema.ClassFiles;
 import io.cellfleet.executor.schema.StateDeclaration;
 import io.cellfleet.executor.schema.StateScanner;
