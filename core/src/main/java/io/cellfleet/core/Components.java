@@ -22,6 +22,9 @@ import io.cellfleet.core.checkpoint.TransferBuilder;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.handoff.HandoffReceiver;
 import io.cellfleet.core.handoff.HandoffSender;
+import io.cellfleet.core.health.PeerObserver;
+import io.cellfleet.core.health.RejoinCheck;
+import io.cellfleet.core.health.StoreMonitor;
 import io.cellfleet.core.layer.LayerStore;
 import io.cellfleet.core.lease.BucketBarrier;
 import io.cellfleet.core.lease.LeaseKeeper;
@@ -123,6 +126,8 @@ final class Components {
   final CellLoader loader;
   final LogRecovery recovery;
   final PeerProber prober;
+  final PeerObserver observer;
+  final RejoinCheck rejoinCheck;
   final RecoveryFailures recoveryFailures;
   final FailureDetector detector;
   final ShardClaimer claimer;
@@ -169,7 +174,8 @@ final class Components {
     address = Member.toAddress(initialLease);
 
     // The bucket and the lease.
-    bucket = new Bucket(scope, environment.store(), clock, counters);
+    var storeMonitor = new StoreMonitor(scope, environment.store(), LeaseStore.getKey(incarnation));
+    bucket = new Bucket(scope, storeMonitor, clock, counters);
     layers = new LayerStore(scope, bucket, config.tuning().blockBytes());
     leases = new LeaseStore(scope, bucket);
     ownership = new OwnershipStore(scope, bucket);
@@ -186,6 +192,11 @@ final class Components {
         new StatusExchange(
             scope, membership, peers, lease, lifecycle::buildStatus, routes::updateRoute);
     isolation = new IsolationDetector(scope, clock, membership, lease);
+
+    // Health.
+    var eventLoop = new EventLoopMonitor(scope);
+    observer = new PeerObserver(scope, membership, peers, eventLoop, storeMonitor);
+    rejoinCheck = new RejoinCheck(scope, membership, observer, address);
 
     // Owned shards.
     shards = new OwnedShards(incarnation, ownership, lifecycle::endIncarnation);
@@ -268,7 +279,6 @@ final class Components {
     access =
         new CellAccess(
             scope, clock, horizon, lease, shards, loader, responseGate, orphans::findRedirect);
-    var eventLoop = new EventLoopMonitor(scope);
     // A refusal by the owner has already cost a forward, so its limit exceeds any router's.
     admission =
         new AdmissionControl(

@@ -10,6 +10,7 @@ import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.BucketProbe;
 import io.cellfleet.core.cell.CellErrors;
 import io.cellfleet.core.config.NodeConfig;
+import io.cellfleet.core.health.RejoinBackoff;
 import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.membership.ApplicationCheck;
 import io.cellfleet.core.ownership.OwnershipStore;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * crash, read {@code FailureDetector}, {@code LogRecovery} and {@code ShardClaimer}.
  */
 public final class FleetNode implements Node {
-  private static final Duration REJOIN_DELAY = Duration.ofMillis(100);
+  private static final Duration EXECUTOR_CHECK_INTERVAL = Duration.ofMillis(250);
   private static final Duration FLEET_QUERY_TIMEOUT = Duration.ofSeconds(4);
   private static final CellResponse NOT_JOINED =
       CellErrors.buildResponse(
@@ -50,6 +51,7 @@ public final class FleetNode implements Node {
   private final StoreClock clock;
   private final Counters counters = new Counters();
   private final FleetIdentity identity = new FleetIdentity();
+  private final RejoinBackoff rejoinBackoff;
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -62,6 +64,7 @@ public final class FleetNode implements Node {
     this.environment = environment;
     this.scope = new TaskScope(environment, environment.invariantViolationHandler());
     this.clock = new StoreClock(scope);
+    this.rejoinBackoff = new RejoinBackoff(scope);
   }
 
   @Override
@@ -210,12 +213,20 @@ public final class FleetNode implements Node {
         new Incarnation(config, environment, clock, counters, identity, this::handleIncarnationEnd);
     incarnation = next;
     counters.increment(Counters.Event.INCARNATIONS_STARTED);
+    next.getScope()
+        .repeat(
+            EXECUTOR_CHECK_INTERVAL,
+            () -> {
+              if (environment.executor().isExhausted()) {
+                next.endIncarnation("cell code has blocked all worker threads");
+              }
+            });
     if (drainRequested) {
       scope.spawn(drain());
     }
     next.getScope()
         .spawn(
-            next.joinFleet()
+            next.joinFleet(/* rejoining= */ predecessor != null)
                 .thenRun(() -> {
                   if (predecessor != null) {
                     next.components.detector.fencePredecessor(predecessor);
@@ -238,7 +249,11 @@ public final class FleetNode implements Node {
       finishStop();
     } else {
       String predecessor = ended.components.address.incarnation();
-      scope.schedule(REJOIN_DELAY, () -> startIncarnation(predecessor));
+      scope.spawn(
+          scope
+              .sleep(rejoinBackoff.computeNextDelay())
+              .thenCompose(_ -> scope.waitUntil(() -> !environment.executor().isExhausted()))
+              .thenRun(() -> startIncarnation(predecessor)));
     }
   }
 

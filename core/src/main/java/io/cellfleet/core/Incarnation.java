@@ -85,13 +85,17 @@ final class Incarnation implements Components.Lifecycle {
    * Acquires the lease and learns the fleet. Each node writes its marker before it lists the
    * others, so of two nodes that start together at least one finds the other.
    */
-  CompletableFuture<Void> joinFleet() {
+  CompletableFuture<Void> joinFleet(boolean rejoining) {
     return components
         .lease
         .acquireLease()
         .thenCompose(_ -> components.leases.listIncarnations(Priority.OWNERSHIP))
         .thenCompose(components.discovery::discoverIncarnations)
         .thenCompose(_ -> components.statuses.exchangeWithAll())
+        .thenCompose(_ ->
+            rejoining
+                ? components.rejoinCheck.awaitReachability(() -> draining)
+                : completedFuture(null))
         .thenCompose(_ ->
             components.routes.getOwners().contains("")
                 ? components.claimer.discoverShards()

@@ -75,6 +75,9 @@ final class PeerRequestDispatcher {
                   components.statuses.handleStatus(request.getSender(), request.getStatus())));
       case ENDED_LEASE -> {
         components.membership.observeLease(request.getEndedLease());
+        if (request.getEndedLease().getIncarnation().equals(request.getReceiver())) {
+          components.lease.handleFenced(request.getEndedLease());
+        }
         yield completedFuture(response.setConfirmed(true));
       }
       case PROBE_INCARNATION ->
@@ -82,6 +85,13 @@ final class PeerRequestDispatcher {
               .prober
               .checkProcessGone(request.getProbeIncarnation())
               .thenApply(response::setConfirmed);
+      case HEARTBEAT ->
+          completedFuture(response.setHeartbeat(components.observer.answerHeartbeat()));
+      case OBSERVE_INCARNATION ->
+          components
+              .observer
+              .observePeer(request.getObserveIncarnation())
+              .thenApply(response::setObservation);
       case HANDOFF_OFFER -> {
         components
             .receiver

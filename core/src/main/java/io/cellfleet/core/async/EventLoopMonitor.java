@@ -23,7 +23,7 @@ public final class EventLoopMonitor {
     scheduleProbe();
   }
 
-  boolean isOverloaded() {
+  public boolean isOverloaded() {
     return !scope.hasElapsed(overloadNanos, OVERLOAD_LIFETIME);
   }
 

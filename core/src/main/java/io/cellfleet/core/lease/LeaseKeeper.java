@@ -118,9 +118,10 @@ public final class LeaseKeeper {
   }
 
   /**
-   * Ends the incarnation, because a read or a write found its lease in the state of {@code lease}.
+   * Ends the incarnation, because this node or a peer found its lease in the state of {@code
+   * lease}.
    */
-  void handleFenced(Lease lease) {
+  public void handleFenced(Lease lease) {
     if (draft.getState() == LeaseState.LIVE) {
       endIncarnation.accept("its lease is " + lease.getState());
     }

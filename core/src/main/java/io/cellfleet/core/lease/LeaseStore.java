@@ -31,6 +31,10 @@ public final class LeaseStore {
     this.bucket = bucket;
   }
 
+  public static String getKey(String incarnation) {
+    return LEASE_PREFIX + incarnation;
+  }
+
   public static boolean isLeaseKey(String key) {
     return key.startsWith(LEASE_PREFIX);
   }
@@ -41,14 +45,14 @@ public final class LeaseStore {
   }
 
   public CompletableFuture<Versioned<Lease>> readLease(String incarnation, Priority priority) {
-    return bucket.read(LEASE_PREFIX + incarnation, Lease.parser(), priority);
+    return bucket.read(getKey(incarnation), Lease.parser(), priority);
   }
 
   /** Replaces the lease that has {@code expectedEtag}, or creates it when that is null. */
   public CompletableFuture<CasResult<Lease>> writeLease(
       Lease.Builder lease, @Nullable String expectedEtag, Priority priority) {
     return bucket.compareAndSet(
-        LEASE_PREFIX + lease.getIncarnation(),
+        getKey(lease.getIncarnation()),
         expectedEtag,
         lease.setWriteId(scope.getRandom().nextLong()).build(),
         Lease.parser(),

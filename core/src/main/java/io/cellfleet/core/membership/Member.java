@@ -63,6 +63,10 @@ public final class Member {
     return status;
   }
 
+  public boolean isProven() {
+    return proven;
+  }
+
   /** Returns whether the latest completed call to this peer was answered. */
   public boolean isReachable() {
     return reachable;

@@ -1,0 +1,65 @@
+package io.cellfleet.core.health;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cellfleet.core.async.Futures;
+import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.membership.Member;
+import io.cellfleet.core.membership.Membership;
+import io.cellfleet.core.proto.Observation;
+import io.cellfleet.core.spi.PeerAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a node that has lost its lease unready for as long as its peers cannot reach it in time.
+ */
+public final class RejoinCheck {
+  private static final Logger logger = LoggerFactory.getLogger(RejoinCheck.class);
+
+  private static final int OBSERVER_COUNT = 3;
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
+  private final TaskScope scope;
+  private final Membership membership;
+  private final PeerObserver observer;
+  private final PeerAddress address;
+  private boolean warned;
+
+  public RejoinCheck(
+      TaskScope scope, Membership membership, PeerObserver observer, PeerAddress address) {
+    this.scope = scope;
+    this.membership = membership;
+    this.observer = observer;
+    this.address = address;
+  }
+
+  /** Completes once a peer finds this node responsive, or none finds otherwise. */
+  public CompletableFuture<Void> awaitReachability(BooleanSupplier cancelled) {
+    List<Member> peers = new ArrayList<>(membership.listMembers(Member::isAcceptingShards));
+    Collections.shuffle(peers, scope.getRandom());
+    return Futures.mapAll(
+            peers.stream().limit(OBSERVER_COUNT).toList(),
+            peer -> observer.requestObservation(peer, address.incarnation()))
+        .thenCompose(observations -> {
+          if (cancelled.getAsBoolean()
+              || observations.contains(Observation.RESPONSIVE)
+              || observations.stream().allMatch(Observation.INCONCLUSIVE::equals)) {
+            return completedFuture(null);
+          }
+          if (!warned) {
+            warned = true;
+            logger.warn(
+                "Not ready, because peers get no timely answer from {}; check --advertise-host and the network",
+                address);
+          }
+          return scope.sleep(RETRY_INTERVAL).thenCompose(_ -> awaitReachability(cancelled));
+        });
+  }
+}
