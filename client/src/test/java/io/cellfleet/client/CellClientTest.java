@@ -2,6 +2,7 @@ package io.cellfleet.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
@@ -18,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CellClientTest {
   private static final CellRequest COMMAND =
@@ -60,6 +63,43 @@ class CellClientTest {
     assertThat(describeAttempts()).startsWith("TIMED_OUT").endsWith("409");
     assertThat(exchanges.getLast().getRemoteAddress())
         .isNotEqualTo(exchanges.getFirst().getRemoteAddress());
+  }
+
+  /** The budget covers only one hedge of the larger body. */
+  @ParameterizedTest
+  @CsvSource({"0, 3", "4000000, 2"})
+  void limitsHedgesAndReportsThemAsAbandoned(int bodyBytes, int expectedAttemptCount)
+      throws IOException {
+    startServer(_ -> {});
+    var selector =
+        new EndpointSelector() {
+          @Override
+          public InetSocketAddress selectEndpoint(int attemptIndex) {
+            return server.getAddress();
+          }
+
+          @Override
+          public boolean shouldHedge(CellRequest request) {
+            return true;
+          }
+        };
+    var command = CellRequest.createCommand("cart", "c1", "addItem", " ".repeat(bodyBytes));
+    var options =
+        new ClientOptions("", 1, 8, LONG_TIMEOUT, LONG_TIMEOUT, Duration.ofMillis(10), null);
+    try (var client = new CellClient(options)) {
+      CompletableFuture<Outcome> result = client.sendRequest(command, selector, attempts::add);
+      await()
+          .atMost(LONG_TIMEOUT)
+          .during(Duration.ofMillis(300))
+          .until(() -> exchanges.size() == expectedAttemptCount);
+
+      createResponder(200).handle(exchanges.getFirst());
+      result.join();
+    }
+    assertThat(describeAttempts())
+        .hasSize(expectedAttemptCount)
+        .startsWith("ABANDONED")
+        .endsWith("ABANDONED", "200");
   }
 
   @Test
