@@ -48,3 +48,5 @@ page of its own failing alarms therefore delays its later ones.
 - Selecting the earliest due cells first looked fair. A cell with an outbox has the date 1, so 256 busy senders kept every alarm of
   their shard from firing. Outboxes and alarms now have a cursor each.
 - A write next to a large value looked cheap, but it copied that value twice, because both fell in the range of one page.
+- The simulator's small memory limits looked sufficient to exercise trimming, but 200 seeds missed a trim that never scans again.
+  With a smaller budget for the index, 3 of 15 detect it.

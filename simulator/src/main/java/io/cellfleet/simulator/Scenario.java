@@ -134,7 +134,8 @@ public record Scenario(
             random.nextLogUniform(64, 512),
             MessageLimits.DEFAULT.handlerOutboxBytes(),
             random.nextLogUniform(32, 256),
-            random.nextLogUniform(16 << 10, 256 << 10))
+            random.nextLogUniform(16 << 10, 256 << 10),
+            random.nextDouble(0.005))
         : MessageLimits.DEFAULT;
   }
 

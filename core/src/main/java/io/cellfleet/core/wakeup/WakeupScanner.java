@@ -70,7 +70,8 @@ public final class WakeupScanner {
     this.layers = layers;
     this.horizon = horizon;
     this.memory = memory;
-    this.maxIndexBytes = config.memoryLimitBytes() / 2;
+    this.maxIndexBytes =
+        (long) (config.memoryLimitBytes() * config.tuning().messageLimits().wakeupIndexFraction());
   }
 
   public void startScanning() {
