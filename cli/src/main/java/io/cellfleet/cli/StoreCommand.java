@@ -64,14 +64,14 @@ final class StoreCommand implements Callable<Integer> {
       names = "--latency-distribution",
       paramLabel = "NAME",
       defaultValue = "uniform",
-      description = "uniform, lognormal or correlated.")
+      description = "uniform, lognormal, correlated, or s3, which grows with size.")
   private LatencyDistribution latencyDistribution;
 
   @Option(
       names = "--write-rate",
       paramLabel = "N",
       defaultValue = "3500",
-      description = "PUT, POST, DELETE and LIST requests per second before 503 SlowDown.")
+      description = "PUTs, LISTs and deleted keys per second before 503 SlowDown.")
   private double writeRate;
 
   @Option(

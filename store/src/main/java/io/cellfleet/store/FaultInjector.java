@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides the latency and the fault of each request. Thread-safe. */
 final class FaultInjector {
   private static final int MAX_ACCESS_KEY_OVERRIDES = 10_000;
+  private static final double DELETE_NANOS_PER_KEY = 2e6;
 
   enum Fault {
     NONE,
@@ -44,7 +45,8 @@ final class FaultInjector {
     this.latencySampler = new LatencySampler(distribution, random, System.nanoTime());
   }
 
-  synchronized Decision decideFault(String accessKeyId, boolean write) {
+  synchronized Decision decideFault(String accessKeyId, S3Operation operation) {
+    boolean write = operation.isWrite();
     long nowNanos = System.nanoTime();
     FaultUpdate override = overridesByAccessKey.get(accessKeyId);
     FaultSettings settings = applyOverride(override);
@@ -55,7 +57,8 @@ final class FaultInjector {
     Fault fault = Fault.NONE;
     if (settings.unavailable()) {
       fault = Fault.UNAVAILABLE;
-    } else if (!throttle.tryAcquire(write ? settings.writeRate() : settings.readRate(), nowNanos)) {
+    } else if (!throttle.tryAcquire(
+        operation.getKeyCount(), write ? settings.writeRate() : settings.readRate(), nowNanos)) {
       fault = Fault.THROTTLED;
     } else if (random.nextDouble() < settings.errorRate()) {
       fault = Fault.INTERNAL_ERROR;
@@ -65,6 +68,11 @@ final class FaultInjector {
     double rangeMs = settings.maxLatencyMs() - settings.minLatencyMs();
     double latencyNanos =
         1e6 * (settings.minLatencyMs() + rangeMs * latencySampler.sampleFraction(nowNanos));
+    if (operation instanceof S3Operation.DeleteObjects
+        && settings.maxLatencyMs() > 0
+        && (fault == Fault.NONE || fault == Fault.LOST_RESPONSE)) {
+      latencyNanos += DELETE_NANOS_PER_KEY * operation.getKeyCount();
+    }
     return new Decision(fault, (long) (latencyNanos * random.nextDouble()), (long) latencyNanos);
   }
 

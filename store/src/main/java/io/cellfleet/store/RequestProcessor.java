@@ -38,6 +38,7 @@ final class RequestProcessor {
   private final FaultInjector faultInjector;
   private final ControlApi controlApi;
   private final double transferNanosPerByte;
+  private final LatencyDistribution latencyDistribution;
 
   private final @Nullable PartitionRouter router;
 
@@ -49,6 +50,7 @@ final class RequestProcessor {
       FaultInjector faultInjector,
       @Nullable PartitionRouter router) {
     this.router = router;
+    latencyDistribution = config.latencyDistribution();
     this.backend = backend;
     this.statistics = statistics;
     parser = new OperationParser(config.bucket());
@@ -69,7 +71,7 @@ final class RequestProcessor {
     long uploadEndNanos = System.nanoTime() + computeTransferNanos(request.body());
     S3Operation operation = parser.parseOperation(request);
     FaultInjector.Decision decision =
-        faultInjector.decideFault(request.getAccessKeyId(), operation.isWrite());
+        faultInjector.decideFault(request.getAccessKeyId(), operation);
     if (decision.fault() != FaultInjector.Fault.NONE) {
       statistics.recordFault(operation.key(), decision.fault());
     }
@@ -159,7 +161,10 @@ final class RequestProcessor {
   }
 
   private long computeTransferNanos(ByteBuf body) {
-    return (long) (transferNanosPerByte * body.readableBytes());
+    return (long)
+        Math.max(
+            transferNanosPerByte * body.readableBytes(),
+            1e6 * latencyDistribution.computeTransferMillis(body.readableBytes()));
   }
 
   /**

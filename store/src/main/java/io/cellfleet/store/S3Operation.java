@@ -46,6 +46,11 @@ sealed interface S3Operation {
     return "";
   }
 
+  /** Returns the number of requests that the operation counts as in the throttle. */
+  default int getKeyCount() {
+    return this instanceof DeleteObjects batch ? batch.keys().size() : 1;
+  }
+
   default boolean isWrite() {
     return !(this instanceof GetObject || this instanceof HeadObject || this instanceof HeadBucket);
   }

@@ -15,6 +15,7 @@ final class StoreStatistics {
 
   private enum Counter {
     WRITE_COUNT,
+    DELETED_KEY_COUNT,
     READ_COUNT,
     THROTTLED_COUNT,
     FAULT_COUNT,
@@ -52,16 +53,19 @@ final class StoreStatistics {
   private final Scope total = new Scope();
   private final Map<String, Scope> scopesByPrefix = new HashMap<>();
 
-  /** Counts a request that passed the throttle. */
+  /** Counts a request that passed the throttle. S3 bills writes and reads, but not deletes. */
   synchronized void recordAdmission(S3Operation operation, int bodyBytes) {
-    addToCounter(
-        operation.key(), operation.isWrite() ? Counter.WRITE_COUNT : Counter.READ_COUNT, 1);
+    if (operation instanceof S3Operation.DeleteObject
+        || operation instanceof S3Operation.DeleteObjects) {
+      addToCounter(operation.key(), Counter.DELETED_KEY_COUNT, operation.getKeyCount());
+    } else {
+      addToCounter(
+          operation.key(), operation.isWrite() ? Counter.WRITE_COUNT : Counter.READ_COUNT, 1);
+    }
     if (operation instanceof S3Operation.PutObject) {
       addToCounter(operation.key(), Counter.BYTES_WRITTEN, bodyBytes);
     }
-    OperationCounts counts =
-        new OperationCounts(
-            1, operation instanceof S3Operation.DeleteObjects batch ? batch.keys().size() : 1);
+    OperationCounts counts = new OperationCounts(1, operation.getKeyCount());
     for (Scope scope : getScopes(operation.key())) {
       scope.operations.merge(
           operation.getClass().getSimpleName(), counts, OperationCounts::addCounts);

@@ -7,16 +7,20 @@ final class TokenBucket {
 
   private int consumedCount;
 
-  boolean tryAcquire(double ratePerSecond, long nowNanos) {
+  /** One token admits a request of any {@code cost}; later requests wait for the rest. */
+  boolean tryAcquire(int cost, double ratePerSecond, long nowNanos) {
     if (refillTokens(ratePerSecond, nowNanos) < 1) {
       return false;
     }
-    tokenCount--;
-    consumedCount++;
+    tokenCount -= cost;
+    consumedCount += cost;
     return true;
   }
 
-  /** Returns the balance, which is negative after partitions have spent the same tokens. */
+  /**
+   * Returns the balance, which is negative after a large batch, or after partitions have spent the
+   * same tokens.
+   */
   double refillTokens(double ratePerSecond, long nowNanos) {
     double refill = ratePerSecond * ((nowNanos - refillTimeNanos) / 1e9);
     tokenCount = Math.min(Math.ceil(ratePerSecond), tokenCount + refill);

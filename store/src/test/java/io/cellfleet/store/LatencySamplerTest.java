@@ -30,4 +30,19 @@ final class LatencySamplerTest {
     assertThat(adjacentSamples.pearsonsCorrelationCoefficient())
         .isCloseTo(correlation, within(0.02));
   }
+
+  @ParameterizedTest
+  @CsvSource({"128,30,88", "500,70,137"})
+  void matchesPublishedS3Latency(int sizeKib, double medianMillis, double p99Millis) {
+    var sampler = new LatencySampler(LatencyDistribution.S3, new Random(1), 0);
+    double transferMillis = LatencyDistribution.S3.computeTransferMillis(sizeKib << 10);
+    double[] samples =
+        LongStream.range(0, 100_000)
+            .mapToDouble(_ -> 20 + 130 * sampler.sampleFraction(0) + transferMillis)
+            .toArray();
+
+    assertThat(Quantiles.median().compute(samples)).isCloseTo(medianMillis, within(1.0));
+    assertThat(Quantiles.percentiles().index(99).compute(samples))
+        .isCloseTo(p99Millis, within(9.0));
+  }
 }

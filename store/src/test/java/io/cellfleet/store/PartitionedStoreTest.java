@@ -83,13 +83,17 @@ final class PartitionedStoreTest {
     var primary = new FaultInjector(settings, LatencyDistribution.UNIFORM);
     var spender = new FaultInjector(settings, LatencyDistribution.UNIFORM);
     var idle = new FaultInjector(settings, LatencyDistribution.UNIFORM);
-    assertThat(spender.decideFault("", true).fault()).isEqualTo(FaultInjector.Fault.NONE);
+    assertThat(spender.decideFault("", new S3Operation.PutObject("key")).fault())
+        .isEqualTo(FaultInjector.Fault.NONE);
 
     idle.setBalances(primary.applyConsumption(spender.takeConsumption()));
 
-    assertThat(primary.decideFault("", true).fault()).isEqualTo(FaultInjector.Fault.THROTTLED);
-    assertThat(idle.decideFault("", true).fault()).isEqualTo(FaultInjector.Fault.THROTTLED);
-    assertThat(idle.decideFault("", false).fault()).isEqualTo(FaultInjector.Fault.NONE);
+    assertThat(primary.decideFault("", new S3Operation.PutObject("key")).fault())
+        .isEqualTo(FaultInjector.Fault.THROTTLED);
+    assertThat(idle.decideFault("", new S3Operation.PutObject("key")).fault())
+        .isEqualTo(FaultInjector.Fault.THROTTLED);
+    assertThat(idle.decideFault("", new S3Operation.GetObject("key")).fault())
+        .isEqualTo(FaultInjector.Fault.NONE);
   }
 
   @Test

@@ -112,7 +112,7 @@ final class S3ApiTest {
     JsonNode statistics = store.getStatistics();
     Map.of(
             "/writeCount",
-            5,
+            4,
             "/readCount",
             1,
             "/bytesWritten",
@@ -133,6 +133,34 @@ final class S3ApiTest {
             3)
         .forEach((path, expected) ->
             assertThat(statistics.at(path).intValue()).as(path).isEqualTo(expected));
+  }
+
+  @Test
+  void chargesEachKeyOfBatchDeleteInTimeAndThrottle() {
+    store.setFaults("{\"writeRate\": 1, \"maxLatencyMs\": 1}");
+    long startNanos = System.nanoTime();
+
+    assertThat(store.sendRequest("POST", "/cellfleet?delete", formatBatch(200)).statusCode())
+        .isEqualTo(200);
+
+    assertThat(System.nanoTime() - startNanos).isGreaterThan(400_000_000);
+    assertError(store.putObject("key", "x"), 503, "SlowDown");
+    assertThat(store.getStatistics().get("deletedKeyCount").intValue()).isEqualTo(200);
+  }
+
+  @Test
+  void verifiesAndRepeatsChecksums() {
+    Map.of("x-amz-checksum-crc32", "y/Q5Jg==", "x-amz-checksum-crc32c", "4waSgw==")
+        .forEach((header, checksum) -> {
+          assertError(store.putObject(header, "123456780", header, checksum), 400, "BadDigest");
+          assertError(store.getObject(header), 404, "NoSuchKey");
+          assertThat(
+                  store
+                      .putObject(header, "123456789", header, checksum)
+                      .headers()
+                      .firstValue(header))
+              .hasValue(checksum);
+        });
   }
 
   private static String formatBatch(int keyCount) {

@@ -22,6 +22,13 @@ public final class Bucket {
     return dateErrors;
   }
 
+  /** Returns the time that S3 needs for {@code request} beyond its usual latency. */
+  public static long computeServiceNanos(StoreRequest request) {
+    return request instanceof StoreRequest.Delete(List<String> keys)
+        ? 2 * Nanos.MILLISECOND * keys.size()
+        : 0;
+  }
+
   /** Applies {@code request} atomically. */
   public StoreResult applyRequest(StoreRequest request) {
     return switch (request) {

@@ -70,7 +70,7 @@ public final class SimulatedStore implements ObjectStore {
       printOutcome(request, "Throttled");
       sendResponse(request, call, new StoreResponse(new StoreResult.Throttled(), getDateSeconds()));
     } else {
-      long delayNanos = drawOneWayNanos(request);
+      long delayNanos = drawOneWayNanos(request) + Bucket.computeServiceNanos(request);
       world.queue().schedule(delayNanos, () -> serveRequest(request, call, delayNanos));
     }
   }

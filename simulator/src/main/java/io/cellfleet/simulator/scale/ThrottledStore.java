@@ -18,7 +18,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * A bucket with 20 to 150 ms of uniform latency that admits 3,500 writes and 5,500 reads per
- * second, with bursts of one second's worth. The controller owns it.
+ * second, with bursts of one second's worth. A listing and each key of a batch delete count as a
+ * write. The controller owns it.
  */
 final class ThrottledStore {
   private static final long START_DATE_SECONDS = 1_800_000_000L;
@@ -78,8 +79,12 @@ final class ThrottledStore {
                     new StoreResponse(
                         serveRequest(request),
                         START_DATE_SECONDS + controller.readNanos() / Nanos.SECOND);
+                long serviceNanos =
+                    response.result() instanceof StoreResult.Throttled
+                        ? 0
+                        : Bucket.computeServiceNanos(request);
                 controller.scheduleTask(
-                    oneWayNanos,
+                    oneWayNanos + serviceNanos,
                     () -> controller.sendTask(client, () -> callback.accept(response)));
               });
         });
@@ -87,13 +92,14 @@ final class ThrottledStore {
 
   private StoreResult serveRequest(StoreRequest request) {
     String label = classifyRequest(request);
-    boolean isRead = label.startsWith("GET") || label.startsWith("LIST");
+    boolean isRead = label.startsWith("GET");
+    int cost = request instanceof StoreRequest.Delete delete ? delete.keys().size() : 1;
     Measurements current = measurements.get();
-    if (!(isRead ? readLimit : writeLimit).tryAcquire(controller.readNanos())) {
+    if (!(isRead ? readLimit : writeLimit).tryAcquire(cost, controller.readNanos())) {
       current.throttledRequests.addAmount(label, 1);
       return new StoreResult.Throttled();
     }
-    (isRead ? current.storeReads : current.storeWrites).addAmount(label, 1);
+    (isRead ? current.storeReads : current.storeWrites).addAmount(label, cost);
     StoreResult result = bucket.applyRequest(request);
     if (result instanceof StoreResult.Stored) {
       if (request instanceof StoreRequest.Create create) {
@@ -129,11 +135,11 @@ final class ThrottledStore {
       intervalNanos = Nanos.SECOND / ratePerSecond;
     }
 
-    boolean tryAcquire(long nowNanos) {
+    boolean tryAcquire(int cost, long nowNanos) {
       if (theoreticalArrivalNanos - nowNanos >= Nanos.SECOND) {
         return false;
       }
-      theoreticalArrivalNanos = Math.max(theoreticalArrivalNanos, nowNanos) + intervalNanos;
+      theoreticalArrivalNanos = Math.max(theoreticalArrivalNanos, nowNanos) + cost * intervalNanos;
       return true;
     }
   }
