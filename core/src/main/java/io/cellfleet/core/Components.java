@@ -148,7 +148,7 @@ final class Components {
 
   private final Counters counters;
   private final Lifecycle lifecycle;
-  private final Bucket bucket;
+  final Bucket bucket;
   private final LayerStore layers;
   private final OwnershipStore ownership;
   private final ExpiryHorizon horizon;
@@ -183,7 +183,7 @@ final class Components {
 
     // The view of the fleet.
     membership = new Membership(scope, leases, incarnation);
-    deletions = new DeletionQueue(scope, clock, bucket, membership::scaleInterval);
+    deletions = new DeletionQueue(scope, clock, bucket);
     peers = new PeerClient(scope, environment.transport(), membership, address.secret());
     authorizer = new PeerAuthorizer(scope, membership);
     discovery = new FleetDiscovery(scope, membership, peers);
@@ -361,7 +361,7 @@ final class Components {
             counters)
         .startScheduling();
     new WakeupScanner(scope, clock, shards, layers, horizon, memory, config).startScanning();
-    new LateObjectSweeper(bucket, leases, membership).startSweeping(scope);
+    new LateObjectSweeper(scope, clock, bucket, leases).startSweeping(membership);
     new IncarnationSweeper(bucket, leases, layers, ownership, membership, routes)
         .startSweeping(scope);
   }

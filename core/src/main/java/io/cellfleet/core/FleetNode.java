@@ -18,6 +18,7 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.NodeDescription;
+import io.cellfleet.core.recovery.LateObjectSweeper;
 import io.cellfleet.core.schema.SchemaHistory;
 import io.cellfleet.core.schema.SchemaStore;
 import io.cellfleet.core.spi.NodeEnvironment;
@@ -230,6 +231,11 @@ public final class FleetNode implements Node {
                 .thenRun(() -> {
                   if (predecessor != null) {
                     next.components.detector.fencePredecessor(predecessor);
+                    // After a long pause, the predecessor may have written once its sweeps had
+                    // ended.
+                    next.getScope()
+                        .spawn(
+                            LateObjectSweeper.requestSweeps(next.components.bucket, predecessor));
                   }
                 })
                 .thenCompose(_ -> next.restoreAfterColdStart())

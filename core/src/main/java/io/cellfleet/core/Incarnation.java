@@ -162,11 +162,9 @@ final class Incarnation implements Components.Lifecycle {
     retiring = true;
     scope.spawn(
         drainShards()
+            .thenRun(components.deletions::sendBatch)
             .thenCompose(_ ->
-                CompletableFuture.allOf(
-                    components.deletions.flush(),
-                    components.statuses.exchangeWithAll(),
-                    awaitRoleHandover()))
+                CompletableFuture.allOf(components.statuses.exchangeWithAll(), awaitRoleHandover()))
             .thenCompose(_ -> scope.waitUntil(this::isIdle))
             .thenCompose(_ -> {
               components.shards.close();

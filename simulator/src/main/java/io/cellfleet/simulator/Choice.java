@@ -18,7 +18,7 @@ public enum Choice {
   ONLY_STORE_DATE,
   ONLY_HOST_PAUSE,
   ONLY_PEER_LOSS,
-  ONLY_STORE_DUPLICATE,
+  ONLY_STORE_DELAY,
   ONLY_ZOMBIE,
 
   // FaultInjector

@@ -138,9 +138,8 @@ final class MessagingWorkload {
         return; // Hours cost too many events.
       }
       world.queue().runFor(dueNanos + delaySeconds * Nanos.SECOND - world.queue().getNowNanos());
-      world
-          .bucket()
-          .getObjects("")
+      Maps.filterKeys(
+              world.bucket().getObjects(""), key -> !world.bucket().getReplayedKeys().contains(key))
           .forEach((key, object) -> deletedBytes.checkObject(key, object.body(), delaySeconds));
     }
   }

@@ -13,6 +13,7 @@ import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.time.StoreClock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +25,13 @@ import org.jspecify.annotations.Nullable;
  * outcome is definite. A future fails only with {@link CorruptObjectException}.
  */
 public final class Bucket {
-  private static final int MAX_DELETE_KEYS = 1_000;
+  /**
+   * Erasure, but no safety property, assumes that a write takes effect within this time or never.
+   */
+  public static final Duration MAX_WRITE_DELAY = Duration.ofMinutes(5);
+
+  /** Each key counts against the store's write rate, so a large batch would throttle commits. */
+  static final int DELETE_BATCH_SIZE = 25;
 
   private final RequestSender sender;
 
@@ -183,10 +190,14 @@ public final class Bucket {
         });
   }
 
+  /** Deletes {@code keys} in small batches, one at a time. */
   public CompletableFuture<Void> deleteKeys(List<String> keys) {
-    return Futures.runAll(
-        Lists.partition(keys, MAX_DELETE_KEYS),
-        batch ->
-            sender.sendUntilDefinite(new StoreRequest.Delete(batch), Priority.GARBAGE_COLLECTION));
+    CompletableFuture<?> deletion = completedFuture(null);
+    for (List<String> batch : Lists.partition(keys, DELETE_BATCH_SIZE)) {
+      deletion =
+          deletion.thenCompose(
+              _ -> sender.sendUntilDefinite(new StoreRequest.Delete(batch), Priority.DELETION));
+    }
+    return Futures.discardResult(deletion);
   }
 }

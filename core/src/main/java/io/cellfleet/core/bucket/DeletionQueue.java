@@ -1,51 +1,130 @@
 package io.cellfleet.core.bucket;
 
+import com.google.common.collect.Comparators;
+import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.time.DualClockTimer;
 import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
 
-/** Collects keys that nothing references or can come to reference, and deletes them in batches. */
+/**
+ * Deletes keys that nothing references or can come to reference.
+ *
+ * <p>Deletes share the store's write rate with commits, so they never come in bursts. The queue
+ * spreads its backlog evenly over a period, which makes its rate follow the rate at which keys
+ * arrive. That period is longer while the store throttles this node.
+ */
 public final class DeletionQueue {
-  private static final Duration FLUSH_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration PERIOD = Duration.ofSeconds(5);
+  private static final Duration THROTTLED_PERIOD = Duration.ofSeconds(30);
+  private static final int MAX_BATCHES_IN_FLIGHT = 8;
 
-  /** A delayed write can create an object again, so each key is deleted once more after this. */
-  private static final Duration REPEAT_DELAY = Duration.ofMinutes(5);
+  /** {@code erased} completes once no write can create {@code key} again. */
+  private record Entry(String key, CompletableFuture<Void> erased) {}
 
-  private record Repeat(DualClockTimer timer, List<String> keys) {}
+  private record Repeat(DualClockTimer timer, Entry entry) {}
 
   private final TaskScope scope;
   private final StoreClock clock;
   private final Bucket bucket;
-  private final List<Repeat> repeats = new ArrayList<>();
-  private final List<String> keys = new ArrayList<>();
 
-  public DeletionQueue(
-      TaskScope scope, StoreClock clock, Bucket bucket, UnaryOperator<Duration> scaleInterval) {
+  /** Layers and roll-ups are few and large, so they go before the many segments. */
+  private final Queue<Entry> layers = new ArrayDeque<>();
+
+  private final Queue<Entry> segments = new ArrayDeque<>();
+  private final Queue<Repeat> repeats = new ArrayDeque<>();
+  private int inFlightBatchCount;
+  private long throttleNanos;
+  private boolean batchScheduled;
+
+  public DeletionQueue(TaskScope scope, StoreClock clock, Bucket bucket) {
     this.scope = scope;
     this.clock = clock;
     this.bucket = bucket;
-    scope.repeatSequentially(() -> scaleInterval.apply(FLUSH_INTERVAL), this::flush);
+    scope.repeat(PERIOD, this::enqueueDueRepeats);
   }
 
+  /** Deletes a layer or a roll-up. */
   public void add(String key) {
-    keys.add(key);
+    enqueueEntry(layers, new Entry(key, new CompletableFuture<>()));
   }
 
-  public CompletableFuture<Void> flush() {
-    List<String> batch = new ArrayList<>(keys);
-    List<Repeat> dueRepeats =
-        repeats.stream().filter(repeat -> repeat.timer().hasElapsed(REPEAT_DELAY)).toList();
-    dueRepeats.forEach(repeat -> batch.addAll(repeat.keys()));
-    repeats.removeAll(dueRepeats);
-    if (!keys.isEmpty()) {
-      repeats.add(new Repeat(new DualClockTimer(scope, clock), List.copyOf(keys)));
+  /** Completes once {@code keys} are deleted, and no delayed write can create one of them again. */
+  public CompletableFuture<Void> eraseSegments(List<String> keys) {
+    return Futures.runAll(
+        keys,
+        key -> {
+          var entry = new Entry(key, new CompletableFuture<>());
+          enqueueEntry(segments, entry);
+          return entry.erased();
+        });
+  }
+
+  /** Sends one batch now, for a node that is about to stop. Its peers sweep whatever remains. */
+  public void sendBatch() {
+    List<Entry> batch = new ArrayList<>();
+    while (batch.size() < Bucket.DELETE_BATCH_SIZE && getBacklogSize() > 0) {
+      batch.add((layers.isEmpty() ? segments : layers).remove());
     }
-    keys.clear();
-    return bucket.deleteKeys(batch);
+    // A PUT that settles while this delete is in flight may take effect after it.
+    List<Entry> unsettled =
+        batch.stream().filter(entry -> bucket.getSender().hasUnsettledCreate(entry.key())).toList();
+    inFlightBatchCount++;
+    scope.spawn(
+        bucket
+            .deleteKeys(batch.stream().map(Entry::key).toList())
+            .thenRun(() -> {
+              inFlightBatchCount--;
+              for (Entry entry : batch) {
+                if (unsettled.contains(entry)) {
+                  repeats.add(new Repeat(new DualClockTimer(scope, clock), entry));
+                } else {
+                  entry.erased().complete(null);
+                }
+              }
+              scheduleBatch();
+            }));
+  }
+
+  private void enqueueDueRepeats() {
+    while (!repeats.isEmpty() && repeats.element().timer().hasElapsed(Bucket.MAX_WRITE_DELAY)) {
+      enqueueEntry(segments, repeats.remove().entry());
+    }
+  }
+
+  private void enqueueEntry(Queue<Entry> queue, Entry entry) {
+    queue.add(entry);
+    scheduleBatch();
+  }
+
+  private void scheduleBatch() {
+    if (batchScheduled || getBacklogSize() == 0 || inFlightBatchCount >= MAX_BATCHES_IN_FLIGHT) {
+      return;
+    }
+    if (bucket.isThrottled()) {
+      throttleNanos = scope.readNanos();
+    }
+    // The period shrinks slowly, so that the backlog of a throttling episode causes no further one.
+    Duration period =
+        Comparators.max(
+            PERIOD, THROTTLED_PERIOD.minusNanos((scope.readNanos() - throttleNanos) / 2));
+    Duration interval = period.multipliedBy(Bucket.DELETE_BATCH_SIZE).dividedBy(getBacklogSize());
+    batchScheduled = true;
+    scope.schedule(
+        scope.addJitter(Comparators.min(PERIOD, interval)),
+        () -> {
+          batchScheduled = false;
+          sendBatch();
+          scheduleBatch();
+        });
+  }
+
+  private int getBacklogSize() {
+    return layers.size() + segments.size();
   }
 }

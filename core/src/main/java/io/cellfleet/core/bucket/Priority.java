@@ -19,7 +19,10 @@ public enum Priority {
   GARBAGE_COLLECTION(true, 4),
 
   /** Listings among deleted keys, which are slow in a versioned bucket. */
-  SWEEP(true, 4);
+  SWEEP(true, 4),
+
+  /** Batch deletes. Their callers pace them, so they take no token that a commit could use. */
+  DELETION(false, 12);
 
   final boolean rateLimited;
   final int maxInFlight;
@@ -27,5 +30,12 @@ public enum Priority {
   Priority(boolean rateLimited, int maxInFlight) {
     this.rateLimited = rateLimited;
     this.maxInFlight = maxInFlight;
+  }
+
+  /**
+   * Returns whether latency grows with the keys that a request visits, and so shows no congestion.
+   */
+  boolean hasPerKeyLatency() {
+    return this == SWEEP || this == DELETION;
   }
 }

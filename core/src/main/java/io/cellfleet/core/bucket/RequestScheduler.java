@@ -54,6 +54,11 @@ final class RequestScheduler {
     return rateLimit.isLimited();
   }
 
+  /** Lowers the rate limit, because the store has throttled the bucket as a whole. */
+  void recordThrottle() {
+    rateLimit.recordThrottle();
+  }
+
   CompletableFuture<StoreResult> submit(
       Priority priority, long bytes, Supplier<CompletableFuture<StoreResult>> attempt) {
     RequestClass requestClass = classes.computeIfAbsent(priority, RequestClass::new);
@@ -61,12 +66,11 @@ final class RequestScheduler {
     CompletableFuture<StoreResult> completion =
         waiter
             .admitted()
-            .thenCompose(_ -> runTransfer(bytes, attempt))
+            .thenCompose(
+                _ -> priority.hasPerKeyLatency() ? attempt.get() : runTransfer(bytes, attempt))
             .thenApply(result -> {
               requestClass.inFlightCount--;
-              if (result instanceof StoreResult.Throttled) {
-                rateLimit.recordThrottle();
-              }
+
               admitWaiters();
               return result;
             });

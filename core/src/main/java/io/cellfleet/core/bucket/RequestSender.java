@@ -39,6 +39,8 @@ public final class RequestSender {
   private final Counters counters;
   private final RequestScheduler reads;
   private final RequestScheduler writes;
+  private final ThrottleClassifier throttles;
+  private final UnsettledCreates unsettledCreates;
   private long lastWarningNanos;
 
   RequestSender(TaskScope scope, ObjectStore store, StoreClock clock, Counters counters) {
@@ -48,6 +50,12 @@ public final class RequestSender {
     this.counters = counters;
     this.reads = new RequestScheduler(scope);
     this.writes = new RequestScheduler(scope);
+    this.throttles = new ThrottleClassifier(scope);
+    this.unsettledCreates = new UnsettledCreates(scope, clock);
+  }
+
+  boolean hasUnsettledCreate(String key) {
+    return unsettledCreates.containsKey(key);
   }
 
   boolean isWriteThrottled() {
@@ -99,9 +107,8 @@ public final class RequestSender {
     StoreRequest request = operation.request();
     Priority priority = operation.priority();
     long startNanos = scope.readNanos();
-    RequestScheduler scheduler = isRead(request) ? reads : writes;
     scope.spawn(
-        scheduler
+        getScheduler(request)
             .submit(
                 priority,
                 operation.bytes(),
@@ -129,18 +136,35 @@ public final class RequestSender {
         priority == Priority.LEASE ? ObjectStore.Pool.LEASE : ObjectStore.Pool.GENERAL;
     Duration timeout = computeTimeout(request, bytes, priority, failureCount);
     ClockReading requestReading = clock.readLocalClocks();
+    if (request instanceof StoreRequest.Create create) {
+      unsettledCreates.startAttempt(create.key());
+    }
     return scope
         .bind(() -> store.send(request, pool, timeout))
         .thenApply(response -> {
           clock.observeHeader(response.dateSeconds(), requestReading);
+          if (request instanceof StoreRequest.Create create) {
+            unsettledCreates.finishAttempt(create.key(), response.result());
+          }
           switch (response.result()) {
-            case StoreResult.Throttled _ -> counters.increment(Counters.Event.STORE_THROTTLES);
+            case StoreResult.Throttled _ -> recordThrottle(request);
             case StoreResult.Indeterminate(String reason) -> recordFailure(reason, failureCount);
             case StoreResult.Refused(String reason) -> recordFailure(reason, failureCount);
             default -> {}
           }
           return response.result();
         });
+  }
+
+  private void recordThrottle(StoreRequest request) {
+    counters.increment(Counters.Event.STORE_THROTTLES);
+    if (throttles.recordThrottle(request)) {
+      getScheduler(request).recordThrottle();
+    }
+  }
+
+  private RequestScheduler getScheduler(StoreRequest request) {
+    return isRead(request) ? reads : writes;
   }
 
   private void recordFailure(String reason, int earlierFailureCount) {

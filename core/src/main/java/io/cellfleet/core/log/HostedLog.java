@@ -40,6 +40,9 @@ final class HostedLog {
   /** By client, in arrival order. No queue is empty. */
   private final Map<String, Queue<RetainedBatch>> retainedBatches = new LinkedHashMap<>();
 
+  /** Completes once every slot that was given to the deletion queue is deleted for good. */
+  private CompletableFuture<Void> erasure = completedFuture(null);
+
   private long floorSlot;
   private long lastAppendNanos;
   private boolean erased;
@@ -145,13 +148,27 @@ final class HostedLog {
     long endSlot = erased ? newFloor + 1 : newFloor;
     if (endSlot > oldFloor) {
       floorSlot = newFloor;
-      scope.spawn(
+      CompletableFuture<Void> slotsErased =
           lease
               .updateLease(
                   draft -> WrittenLogs.getBuilder(draft, descriptor).setFloorSlot(newFloor))
-              .thenRun(() ->
-                  LongStream.range(oldFloor, endSlot)
-                      .forEach(slot -> deletions.add(LogKeys.getSlotKey(descriptor, slot)))));
+              .thenCompose(_ -> eraseSlots(Math.max(1, oldFloor), endSlot));
+      erasure =
+          CompletableFuture.allOf(erasure, slotsErased)
+              .thenRun(() -> publishErasedSlot(endSlot - 1));
+      scope.spawn(erasure);
     }
+  }
+
+  private CompletableFuture<Void> eraseSlots(long firstSlot, long endSlot) {
+    return deletions.eraseSegments(
+        LongStream.range(firstSlot, endSlot)
+            .mapToObj(slot -> LogKeys.getSlotKey(descriptor, slot))
+            .toList());
+  }
+
+  private void publishErasedSlot(long slot) {
+    scope.spawn(
+        lease.updateLease(draft -> WrittenLogs.getBuilder(draft, descriptor).setErasedSlot(slot)));
   }
 }

@@ -68,12 +68,25 @@ public final class LogSealer {
     return sealLog()
         .thenCompose(extent ->
             publishFloor(extent.lastSlot())
-                .thenCompose(_ -> bucket.listKeys(LogKeys.getLogPrefix(log), "", priority))
+                .thenCompose(_ -> reader.readWrittenLog())
+                .thenCompose(written -> listUnerasedKeys(bucket, written))
                 .thenCompose(keys ->
                     bucket.deleteKeys(
                         keys.stream()
                             .filter(key -> LogKeys.parseSlot(key) <= extent.lastSlot())
                             .toList())));
+  }
+
+  /**
+   * Lists the slots that the writer has not deleted for good. In a versioned bucket, a listing from
+   * the first slot would cross a delete marker for every segment of the log's history.
+   */
+  public static CompletableFuture<List<String>> listUnerasedKeys(
+      Bucket bucket, WrittenLog written) {
+    return bucket.listKeys(
+        LogKeys.getLogPrefix(written.getLog()),
+        LogKeys.getSlotKey(written.getLog(), written.getErasedSlot()),
+        Priority.SWEEP);
   }
 
   private CompletableFuture<Extent> sealLog() {

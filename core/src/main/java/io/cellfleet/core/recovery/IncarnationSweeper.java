@@ -168,9 +168,10 @@ public final class IncarnationSweeper {
     return Futures.runAll(
             lease.getWrittenLogsList(),
             written -> new LogSealer(bucket, leases, written.getLog(), PRIORITY).sealAndDelete())
-        .thenCompose(
-            _ -> bucket.listKeys(LogKeys.getRecordPrefix(lease.getIncarnation()), "", PRIORITY))
+        .thenCompose(_ ->
+            bucket.listKeys(LogKeys.getRecordPrefix(lease.getIncarnation()), "", Priority.SWEEP))
         .thenCompose(bucket::deleteKeys)
+        .thenCompose(_ -> LateObjectSweeper.requestSweeps(bucket, lease.getIncarnation()))
         .thenCompose(_ -> leases.deleteMarker(lease.getIncarnation()));
   }
 }

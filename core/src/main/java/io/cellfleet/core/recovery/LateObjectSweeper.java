@@ -2,6 +2,7 @@ package io.cellfleet.core.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.async.ConcurrencyLimiter;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
@@ -10,43 +11,54 @@ import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.log.LogKeys;
+import io.cellfleet.core.log.LogSealer;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
+import io.cellfleet.core.time.DualClockTimer;
+import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Deletes the segments and roll-ups that a delayed write has created after the cleanup of their
  * incarnation, since they may hold a deleted cell's bytes. One node of the fleet does this.
+ *
+ * <p>An empty marker under {@code sweeps/} names each incarnation whose writes may still arrive. A
+ * sweep lists only the ends of those incarnations' logs, so its cost does not grow with the
+ * bucket's age.
  */
 public final class LateObjectSweeper {
-  private static final Duration SWEEP_INTERVAL = Duration.ofMinutes(4);
-  private static final Priority PRIORITY = Priority.GARBAGE_COLLECTION;
-  private static final Pattern KEY = Pattern.compile("(?:logs|records)/([0-9a-f]{16})[-/].*");
+  private static final String MARKER_PREFIX = "sweeps/";
+  private static final Duration SWEEP_INTERVAL = Duration.ofMinutes(3);
 
+  private final TaskScope scope;
+  private final StoreClock clock;
   private final Bucket bucket;
   private final LeaseStore leases;
-  private final Membership membership;
 
-  /** Seals stay for ever, so an incarnation is checked again only if its number of keys changes. */
-  private final Map<String, Integer> sweptKeyCounts = new HashMap<>();
+  /** The time since this node first listed each marker. */
+  private final Map<String, DualClockTimer> markerAges = new HashMap<>();
 
-  public LateObjectSweeper(Bucket bucket, LeaseStore leases, Membership membership) {
-    this.membership = membership;
+  public LateObjectSweeper(TaskScope scope, StoreClock clock, Bucket bucket, LeaseStore leases) {
+    this.scope = scope;
+    this.clock = clock;
     this.bucket = bucket;
     this.leases = leases;
   }
 
-  public void startSweeping(TaskScope scope) {
+  /** Has {@code incarnation} swept until no write that it has sent so far can take effect. */
+  public static CompletableFuture<Void> requestSweeps(Bucket bucket, String incarnation) {
+    return bucket.createUnique(
+        MARKER_PREFIX + incarnation, ByteString.EMPTY, Priority.GARBAGE_COLLECTION);
+  }
+
+  public void startSweeping(Membership membership) {
     scope.repeatSequentially(
         SWEEP_INTERVAL,
         () ->
@@ -55,48 +67,45 @@ public final class LateObjectSweeper {
                 : sweepBucket());
   }
 
-  private CompletableFuture<Void> sweepBucket() {
+  CompletableFuture<Void> sweepBucket() {
     var oneAtATime = new ConcurrencyLimiter(1);
-    return Futures.flatMapAll(
-            List.of("logs/", "records/"), prefix -> bucket.listKeys(prefix, "", PRIORITY))
-        .thenCompose(keys -> {
-          Map<String, List<String>> keysByIncarnation = new TreeMap<>();
-          keys.stream()
-              .map(KEY::matcher)
-              .filter(Matcher::matches)
-              .forEach(key ->
-                  keysByIncarnation
-                      .computeIfAbsent(key.group(1), _ -> new ArrayList<>())
-                      .add(key.group()));
+    return bucket
+        .listKeys(MARKER_PREFIX, "", Priority.SWEEP)
+        .thenCompose(markers -> {
+          markerAges.keySet().retainAll(new HashSet<>(markers));
           return Futures.runAll(
-              List.copyOf(keysByIncarnation.entrySet()),
-              entry -> oneAtATime.submit(1, () -> sweepKeys(entry.getKey(), entry.getValue())));
+              markers, marker -> oneAtATime.submit(1, () -> sweepIncarnation(marker)));
         });
   }
 
-  private CompletableFuture<Void> sweepKeys(String incarnation, List<String> keys) {
-    if (membership.findMember(incarnation) != null
-        || sweptKeyCounts.getOrDefault(incarnation, 0) == keys.size()) {
-      return completedFuture(null);
-    }
+  /** A lease that is damaged or not yet retired keeps its marker for a later sweep. */
+  private CompletableFuture<Void> sweepIncarnation(String marker) {
+    boolean lastSweep =
+        markerAges
+            .computeIfAbsent(marker, _ -> new DualClockTimer(scope, clock))
+            .hasElapsed(Bucket.MAX_WRITE_DELAY);
     return CorruptObjectException.handleWith(
         leases
-            .readLease(incarnation, PRIORITY)
-            .thenCompose(lease -> {
-              List<String> garbage =
-                  keys.stream().filter(key -> isGarbage(key, lease.value())).toList();
-              if (lease.value().getState() == LeaseState.RETIRED) {
-                sweptKeyCounts.put(incarnation, keys.size() - garbage.size());
-              }
-              return bucket.deleteKeys(garbage);
-            }),
+            .readLease(marker.substring(MARKER_PREFIX.length()), Priority.GARBAGE_COLLECTION)
+            .thenCompose(lease ->
+                lease.value().getState() == LeaseState.RETIRED
+                    ? deleteObjects(lease.value())
+                        .thenCompose(
+                            _ -> bucket.deleteKeys(lastSweep ? List.of(marker) : List.of()))
+                    : completedFuture(null)),
         _ -> {});
   }
 
-  private static boolean isGarbage(String key, Lease lease) {
-    return lease.getState() == LeaseState.RETIRED
-        && (key.startsWith(LogKeys.getRecordPrefix(lease.getIncarnation()))
-            || lease.getWrittenLogsList().stream()
-                .anyMatch(log -> LogKeys.isAtOrBelowFloor(key, log)));
+  private CompletableFuture<Void> deleteObjects(Lease lease) {
+    return Futures.flatMapAll(
+            lease.getWrittenLogsList(),
+            log ->
+                LogSealer.listUnerasedKeys(bucket, log)
+                    .thenApply(keys ->
+                        keys.stream().filter(key -> LogKeys.isAtOrBelowFloor(key, log)).toList()))
+        .thenCompose(bucket::deleteKeys)
+        .thenCompose(_ ->
+            bucket.listKeys(LogKeys.getRecordPrefix(lease.getIncarnation()), "", Priority.SWEEP))
+        .thenCompose(bucket::deleteKeys);
   }
 }

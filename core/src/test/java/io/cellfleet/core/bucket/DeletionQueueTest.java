@@ -2,25 +2,86 @@ package io.cellfleet.core.bucket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.testing.TestEnvironment;
-import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DeletionQueueTest {
+  private final TestEnvironment environment = new TestEnvironment(1);
+  private final Bucket bucket = environment.createBucket();
+  private final DeletionQueue queue =
+      new DeletionQueue(environment.scope, environment.storeClock, bucket);
+  private final List<String> deletedKeys = new ArrayList<>();
+  private final Multiset<Long> deletionSeconds = HashMultiset.create();
+
+  DeletionQueueTest() {
+    environment.store.handler =
+        request -> {
+          if (request instanceof StoreRequest.Delete(List<String> keys)) {
+            deletedKeys.addAll(keys);
+            deletionSeconds.add(environment.loop.readNanos() / 1_000_000_000, keys.size());
+          }
+          return environment.store.applyRequest(request);
+        };
+  }
+
   @Test
-  void repeatsDeleteOnlyAfterDelayByBothClocks() {
-    var environment = new TestEnvironment(1);
-    var clock = new StoreClock(environment.scope);
-    new DeletionQueue(environment.scope, clock, environment.createBucket(), interval -> interval)
-        .add("layers/a");
+  void repeatsDeleteOnlyAfterIndeterminatePutAndDelayByBothClocks() {
+    createObject("settled");
+    environment.store.failureRate = 1;
+    CompletableFuture<Void> created =
+        bucket.createUnique("unsettled", ByteString.EMPTY, Priority.COMMIT);
+    environment.store.failureRate = 0;
+    environment.loop.awaitResult(created);
+
+    CompletableFuture<Void> erased = queue.eraseSegments(List.of("settled", "unsettled"));
     environment.loop.runFor(Duration.ofMinutes(10));
-    environment.store.putObject("layers/a", ByteString.copyFromUtf8("delayed write"));
+    assertThat(erased).isNotDone();
+    environment.store.putObject("unsettled", ByteString.copyFromUtf8("delayed write"));
+    createObject("shows-the-date");
+    environment.loop.awaitResult(erased);
 
-    clock.advanceTo(Duration.ofMinutes(6).toSeconds());
+    assertThat(deletedKeys).containsExactly("settled", "unsettled", "unsettled");
+    assertThat(environment.store.objects).containsOnlyKeys("shows-the-date");
+  }
+
+  @Test
+  void spreadsBurstsEvenlyAndKeepsUp() {
+    environment.scope.repeat(
+        Duration.ofSeconds(2),
+        () ->
+            environment.scope.spawn(
+                queue.eraseSegments(
+                    Stream.generate(environment.scope::generateId).limit(1_000).toList())));
+
+    environment.loop.runFor(Duration.ofSeconds(100));
+
+    assertThat(deletionSeconds.entrySet()).allMatch(second -> second.getCount() < 700);
+    assertThat(deletedKeys).hasSizeGreaterThan(45_000);
+  }
+
+  @Test
+  void retriesThrottledDeleteWithoutLimitingOtherWrites() {
+    environment.store.handler = _ -> new StoreResult.Throttled();
+    CompletableFuture<Void> erased = queue.eraseSegments(List.of("key"));
     environment.loop.runFor(Duration.ofSeconds(20));
+    assertThat(erased).isNotDone();
+    assertThat(bucket.isThrottled()).isFalse();
 
-    assertThat(environment.store.objects).isEmpty();
+    environment.store.handler = environment.store::applyRequest;
+    environment.loop.awaitResult(erased);
+  }
+
+  private void createObject(String key) {
+    environment.loop.awaitResult(bucket.createUnique(key, ByteString.EMPTY, Priority.COMMIT));
   }
 }

@@ -135,6 +135,7 @@ class RequestSchedulerTest {
   private StoreResult answerRequest(Priority priority) {
     if (storeThrottles && storeTokens == 0) {
       throttledCount++;
+      scheduler.recordThrottle();
       return new StoreResult.Throttled();
     }
     storeTokens--;

@@ -4,18 +4,29 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The objects of one bucket, with S3's semantics. As in S3, equal bodies have equal ETags. */
 public final class Bucket {
   private final NavigableMap<String, StoreResult.Found> objects = new TreeMap<>();
+  private final Set<String> replayedKeys = new HashSet<>();
   private final int pageSize;
   private final DateErrors dateErrors = new DateErrors();
 
   public Bucket(int pageSize) {
     this.pageSize = pageSize;
+  }
+
+  /**
+   * Returns the mutable set of deleted keys that a copy of an acknowledged PUT has created again.
+   * Its sender cannot know of that copy, so erasure is not promised for them.
+   */
+  public Set<String> getReplayedKeys() {
+    return replayedKeys;
   }
 
   public DateErrors getDateErrors() {

@@ -83,13 +83,27 @@ public final class SimulatedStore implements ObjectStore {
     if (modified && faults.drawFault(FaultKind.STORE_DUPLICATE)) {
       printOutcome(request, "duplicated");
       long delayNanos = world.random().nextLogUniform(Nanos.MILLISECOND, World.MAX_DELAY_NANOS);
-      world.queue().schedule(delayNanos, () -> applyRequest(request, ageNanos + delayNanos));
+      world
+          .queue()
+          .schedule(delayNanos, () -> applyDuplicate(request, call, ageNanos + delayNanos));
     }
     if (faults.drawFault(FaultKind.STORE_OUTAGE)
         || faults.drawFault(FaultKind.STORE_RESPONSE_LOSS, request)) {
       loseMessage(request, call, "response lost");
     } else {
       sendResponse(request, call, new StoreResponse(result, getDateSeconds()));
+    }
+  }
+
+  private void applyDuplicate(
+      StoreRequest request, PendingCall<StoreResponse> call, long ageNanos) {
+    boolean acknowledged =
+        call.getFuture().isDone()
+            && call.getFuture().resultNow().result() instanceof StoreResult.Stored;
+    if (applyRequest(request, ageNanos) instanceof StoreResult.Stored
+        && acknowledged
+        && request instanceof StoreRequest.Create create) {
+      world.bucket().getReplayedKeys().add(create.key());
     }
   }
 
