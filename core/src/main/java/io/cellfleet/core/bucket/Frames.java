@@ -19,15 +19,25 @@ import java.util.zip.CRC32C;
  * copied to another key is rejected.
  */
 public final class Frames {
+  /**
+   * Precedes the frame of an indexed block that has a reference. A node of protocol revision 0
+   * would skip that record, and rejects the block instead.
+   */
+  public static final ByteString REFERENCE_MARKER = ByteString.copyFromUtf8("REFS");
+
   private static final int MAGIC_AND_VERSION = 0x434c4601;
   private static final int HEADER_BYTES = 8;
 
   private Frames() {}
 
-  /** Returns whether {@code bytes} begin like a frame. */
+  /**
+   * Returns whether {@code bytes} begin like a frame, with or without {@link #REFERENCE_MARKER}.
+   */
   public static boolean hasHeader(ByteString bytes) {
-    return bytes.size() >= HEADER_BYTES
-        && bytes.substring(0, HEADER_BYTES).asReadOnlyByteBuffer().getInt() == MAGIC_AND_VERSION;
+    int offset = bytes.startsWith(REFERENCE_MARKER) ? REFERENCE_MARKER.size() : 0;
+    return bytes.size() >= offset + HEADER_BYTES
+        && bytes.substring(offset, offset + HEADER_BYTES).asReadOnlyByteBuffer().getInt()
+            == MAGIC_AND_VERSION;
   }
 
   public static ByteString encode(String key, MessageLite message) {

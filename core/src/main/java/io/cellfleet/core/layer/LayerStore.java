@@ -30,11 +30,6 @@ import java.util.stream.Stream;
  * one GET. Encoding and decoding run off the event loop.
  */
 public final class LayerStore {
-  /**
-   * Precedes the frame of an indexed block that has a reference. A node of protocol revision 0
-   * would skip that record, and rejects the block instead.
-   */
-  private static final ByteString REFERENCE_MARKER = ByteString.copyFromUtf8("REFS");
 
   private record EncodedLayer(Layer layer, ByteString body) {}
 
@@ -162,7 +157,7 @@ public final class LayerStore {
       ByteString frame =
           Frames.encode(key, RecordBlock.newBuilder().addAllRecords(records).build());
       if (indexed && records.stream().anyMatch(LogRecord::hasReference)) {
-        frame = REFERENCE_MARKER.concat(frame);
+        frame = Frames.REFERENCE_MARKER.concat(frame);
       }
       frames.add(frame);
       layer.addBlocks(
@@ -200,7 +195,8 @@ public final class LayerStore {
         .flatMap(block -> {
           int start = (int) (block.getOffset() - blocks.getFirst().getOffset());
           ByteString stored = body.substring(start, start + block.getLength());
-          int frameOffset = stored.startsWith(REFERENCE_MARKER) ? REFERENCE_MARKER.size() : 0;
+          int frameOffset =
+              stored.startsWith(Frames.REFERENCE_MARKER) ? Frames.REFERENCE_MARKER.size() : 0;
           return Frames.decode(key, stored.substring(frameOffset), RecordBlock.parser())
               .getRecordsList()
               .stream();

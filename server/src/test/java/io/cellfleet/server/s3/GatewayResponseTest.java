@@ -1,5 +1,7 @@
 package io.cellfleet.server.s3;
 
+import io.cellfleet.core.spi.StoreResult;
+import org.junit.jupiter.api.Test;
 import static io.cellfleet.server.s3.S3ObjectStoreTest.assertIndeterminate;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -145,5 +147,15 @@ final class GatewayResponseTest {
     assertThat(
             client.sendRequest(new StoreRequest.GetRange("key", 16, 10)).getClass().getSimpleName())
         .isEqualTo(expectedResult);
+  }
+
+  @Test
+  void acceptsFrameAfterReferenceMarkerWithoutListing() {
+    ByteString body = Frames.REFERENCE_MARKER.concat(Frames.encode("key", StringValue.of("")));
+    objectResponse = new Response(200, Map.of("ETag", ETAG), body);
+    bucketResponse = new Response(503, "");
+
+    assertThat(client.sendRequest(new StoreRequest.Get("key")))
+        .isEqualTo(new StoreResult.Found(body, ETAG));
   }
 }
