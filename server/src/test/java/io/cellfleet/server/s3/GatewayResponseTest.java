@@ -1,7 +1,5 @@
 package io.cellfleet.server.s3;
 
-import io.cellfleet.core.spi.StoreResult;
-import org.junit.jupiter.api.Test;
 import static io.cellfleet.server.s3.S3ObjectStoreTest.assertIndeterminate;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +8,7 @@ import com.google.protobuf.StringValue;
 import com.sun.net.httpserver.HttpServer;
 import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.spi.StoreResult;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;

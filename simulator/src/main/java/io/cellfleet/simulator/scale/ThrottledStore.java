@@ -123,7 +123,7 @@ final class ThrottledStore {
   }
 
   private static String getPrefix(String key) {
-    return key.substring(0, key.indexOf('/'));
+    return key.split("/", 2)[0];
   }
 
   /** The generic cell rate algorithm, which is equivalent to a token bucket. */
