@@ -59,8 +59,17 @@ class CellCodeScenarios extends FleetScenario {
     for (int index = 0; index < methods.size(); index++) {
       Set<String> expected =
           Set.of("500 " + CODES_BY_METHOD.get(methods.get(index)), "500 cell_quarantined");
+      Set<String> seen = outcomes.get(index);
       results.recordCheck(
-          methods.get(index), outcomes.get(index), outcomes.get(index).equals(expected));
+          methods.get(index),
+          seen,
+          seen.contains("500 cell_quarantined")
+              && seen.stream()
+                  .allMatch(
+                      outcome -> expected.contains(outcome) || outcome.equals("500 cell_timeout")));
+      // Without enough CPU time, a method reaches its timeout before its other limit.
+      results.recordTimingCheck(
+          "limit that stopped " + methods.get(index), seen, seen.equals(expected));
     }
     fleet.getProcesses().killNodes(fleet.getNodes());
     restartFleet();
@@ -74,7 +83,7 @@ class CellCodeScenarios extends FleetScenario {
   @Override
   void checkReport(Report report) throws IOException {
     StepReport deploy = report.steps().get(2);
-    results.recordCheck(
+    results.recordTimingCheck(
         "refusals of other cells in the deploy",
         deploy.requests().refusals(),
         deploy.requests().refusals().isEmpty());

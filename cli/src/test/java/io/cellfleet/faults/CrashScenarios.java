@@ -12,18 +12,22 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes get SIGKILL with writes in flight. */
 class CrashScenarios extends FleetScenario {
   private static final String ONE_UNIT = "{\"quantity\":1}";
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   @Tag("ci")
-  void recoversFromLossOfOneThirdAndThenAllNodes() throws Exception {
+  void recoversFromLossOfOneThirdAndThenAllNodes(boolean usesWitness) throws Exception {
+    settings.usesWitness = usesWitness;
     settings.nodeCount = 6;
     startFleet();
     NodeMonitor writer = inspector.findLogWriter(fleet.getNodes());
-    crashNodes(List.of(writer, findWitness(writer)));
+    crashNodes(List.of(writer, findWitnessOrPeer(writer)));
     runSteps("steady:5s");
     fleet.getProcesses().killNodes(fleet.getNodes());
     restartFleet();
@@ -96,7 +100,7 @@ class CrashScenarios extends FleetScenario {
         startUs = findLastJoinTimeUs();
       }
       Response actual = sendRequest(query, "");
-      results.expectAtMost(
+      results.expectWithinMs(
           "ms to recover from the loss of %d node(s)".formatted(nodes.size()),
           getElapsedMs(startUs),
           SERVICE_DEADLINE_MS);

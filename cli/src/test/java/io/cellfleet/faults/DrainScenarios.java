@@ -33,7 +33,7 @@ class DrainScenarios extends FleetScenario {
       backlogsMs.add(expectService("the exit", exitUs, listOtherNodes(List.of(node))));
       fleet.waitUntilReady(List.of(node));
     }
-    results.expectAtMost(
+    results.expectWithinMs(
         "ms to service after the last two drains",
         backlogsMs.get(4) + backlogsMs.get(5),
         2 * (backlogsMs.get(0) + backlogsMs.get(1)) + 1_000);
@@ -78,7 +78,7 @@ class DrainScenarios extends FleetScenario {
     List<String> incarnations = nodes.stream().map(node -> node.getStatus().incarnation()).toList();
     long startUs = history.getTimeUs();
     fleet.getProcesses().terminateNodes(nodes);
-    results.expectAtMost("ms from SIGTERM to exit", getElapsedMs(startUs), 40_000);
+    results.expectWithinMs("ms from SIGTERM to exit", getElapsedMs(startUs), 40_000);
     fleet.getStore().setFaults(Map.of("accessKeyId", "bench", "writeRate", 1e9, "readRate", 1e9));
     var owners = new ArrayList<String>();
     for (String key : bucket.listKeys()) {

@@ -6,6 +6,7 @@ import static io.cellfleet.faults.ProbeClient.retryRequest;
 import com.google.common.io.Closer;
 import io.cellfleet.bench.check.CheckResult;
 import io.cellfleet.bench.check.HistoryChecker;
+import io.cellfleet.bench.check.Rule;
 import io.cellfleet.bench.fleet.Fleet;
 import io.cellfleet.bench.fleet.FleetOptions;
 import io.cellfleet.bench.fleet.LaunchPlan;
@@ -68,6 +69,9 @@ import tools.jackson.databind.JsonNode;
 @Timeout(value = 15, unit = TimeUnit.MINUTES)
 abstract class FleetScenario {
   static final long SERVICE_DEADLINE_MS = 10_000;
+
+  private static final Set<Rule> DEADLINE_RULES =
+      Set.of(Rule.RESPONSE_DEADLINE, Rule.DRAIN_DEADLINE);
 
   interface Fault {
     void injectFault() throws Exception;
@@ -187,7 +191,11 @@ abstract class FleetScenario {
         .orElseThrow();
   }
 
-  NodeMonitor findWitness(NodeMonitor owner) throws Exception {
+  /** Returns the witness of {@code owner}, or any other node if the read check has none. */
+  NodeMonitor findWitnessOrPeer(NodeMonitor owner) throws Exception {
+    if (!settings.usesWitness) {
+      return listOtherNodes(List.of(owner)).getLast();
+    }
     String witness = bucket.readLease(owner.getStatus().incarnation()).getWitnesses(0);
     return findNode(status -> status.incarnation().equals(witness));
   }
@@ -219,7 +227,7 @@ abstract class FleetScenario {
   long expectService(String cause, long startUs, List<NodeMonitor> entryNodes) throws Exception {
     probes.writeAllCells(entryNodes);
     long elapsedMs = getElapsedMs(startUs);
-    results.expectAtMost("ms from " + cause + " to service", elapsedMs, SERVICE_DEADLINE_MS);
+    results.expectWithinMs("ms from " + cause + " to service", elapsedMs, SERVICE_DEADLINE_MS);
     return elapsedMs;
   }
 
@@ -291,11 +299,19 @@ abstract class FleetScenario {
                 events,
                 statistics.getMeasurements())
             .writeReport(directory);
+    List<CheckResult.Violation> missedDeadlines =
+        check.violations().stream()
+            .filter(violation -> DEADLINE_RULES.contains(violation.rule()))
+            .toList();
+    boolean isSafe = check.undecidedCells().isEmpty() && check.violations().equals(missedDeadlines);
     results.recordCheck(
         "history of seed " + seed,
-        check.isValid() ? check.operationCount() + " operations" : check.formatText(),
-        check.isValid());
-    results.expectAtMost("leases lost by healthy nodes", countLostLeases(events), 0);
+        isSafe ? check.operationCount() + " operations" : check.formatText(),
+        isSafe);
+    results.recordTimingCheck(
+        "deadline violations in the history", missedDeadlines, missedDeadlines.isEmpty());
+    long lostLeaseCount = countLostLeases(events);
+    results.recordTimingCheck("leases lost by healthy nodes", lostLeaseCount, lostLeaseCount == 0);
     checkReport(report);
     results.assertPassed();
   }

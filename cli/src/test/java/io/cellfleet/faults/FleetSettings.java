@@ -19,6 +19,7 @@ final class FleetSettings {
   boolean optimizesCode;
 
   boolean proxiesPeers;
+  boolean usesWitness;
   URI upstream;
   final List<String> nodeArguments = new ArrayList<>();
 
@@ -31,6 +32,9 @@ final class FleetSettings {
     var arguments = new ArrayList<>(nodeArguments);
     if (!optimizesCode) {
       arguments.add("--warm-up=0");
+    }
+    if (usesWitness) {
+      arguments.add("--read-check=witness");
     }
     return new FleetOptions.Local(
         launcher,

@@ -9,9 +9,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Nodes fail while clients set alarms, send messages and check out carts. */
+@Tag("ci")
 class MessagingScenarios extends FleetScenario {
   private static final Duration ITERATION_INTERVAL = Duration.ofMillis(200);
 

@@ -76,12 +76,13 @@ class OverloadScenarios extends FleetScenario {
     results.recordValue("capacity during the overload, writes/s", capacity);
     runConcurrently(
         64, index -> retryRequest(fleet.getNodes(), node -> probes.writeCell(node, index)));
-    results.expectAtMost("ms from the end of the overload to service", getElapsedMs(endUs), 3_000);
+    results.expectWithinMs(
+        "ms from the end of the overload to service", getElapsedMs(endUs), 3_000);
     requests.forEach(CompletableFuture::join);
     results.recordCheck("outcomes", outcomes, Set.of("200", "429", "503").containsAll(outcomes));
     results.expectAtLeast("refusals", refusalLatencyMs.getTotalCount(), 1);
-    results.expectAtMost("p99 of refusals, ms", refusalLatencyMs.getValueAtPercentile(99), 1_000);
-    results.expectAtMost("slowest answer, ms", latencyMs.getMaxValue(), SERVICE_DEADLINE_MS);
+    results.expectWithinMs("p99 of refusals, ms", refusalLatencyMs.getValueAtPercentile(99), 1_000);
+    results.expectWithinMs("slowest answer, ms", latencyMs.getMaxValue(), SERVICE_DEADLINE_MS);
     results.expectAtLeast(
         "writes/s during the overload", outcomes.count("200") / PHASE_SECONDS, capacity / 2);
     List<Boolean> verdicts =

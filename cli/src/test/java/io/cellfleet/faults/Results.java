@@ -5,9 +5,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * A scenario's measurements and failures. A failure does not stop the scenario. Not thread-safe.
+ * A scenario's measurements and failures. A failure does not stop the scenario.
+ *
+ * <p>A timing check can fail for lack of CPU time alone; any other check must pass on a loaded
+ * machine too. Not thread-safe.
  */
 final class Results {
+  private static final boolean IGNORES_TIMING = Boolean.getBoolean("faults.safetyOnly");
+
   private final StringBuilder text = new StringBuilder();
   private final Path file;
   private boolean failed;
@@ -32,6 +37,19 @@ final class Results {
   void recordCheck(String name, Object value, boolean passed) throws IOException {
     failed |= !passed;
     recordValue(passed ? name : "FAILED " + name, value);
+  }
+
+  void expectWithinMs(String name, long elapsedMs, long deadlineMs) throws IOException {
+    recordTimingCheck(
+        name, "%,d (at most %,d)".formatted(elapsedMs, deadlineMs), elapsedMs <= deadlineMs);
+  }
+
+  void recordTimingCheck(String name, Object value, boolean passed) throws IOException {
+    if (IGNORES_TIMING && !passed) {
+      recordValue("MISSED " + name, value);
+    } else {
+      recordCheck(name, value, passed);
+    }
   }
 
   /** Prints all results, and throws if a check failed. */

@@ -35,7 +35,7 @@ class ZombieScenarios extends FleetScenario {
   enum Role {
     OWNER,
     LOG_WRITER,
-    /** The log writer's witness. */
+    /** The log writer's witness, with {@code --read-check witness}. */
     WITNESS
   }
 
@@ -91,6 +91,7 @@ class ZombieScenarios extends FleetScenario {
 
   @ParameterizedTest
   @EnumSource
+  @Tag("ci")
   void survivesCutFromStore(Role role) throws Exception {
     runFault(
         role,
@@ -131,12 +132,13 @@ class ZombieScenarios extends FleetScenario {
   @Test
   @Tag("ci")
   void servesNoStaleReadWithStoppedClockAndIsolatedWitness() throws Exception {
+    settings.usesWitness = true;
     settings.proxiesPeers = true;
     settings.nodeCount = 5;
     runFault(
         Role.OWNER,
         () -> {
-          List<NodeMonitor> isolatedNodes = List.of(zombie, findWitness(zombie));
+          List<NodeMonitor> isolatedNodes = List.of(zombie, findWitnessOrPeer(zombie));
           permitFencing(isolatedNodes);
           healthyNodes = listOtherNodes(isolatedNodes);
           setMonotonicRate(0);
@@ -149,7 +151,52 @@ class ZombieScenarios extends FleetScenario {
         });
   }
 
+  /** Both nodes resume with no sign that time has passed, and reach only each other. */
+  @Test
+  @Tag("ci")
+  void servesNoStaleReadAfterSuspensionOfOwnerAndLogWriter() throws Exception {
+    settings.proxiesPeers = true;
+    settings.nodeCount = 5;
+    runFault(
+        Role.OWNER,
+        () -> {
+          List<NodeMonitor> suspendedNodes = List.of(zombie, inspector.findLogWriter(healthyNodes));
+          permitFencing(suspendedNodes);
+          healthyNodes = listOtherNodes(suspendedNodes);
+          long ownedCount =
+              probes.writeAllCells(healthyNodes).stream()
+                  .filter(write -> write.owner().equals(zombie.getNodeId()))
+                  .count();
+          results.expectAtLeast("probe cells of the suspended owner", ownedCount, 1);
+          suspendDuringTakeover(suspendedNodes);
+          runConcurrently(ProbeClient.CELL_COUNT, index -> probes.readCell(zombie, index));
+          expectFenced(true);
+        });
+  }
+
+  /** Stops the processes and clocks of {@code nodes} until others have written every probe cell. */
+  private void suspendDuringTakeover(List<NodeMonitor> nodes) throws Exception {
+    var takeover =
+        new FutureTask<>(() -> {
+          long startNanos = System.nanoTime();
+          cutFromPeers(nodes, Cut.ALL_TRAFFIC);
+          expectService("the suspension", history.toTimeUs(startNanos), healthyNodes);
+          for (NodeMonitor node : nodes) {
+            cutFromStore(node);
+          }
+          for (NodeMonitor node : nodes) {
+            new NodeClock(directory, node).skipTimeSince(startNanos);
+          }
+          return null;
+        });
+    fleet
+        .getProcesses()
+        .pauseNodes(nodes.stream().map(NodeMonitor::getNodeId).toList(), Duration.ZERO, takeover);
+    takeover.get();
+  }
+
   private void runFault(Role role, Fault fault) throws Exception {
+    settings.usesWitness |= role == Role.WITNESS;
     startFleet();
     zombie = findNodeWithRole(role);
     incarnation = zombie.getStatus().incarnation();
@@ -249,7 +296,7 @@ class ZombieScenarios extends FleetScenario {
       maxIntervalMs = Math.max(maxIntervalMs, getElapsedMs(previousEndUs));
       previousEndUs = history.getTimeUs();
     }
-    results.expectAtMost("longest ms without service", maxIntervalMs, serviceDeadlineMs);
+    results.expectWithinMs("longest ms without service", maxIntervalMs, serviceDeadlineMs);
   }
 
   private void setMonotonicRate(int rate) throws IOException {
@@ -268,7 +315,11 @@ class ZombieScenarios extends FleetScenario {
 
   private void expectFenced(boolean expected) throws Exception {
     boolean fenced = isFenced(incarnation);
-    results.recordCheck("fenced", fenced, fenced == expected);
+    if (expected) {
+      results.recordCheck("fenced", fenced, fenced);
+    } else {
+      results.recordTimingCheck("fenced", fenced, !fenced);
+    }
   }
 
   private boolean isFenced(String incarnation) throws IOException, InterruptedException {
@@ -281,8 +332,8 @@ class ZombieScenarios extends FleetScenario {
         .anyMatch(written -> written.getLog().getNumber() > 0 && !written.getClosed());
     return switch (role) {
       case LOG_WRITER -> writer;
-      case WITNESS -> findWitness(writer);
-      case OWNER -> listOtherNodes(List.of(writer, findWitness(writer))).getFirst();
+      case WITNESS -> findWitnessOrPeer(writer);
+      case OWNER -> listOtherNodes(List.of(writer, findWitnessOrPeer(writer))).getFirst();
     };
   }
 }
