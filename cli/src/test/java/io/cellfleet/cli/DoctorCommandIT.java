@@ -1,7 +1,6 @@
 package io.cellfleet.cli;
 
 import static io.cellfleet.cli.CommandResult.runCommand;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellfleet.faults.BucketClient;
@@ -69,9 +68,21 @@ class DoctorCommandIT {
         "/",
         exchange -> {
           exchange.getResponseHeaders().set("ETag", "\"1\"");
-          boolean isDelete =
-              new String(exchange.getRequestBody().readAllBytes(), UTF_8).contains("<Delete");
-          return new StubServer.Response(200, isDelete ? "<DeleteResult/>" : EMPTY_LISTING);
+          exchange.getRequestBody().readAllBytes();
+          String body =
+              switch (exchange.getRequestMethod()) {
+                case "PUT" -> {
+                  String header = "x-amz-checksum-crc32";
+                  exchange
+                      .getResponseHeaders()
+                      .set(header, exchange.getRequestHeaders().getFirst(header));
+                  yield "";
+                }
+                case "POST" -> "<DeleteResult/>";
+                default ->
+                    exchange.getRequestURI().getQuery() == null ? "CLF\1 one frame" : EMPTY_LISTING;
+              };
+          return new StubServer.Response(200, body);
         });
 
     assertThat(runDoctor(server.getAddress()).stderr())

@@ -118,7 +118,9 @@ final class ResponseDecoder {
     }
     var found =
         new StoreResult.Found(body.substring(0, Math.min(length, body.size())), getEtag(response));
-    return Frames.hasHeader(body) ? new Complete(found) : new Outcome.UnverifiedGet(key, found);
+    return Frames.hasHeader(response.body())
+        ? new Complete(found)
+        : new Outcome.UnverifiedGet(key, found);
   }
 
   private static void checkContentRange(long offset, int length, S3Response response)
