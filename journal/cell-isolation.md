@@ -68,3 +68,11 @@ At the handler's second execution, with compiled code, the longest wait was 3.3 
 
 Only letting commands overtake a running handler would remove the
 3 s on top. That is not built: a slow handler that works would then run twice on a busy cell.
+
+## Workers that cannot be stopped
+
+A method may occupy 64 of the 512 workers, and a type 256. Before, 300 cells that called `CompletableFuture.join` took all 256
+workers for good, and the node stayed ready. Two alternatives were rejected without being built. Replacing stuck threads has no
+bound, and a limit that starts at the first timeout comes 3 s after a burst has taken the whole pool. Giving up the shards
+moves the defect to the next node, so the executor reports exhaustion only when no type can run. The cost is that 64 hanging calls
+of one method make its other calls wait.

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -145,6 +146,10 @@ public final class Application {
     throw new IllegalArgumentException(
         "%s is not the class of any of the loaded cell types %s"
             .formatted(cellClass.getName(), types.keySet()));
+  }
+
+  Set<String> getTypeNames() {
+    return types.keySet();
   }
 
   /** Returns the class loader of the existing cell type {@code type}. */

@@ -37,6 +37,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
   private static final ExecutionResult CLOSED =
       Failure.EXECUTOR_CLOSED.createResult("The node is shutting down");
 
+  private final Application application;
   private final TransactionRunner runner;
   private final ScheduledExecutorService eventLoop;
   private final ResultBudget budget;
@@ -45,6 +46,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
   private final WorkerPool workers;
   private final Quarantine quarantine;
   private final Set<ResultBudget.Reservation> retainedResults = new HashSet<>();
+  private StuckWorkers stuckWorkers = new StuckWorkers();
   private boolean tickScheduled;
   private volatile boolean closed;
 
@@ -62,6 +64,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
       ResultBudget budget,
       ExecutionLimits limits) {
     runner = new TransactionRunner(application, ApplicationExecutor::logException);
+    this.application = application;
     this.eventLoop = eventLoop;
     this.budget = budget;
     this.limits = limits;
@@ -84,6 +87,12 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
     var batch = new CommandBatch(runner, commands, state, budget);
     return submitInvocation(commands.getFirst(), state, batch::runLaterCommands)
         .thenApply(batch::collectResults);
+  }
+
+  /** While any type can run, moving the shards would only take the defect to the next node. */
+  @Override
+  public boolean isExhausted() {
+    return application.getTypeNames().stream().allMatch(stuckWorkers::blocksType);
   }
 
   @Override
@@ -147,6 +156,11 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
           "The node has reached its limit of %d pending invocations"
               .formatted(limits.maxPendingCount()));
     }
+    if (stuckWorkers.blocksMethod(invocation.getMethod())) {
+      return Failure.METHOD_BLOCKED.createResult(
+          "Calls that cannot be stopped occupy every worker that %s may use on the cell's owner"
+              .formatted(invocation.formatMethod()));
+    }
     return quarantine.findRefusal(invocation.getQuarantineScope());
   }
 
@@ -165,6 +179,9 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
     // In this order, so that a batch cannot include a command that caught its cancellation.
     completeInvocation(invocation, result);
     invocation.cancelExecution();
+    if (invocation.getWorker() == null) {
+      watchdog.removeInvocation(invocation);
+    }
   }
 
   /** The first result wins, so whatever an aborted invocation returns later is discarded. */
@@ -206,6 +223,10 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
     Watchdog.Report report = watchdog.countTick(System.nanoTime());
     report.violations().forEach(this::abortInvocation);
     report.unresponsiveScopes().forEach(quarantine::extendScope);
+    stuckWorkers = report.stuckWorkers();
+    if (!report.unresponsiveScopes().isEmpty()) {
+      workers.removeCancelledInvocations();
+    }
     workers.resizePool(report.slowCount());
   }
 

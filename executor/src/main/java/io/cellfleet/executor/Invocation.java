@@ -18,6 +18,9 @@ final class Invocation {
   /** The identity of a cell. */
   record CellKey(String type, String id) {}
 
+  /** The identity of a method. */
+  record MethodKey(String type, String name) {}
+
   private final CellKey cell;
   private final TransactionRunner runner;
   private final CellRequest request;
@@ -53,6 +56,10 @@ final class Invocation {
   Quarantine.Scope getQuarantineScope() {
     return new Quarantine.Scope(
         cell, SystemCommands.isSystemCommand(request) ? request.getMethod() : null);
+  }
+
+  MethodKey getMethod() {
+    return new MethodKey(request.getType(), request.getMethod());
   }
 
   MemoryMeter getMeter() {
@@ -113,6 +120,10 @@ final class Invocation {
   /** Returns the thread that is running the cell code, or null before and after. */
   synchronized @Nullable WorkerThread getWorker() {
     return worker;
+  }
+
+  synchronized boolean isCancelled() {
+    return cancelled;
   }
 
   /** Prevents the cell code from starting, or interrupts it and aborts it at its next check. */

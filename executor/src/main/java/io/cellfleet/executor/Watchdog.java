@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tracks the pending invocations and finds those that exceed a limit. Owned by the event loop.
@@ -20,6 +22,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Watchdog {
   static final Duration TICK_INTERVAL = Duration.ofMillis(20);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Watchdog.class);
+
+  /** A worker counts as stuck if its cancelled code is still running after this many ticks. */
+  private static final int CANCELLATION_TICKS = 25;
 
   /** A longer time between two ticks is taken for a pause. */
   private static final Duration PAUSE_THRESHOLD = Duration.ofMillis(500);
@@ -36,11 +43,13 @@ final class Watchdog {
    * @param slowCount the number of invocations that have been running since the previous tick
    * @param violations the invocations to cancel, each with its result
    * @param unresponsiveScopes the scopes whose code is still running although it was cancelled
+   * @param stuckWorkers the workers of that code, once it has had the time to stop
    */
   record Report(
       int slowCount,
       Map<Invocation, ExecutionResult> violations,
-      Set<Quarantine.Scope> unresponsiveScopes) {}
+      Set<Quarantine.Scope> unresponsiveScopes,
+      StuckWorkers stuckWorkers) {}
 
   private static final class Usage {
     int queuedTicks;
@@ -48,6 +57,7 @@ final class Watchdog {
     long queuedNanos;
     long runningNanos;
     int continuationTicks;
+    int cancelledTicks;
     long initialAllocatedBytes;
     long requestedBytes;
     long lastProgressNanos;
@@ -86,6 +96,7 @@ final class Watchdog {
         elapsedNanos > PAUSE_THRESHOLD.toNanos() ? TICK_INTERVAL.toNanos() : elapsedNanos;
     previousTickNanos = nowNanos;
     int slowCount = 0;
+    var stuckWorkers = new StuckWorkers();
     Set<Quarantine.Scope> unresponsiveScopes = new HashSet<>();
     Map<Invocation, ExecutionResult> violations = new LinkedHashMap<>();
     for (Map.Entry<Invocation, Usage> entry : pending.entrySet()) {
@@ -105,9 +116,16 @@ final class Watchdog {
         // Cell code may have caught the previous interrupt and blocked again.
         invocation.cancelExecution();
         unresponsiveScopes.add(invocation.getQuarantineScope());
+        if (++usage.cancelledTicks == CANCELLATION_TICKS) {
+          LOGGER.warn(
+              "{} ignores its cancellation and occupies a worker", invocation.formatMethod());
+        }
+        if (usage.cancelledTicks >= CANCELLATION_TICKS) {
+          stuckWorkers.addWorker(invocation.getMethod());
+        }
       }
     }
-    return new Report(slowCount, violations, unresponsiveScopes);
+    return new Report(slowCount, violations, unresponsiveScopes, stuckWorkers);
   }
 
   private Optional<? extends ExecutionResult> checkLimits(

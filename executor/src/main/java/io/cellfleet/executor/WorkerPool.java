@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Assigns invocations to worker threads. Owned by the event loop.
  *
  * <p>Invariant: one cell's queries occupy at most {@link #MAX_QUERIES_PER_CELL} workers, so a cell
- * that hangs under heavy traffic cannot exhaust the pool. The core already serializes commands.
+ * that hangs under heavy traffic cannot exhaust the pool. The core already serializes commands. A
+ * {@link Bulkhead} does the same for many cells of one type.
  *
  * <p>A thread wakeup costs more than a typical method, so the invocations of one event loop
  * iteration share one. Those behind a slow invocation get another worker at the next wakeup or
@@ -27,7 +28,7 @@ final class WorkerPool {
   /** Typical methods take microseconds, so more threads would only add wakeups. */
   private static final int BASE_WORKER_COUNT = 2;
 
-  static final int MAX_WORKER_COUNT = 256;
+  static final int MAX_WORKER_COUNT = 512;
   private static final int MAX_QUERIES_PER_CELL = 8;
 
   private static final class CellQueries {
@@ -41,6 +42,7 @@ final class WorkerPool {
    */
   private final Map<Invocation.CellKey, CellQueries> queriesByCell = new ConcurrentHashMap<>();
 
+  private final Map<String, Bulkhead> bulkheadsByType = new ConcurrentHashMap<>();
   private final Executor eventLoop;
   private final BiConsumer<Invocation, ExecutionResult> resultHandler;
 
@@ -59,7 +61,7 @@ final class WorkerPool {
 
   private boolean wakeupScheduled;
 
-  /** {@code resultHandler} is called on a worker, once per invocation, even a cancelled one. */
+  /** {@code resultHandler} is called on a worker, once per invocation that has not been dropped. */
   WorkerPool(Executor eventLoop, BiConsumer<Invocation, ExecutionResult> resultHandler) {
     this.eventLoop = eventLoop;
     this.resultHandler = resultHandler;
@@ -106,11 +108,36 @@ final class WorkerPool {
   private void drainRunQueue() {
     Invocation invocation;
     while (!threads.isShutdown() && (invocation = runQueue.poll()) != null) {
-      resultHandler.accept(invocation, invocation.runOnWorker());
-      if (!invocation.isCommand()) {
-        queriesByCell.computeIfPresent(
-            invocation.getCell(), (_, queries) -> dispatchNextQuery(queries));
+      Bulkhead bulkhead =
+          bulkheadsByType.computeIfAbsent(invocation.getCell().type(), _ -> new Bulkhead());
+      Invocation next = bulkhead.startOrQueue(invocation) ? invocation : null;
+      while (next != null && !threads.isShutdown()) {
+        resultHandler.accept(next, next.runOnWorker());
+        releaseQuerySlot(next);
+        next = bulkhead.finishInvocation(next);
       }
+    }
+  }
+
+  private void releaseQuerySlot(Invocation invocation) {
+    if (!invocation.isCommand()) {
+      queriesByCell.computeIfPresent(
+          invocation.getCell(), (_, queries) -> dispatchNextQuery(queries));
+    }
+  }
+
+  /** Drops cancelled invocations that wait for a worker, which may be stuck for good. */
+  void removeCancelledInvocations() {
+    for (Invocation.CellKey cell : queriesByCell.keySet()) {
+      queriesByCell.computeIfPresent(
+          cell,
+          (_, queries) -> {
+            queries.waiting.removeIf(Invocation::isCancelled);
+            return queries;
+          });
+    }
+    for (Bulkhead bulkhead : bulkheadsByType.values()) {
+      bulkhead.removeCancelledInvocations().forEach(this::releaseQuerySlot);
     }
   }
 

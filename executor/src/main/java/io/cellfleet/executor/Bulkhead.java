@@ -1,0 +1,73 @@
+package io.cellfleet.executor;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the workers of one cell type. Thread-safe.
+ *
+ * <p>Invariant: the type occupies at most half of the pool, and each of its methods at most an
+ * eighth. The bound applies when a call starts, because a thread that is stuck cannot be taken
+ * back.
+ */
+final class Bulkhead {
+  static final int MAX_WORKERS_PER_TYPE = WorkerPool.MAX_WORKER_COUNT / 2;
+  static final int MAX_WORKERS_PER_METHOD = WorkerPool.MAX_WORKER_COUNT / 8;
+
+  private final Multiset<String> runningMethods = HashMultiset.create();
+
+  /** Has no empty queue. */
+  private final Map<String, Queue<Invocation>> waitingByMethod = new LinkedHashMap<>();
+
+  /** Counts {@code invocation} as running, or queues it and returns false. */
+  synchronized boolean startOrQueue(Invocation invocation) {
+    String method = invocation.getMethod().name();
+    if (!hasCapacity(method)) {
+      waitingByMethod.computeIfAbsent(method, _ -> new ArrayDeque<>()).add(invocation);
+      return false;
+    }
+    runningMethods.add(method);
+    return true;
+  }
+
+  /** Returns the queued invocation, if any, that takes over the worker of {@code finished}. */
+  synchronized @Nullable Invocation finishInvocation(Invocation finished) {
+    runningMethods.remove(finished.getMethod().name());
+    for (String method : waitingByMethod.keySet()) {
+      if (hasCapacity(method)) {
+        // Removing and adding the queue serves the methods in rotation.
+        Queue<Invocation> waiting = requireNonNull(waitingByMethod.remove(method));
+        Invocation next = waiting.remove();
+        if (!waiting.isEmpty()) {
+          waitingByMethod.put(method, waiting);
+        }
+        runningMethods.add(method);
+        return next;
+      }
+    }
+    return null;
+  }
+
+  synchronized List<Invocation> removeCancelledInvocations() {
+    List<Invocation> cancelled = new ArrayList<>();
+    for (Queue<Invocation> waiting : waitingByMethod.values()) {
+      waiting.removeIf(invocation -> invocation.isCancelled() && cancelled.add(invocation));
+    }
+    waitingByMethod.values().removeIf(Queue::isEmpty);
+    return cancelled;
+  }
+
+  private boolean hasCapacity(String method) {
+    return runningMethods.size() < MAX_WORKERS_PER_TYPE
+        && runningMethods.count(method) < MAX_WORKERS_PER_METHOD;
+  }
+}
