@@ -42,3 +42,5 @@ scan has used CPU time until its refusal.
 We had guessed that scans were quarantined because they exhausted the heap together. That did not reproduce. A single scan of small
 entries did: a JSON parser allocates 864 bytes per value, which counted towards the call's allocation limit. The watchdog now
 deducts that garbage. A timeout or `OutOfMemoryError` of one among several large scans is also 429 now, since it proves no defect.
+
+Buffered writes count in the budget too.

@@ -30,7 +30,7 @@ enum Failure {
 
   static final ExecutionResult.Failed RESULTS_OVERLOADED =
       EXECUTOR_OVERLOADED.createResult(
-          "The cell's owner has reached its limit of large reads and results in progress");
+          "The cell's owner has reached its limit of large reads, writes and results in progress");
 
   private final ErrorKind kind;
   private final String code = name().toLowerCase(Locale.ROOT);

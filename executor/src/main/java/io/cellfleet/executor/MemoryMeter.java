@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One execution's view of its cell's state. It reserves {@link ResultBudget} for each value before
- * that is decoded, and for each part of the result before that is buffered.
+ * that is decoded, and for each write and each part of the result before that is buffered.
  *
  * <p>The worker owns each instance. The event loop may call {@link #release}, {@link #isContended}
  * and the getters.
@@ -27,6 +27,7 @@ final class MemoryMeter implements StateSnapshot {
   private long unreadBytes;
 
   private long decodedBytes;
+  private long writtenBytes;
   private long resultBytes;
   private boolean refused;
   private volatile boolean released;
@@ -58,6 +59,11 @@ final class MemoryMeter implements StateSnapshot {
           countValue(entry.getKey(), entry.getValue());
           return entry;
         });
+  }
+
+  void setWrittenBytes(long bytes) {
+    writtenBytes = bytes;
+    reserveMemory();
   }
 
   void countResultBytes(int bytes) {
@@ -101,11 +107,12 @@ final class MemoryMeter implements StateSnapshot {
   }
 
   private void reserveMemory() {
-    // Decoded values live only on a worker, so the number of workers bounds the small ones.
+    // The number of workers bounds the memory of small reads and writes.
+    long workingBytes = decodedBytes + writtenBytes;
     if (budget.needsReservation(resultBytes)
-        || decodedBytes > budget.getLimitBytes() / WorkerPool.MAX_WORKER_COUNT) {
+        || workingBytes > budget.getLimitBytes() / WorkerPool.MAX_WORKER_COUNT) {
       // In the opposite order to release(), so that at least one of the two sees the other.
-      requestedBytes = decodedBytes + resultBytes;
+      requestedBytes = workingBytes + resultBytes;
       if (released || !reservation.growOrRelease(requestedBytes)) {
         refused = true;
         throw new InvocationAbortedError();

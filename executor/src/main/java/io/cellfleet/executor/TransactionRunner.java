@@ -41,7 +41,7 @@ public final class TransactionRunner {
           "The application version of the cell's owner has no %s %s"
               .formatted(request.getCommand() ? "command" : "query", formatMethod(request)));
     }
-    Transaction transaction = new Transaction(meter);
+    Transaction transaction = new Transaction(meter, meter::setWrittenBytes);
     ExecutionResult result;
     try (var _ = new ContextClassLoaderScope(application.getClassLoader(request.getType()))) {
       ByteString body = method.invokeMethod(application, request, transaction, meter);

@@ -105,6 +105,7 @@ class ResultBudgetTest {
   @ParameterizedTest
   @CsvSource({
     "createText, mebibytes=6",
+    "addParts, {'mebibytes':6}",
     "addPartAndCreateText, {'mebibytes':6}",
     "scanParts, ''",
     "suppressRefusal, ''"

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,13 +39,20 @@ public final class Transaction {
 
   private final StateSnapshot snapshot;
   private final NavigableMap<ByteString, Optional<ByteString>> mutations = new TreeMap<>(KEY_ORDER);
+  private final LongConsumer sizeListener;
   private boolean writable;
   private boolean cellDeleted;
   private long bufferedBytes;
   private boolean limitExceeded;
 
   public Transaction(StateSnapshot snapshot) {
+    this(snapshot, _ -> {});
+  }
+
+  /** Before each write, {@code sizeListener} gets the buffer's new size in bytes, and may throw. */
+  public Transaction(StateSnapshot snapshot, LongConsumer sizeListener) {
     this.snapshot = snapshot;
+    this.sizeListener = sizeListener;
   }
 
   public void allowWrites() {
@@ -107,6 +115,7 @@ public final class Transaction {
       limitExceeded = true;
       throw new LimitExceededError();
     }
+    sizeListener.accept(total);
     bufferedBytes = total;
     mutations.put(key, value);
   }
