@@ -42,19 +42,14 @@ final class Bulkhead {
   /** Returns the queued invocation, if any, that takes over the worker of {@code finished}. */
   synchronized @Nullable Invocation finishInvocation(Invocation finished) {
     runningMethods.remove(finished.getMethod().name());
-    for (String method : waitingByMethod.keySet()) {
-      if (hasCapacity(method)) {
-        // Removing and adding the queue serves the methods in rotation.
-        Queue<Invocation> waiting = requireNonNull(waitingByMethod.remove(method));
-        Invocation next = waiting.remove();
-        if (!waiting.isEmpty()) {
-          waitingByMethod.put(method, waiting);
-        }
-        runningMethods.add(method);
-        return next;
-      }
+    if (waitingByMethod.isEmpty()) {
+      return null;
     }
-    return null;
+    return waitingByMethod.keySet().stream()
+        .filter(this::hasCapacity)
+        .findFirst()
+        .map(this::startQueuedInvocation)
+        .orElse(null);
   }
 
   synchronized List<Invocation> removeCancelledInvocations() {
@@ -64,6 +59,17 @@ final class Bulkhead {
     }
     waitingByMethod.values().removeIf(Queue::isEmpty);
     return cancelled;
+  }
+
+  private Invocation startQueuedInvocation(String method) {
+    // Removing and adding the queue serves the methods in rotation.
+    Queue<Invocation> waiting = requireNonNull(waitingByMethod.remove(method));
+    Invocation next = waiting.remove();
+    if (!waiting.isEmpty()) {
+      waitingByMethod.put(method, waiting);
+    }
+    runningMethods.add(method);
+    return next;
   }
 
   private boolean hasCapacity(String method) {
