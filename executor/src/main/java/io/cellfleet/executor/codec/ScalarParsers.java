@@ -66,7 +66,8 @@ final class ScalarParsers {
       return Instant.from(parsed);
     } catch (DateTimeParseException _) {
       // This format makes the seconds optional, but does not reach Instant.MIN and Instant.MAX.
-      return OffsetDateTime.parse(text).toInstant();
+      // RFC 3339 permits a space between the date and the time.
+      return OffsetDateTime.parse(text.replace(' ', 'T')).toInstant();
     }
   }
 }
