@@ -12,16 +12,18 @@ limit, and so did R2's limit of one write per second to a lease.
 
 ## Measurements
 
-Scale simulator with each key charged, 60 nodes, 20 requests/s each, 420 s, the write limit edited to 500/s, one seed. The
+Scale simulator with each key charged, 60 nodes, 20 requests/s each, 420 s, one seed; the limit of 500 was a local edit. The
 effects of pacing and of fewer repeats were not measured separately.
 
-| Deletes | Write p50 / p99 / p99.9, ms | Throttled requests | Deleted keys/s |
-| --- | --- | --- | --- |
-| In bursts, all repeated | 138 / 3,365 / 5,271 | 91,815 | 254 |
-| Paced | 84 / 190 / 297 | 7,610 | 196 |
+| Write limit/s | Deletes | Write p50 / p99 / p99.9, ms | Throttled requests | Deleted keys/s |
+| --- | --- | --- | --- | --- |
+| 3,500 | In bursts, all repeated | 58 / 789 / 1,936 | 29,858 | 1,996 |
+| 3,500 | Paced | 51 / 90 / 105 | 0 | 744 |
+| 500 | In bursts, all repeated | 138 / 3,365 / 5,271 | 91,815 | 254 |
+| 500 | Paced | 84 / 190 / 297 | 7,610 | 196 |
 
 Versioned MinIO, two nodes, 56 writes/s for 30 minutes, one stop and one kill. Both versions ended with correct totals. The
-previous release's store requests began to fail in minute 19, at about 63,000 slots, and 8 failed in all. The new code had no
+previous release's store requests began to fail in minute 19, at about 63,000 slots, and at least 8 failed. The new code had no
 failure. That run preceded the fix of the ordering error below.
 
 ## Options for late objects
