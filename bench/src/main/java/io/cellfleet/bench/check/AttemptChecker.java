@@ -10,6 +10,7 @@ import io.cellfleet.bench.history.EventType;
 import io.cellfleet.bench.history.Operation;
 import io.cellfleet.bench.history.Operation.Origin;
 import io.cellfleet.client.Outcome.FailureKind;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -25,11 +26,16 @@ final class AttemptChecker {
   private final ListMultimap<String, Downtime> downtimesByNode = ArrayListMultimap.create();
   private final Findings findings;
   private final boolean hasDeadline;
+
+  /** When no node was running for the first time. Only after that can the fleet have a new id. */
+  private final long fleetStopUs;
+
   private final Set<Origin> sentOrigins = ConcurrentHashMap.newKeySet();
   private final Set<Origin> servedOrigins = ConcurrentHashMap.newKeySet();
 
   AttemptChecker(EventLog events, Findings findings) {
     this.findings = findings;
+    fleetStopUs = findFleetStopUs(events);
     hasDeadline = events.findAll(EventType.WORKERD_SELECTED).isEmpty();
     for (Event stop :
         events.findAll(
@@ -88,7 +94,8 @@ final class AttemptChecker {
       } else if (attempt.failure() == null) {
         findings.recordCheck(
             Rule.PERMITTED_STATUS,
-            RETRYABLE_STATUSES.contains(attempt.status()),
+            RETRYABLE_STATUSES.contains(attempt.status())
+                || (attempt.status() == 421 && attempt.endUs() > fleetStopUs),
             operation.cell(),
             message);
       }
@@ -99,6 +106,20 @@ final class AttemptChecker {
         findings.recordCheck(Rule.RESPONSE_DEADLINE, isAnswered, operation.cell(), message);
       }
     }
+  }
+
+  private static long findFleetStopUs(EventLog events) {
+    Set<String> runningNodes = new HashSet<>();
+    for (Event event :
+        events.findAll(
+            EventType.READY, EventType.KILLED, EventType.EXITED, EventType.UNREACHABLE)) {
+      if (event.type() == EventType.READY) {
+        runningNodes.add(event.node());
+      } else if (runningNodes.remove(event.node()) && runningNodes.isEmpty()) {
+        return event.timeUs();
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   private boolean wasNodeRunning(AttemptRecord attempt) {

@@ -252,6 +252,19 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsNewFleetIdOnlyAfterAllNodesHaveStopped() throws Exception {
+    addEvent(0, EventType.READY, "");
+    events.add(new Event(0, EventType.READY, "node1", "", Map.of()));
+    addEvent(1, EventType.KILLED, "");
+    addEvent(3, EventType.READY, "");
+    addStock("a", 5, createError(4, 5, 421), createSuccess(6, 7, 1, 5));
+    assertViolations(Rule.PERMITTED_STATUS);
+
+    events.add(new Event(2 * SECOND_US, EventType.KILLED, "node1", "", Map.of()));
+    assertViolations();
+  }
+
+  @Test
   void detectsForbiddenStatus() throws Exception {
     getStock(Origin.LOAD, createSuccess(0, 1, 0, 0));
     getStock(Origin.LOAD, createError(0, 1, 500));
