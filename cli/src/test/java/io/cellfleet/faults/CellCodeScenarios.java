@@ -3,6 +3,7 @@ package io.cellfleet.faults;
 import static io.cellfleet.faults.ProbeClient.runConcurrently;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import io.cellfleet.bench.report.Report;
 import io.cellfleet.bench.report.StepReport;
 import io.cellfleet.faults.ProbeClient.Response;
@@ -17,18 +18,18 @@ import org.junit.jupiter.api.Test;
 
 /** Clients keep calling defective cells while a deploy moves them from owner to owner. */
 class CellCodeScenarios extends FleetScenario {
-  private static final Map<String, String> CODES_BY_METHOD =
+  private static final Map<String, Set<String>> OUTCOMES_BY_METHOD =
       Map.of(
           "loopForever",
-          "cell_timeout",
+          Set.of("500 cell_timeout", "500 cell_quarantined"),
           "blockForever",
-          "cell_timeout",
+          Set.of("500 cell_timeout", "500 cell_quarantined"),
           "overflowStack",
-          "cell_stack_overflow",
+          Set.of("500 cell_stack_overflow", "500 cell_quarantined"),
           "growForever",
-          "cell_memory_exceeded",
+          Set.of("413 cell_too_large"),
           "allocateForever",
-          "cell_memory_exceeded");
+          Set.of("500 cell_memory_exceeded", "500 cell_quarantined"));
 
   @Test
   @Tag("ci")
@@ -41,7 +42,7 @@ class CellCodeScenarios extends FleetScenario {
           return null;
         });
     Thread.startVirtualThread(deploy);
-    List<String> methods = List.copyOf(CODES_BY_METHOD.keySet());
+    List<String> methods = List.copyOf(OUTCOMES_BY_METHOD.keySet());
     List<Set<String>> outcomes =
         runConcurrently(
             methods.size(),
@@ -57,16 +58,16 @@ class CellCodeScenarios extends FleetScenario {
             });
     deploy.get();
     for (int index = 0; index < methods.size(); index++) {
-      Set<String> expected =
-          Set.of("500 " + CODES_BY_METHOD.get(methods.get(index)), "500 cell_quarantined");
+      Set<String> expected = OUTCOMES_BY_METHOD.get(methods.get(index));
       Set<String> seen = outcomes.get(index);
+      boolean quarantineExpected =
+          expected.contains("500 cell_quarantined") || seen.contains("500 cell_timeout");
       results.recordCheck(
           methods.get(index),
           seen,
-          seen.contains("500 cell_quarantined")
-              && seen.stream()
-                  .allMatch(
-                      outcome -> expected.contains(outcome) || outcome.equals("500 cell_timeout")));
+          seen.contains("500 cell_quarantined") == quarantineExpected
+              && Sets.union(expected, Set.of("500 cell_timeout", "500 cell_quarantined"))
+                  .containsAll(seen));
       // Without enough CPU time, a method reaches its timeout before its other limit.
       results.recordTimingCheck(
           "limit that stopped " + methods.get(index), seen, seen.equals(expected));

@@ -61,7 +61,7 @@ public final class TransactionRunner {
       return Failure.RESULTS_OVERLOADED;
     }
     return transaction.isLimitExceeded()
-        ? Failure.CELL_MEMORY_EXCEEDED.createResult(
+        ? Failure.CELL_TOO_LARGE.createResult(
             "%s buffered more than %d bytes of writes"
                 .formatted(formatMethod(request), Transaction.MAX_BUFFERED_BYTES))
         : result;

@@ -72,6 +72,7 @@ class IsolationTest {
     "throwException, CELL_FAILED cell_exception faulty.throwException threw java.io.IOException",
     "rejectCommand, :409",
     "returnNull, got null",
+    "writeUntilRefused, TOO_LARGE cell_too_large",
     "writeInQuery, Only a @Command method can write"
   })
   void rollsBackWithoutQuarantine(String method, String expected) {
@@ -83,11 +84,13 @@ class IsolationTest {
 
   @ParameterizedTest
   @CsvSource({
-    "loopForever, cell_timeout", "streamForever, cell_timeout",
-        "recurseExponentially, cell_timeout",
-    "blockForever, cell_timeout", "suppressCancellation, cell_timeout",
-        "overflowStack, cell_stack_overflow",
-    "writeUntilRefused, cell_memory_exceeded", "allocateForever, cell_memory_exceeded"
+    "loopForever, cell_timeout",
+    "streamForever, cell_timeout",
+    "recurseExponentially, cell_timeout",
+    "blockForever, cell_timeout",
+    "suppressCancellation, cell_timeout",
+    "overflowStack, cell_stack_overflow",
+    "allocateForever, cell_memory_exceeded"
   })
   void stopsAndQuarantinesOnlyCellThatExceedsLimit(String method, String expectedCode) {
     try (TestHost host = startHost(expectedCode.equals("cell_timeout") ? SHORT : LONG, LONG)) {
@@ -139,7 +142,7 @@ class IsolationTest {
   @CsvSource({
     "loopInCommand, cell_timeout",
     "overflowStackInCommand, cell_stack_overflow",
-    "writeUntilRefused, cell_memory_exceeded"
+    "allocateForever, cell_memory_exceeded"
   })
   void quarantinesOnlyHandlerThatExceedsLimit(String method, String expectedCode) {
     try (TestHost host = startHost(expectedCode.equals("cell_timeout") ? SHORT : LONG, LONG)) {
