@@ -48,9 +48,9 @@ import io.cellfleet.core.memory.CellEvictor;
 import io.cellfleet.core.memory.MemoryBudget;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.OwnershipStore;
+import io.cellfleet.core.placement.BacklogCheck;
 import io.cellfleet.core.placement.Balancer;
 import io.cellfleet.core.placement.Drainer;
-import io.cellfleet.core.placement.GateObjections;
 import io.cellfleet.core.placement.HotShardOffloader;
 import io.cellfleet.core.placement.RolloutGate;
 import io.cellfleet.core.placement.ShardMover;
@@ -139,7 +139,7 @@ final class Components {
   final Router router;
   final HandoffReceiver receiver;
   final Drainer drainer;
-  final GateObjections objections;
+  final BacklogCheck backlogCheck;
   final RolloutGate gate;
 
   private final NodeConfig config;
@@ -323,7 +323,7 @@ final class Components {
             scope, config.tuning(), clock, shards, checkpointer, transfers, memory, peers, moves);
     mover = new ShardMover(scope, clock, membership, routes, sender);
     drainer = new Drainer(scope, bucket, lease, membership, shards, mover, this::isReleasingShards);
-    objections = new GateObjections(scope, config, shards, loader, commitLog);
+    backlogCheck = new BacklogCheck(scope, config, shards, loader, commitLog);
     gate = new RolloutGate(config.nodeId(), membership, statuses, orphans);
   }
 

@@ -235,7 +235,7 @@ final class Incarnation implements Components.Lifecycle {
             .setMemoryLimitBytes(config.memoryLimitBytes())
             .setWorkingSetBytes(components.evictor.getWorkingSetBytes());
     return switch (state) {
-      case READY -> status.addAllGateObjections(components.objections.listObjections());
+      case READY -> status.addAllGateObjections(components.backlogCheck.listViolations());
       case STARTING, LEASE_LAPSED, ISOLATED, DRAINING ->
           status.addGateObjections("is in state " + state);
       case DRAINED, STOPPED -> status;

@@ -11,13 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * This node's reasons against another drain.
+ * Checks the backlogs of this node that close the rollout gate.
  *
  * <p>A backlog counts only for a while after this node's shards have changed. One that outlasts
  * that period is the fleet's steady state, under throttling for example, and waiting would not
  * reduce it.
  */
-public final class GateObjections {
+public final class BacklogCheck {
   private static final Duration BACKLOG_PERIOD = Duration.ofSeconds(20);
   private static final int MAX_PENDING_LOADS = 24;
   private static final Duration MAX_COMMIT_LAG = Duration.ofSeconds(1);
@@ -29,7 +29,7 @@ public final class GateObjections {
   private final CommitLog commitLog;
   private long shardChangeNanos;
 
-  public GateObjections(
+  public BacklogCheck(
       TaskScope scope,
       NodeConfig config,
       OwnedShards shards,
@@ -43,27 +43,27 @@ public final class GateObjections {
     shards.addListener(_ -> shardChangeNanos = scope.readNanos());
   }
 
-  public List<String> listObjections() {
-    List<String> objections = new ArrayList<>();
+  public List<String> listViolations() {
+    List<String> violations = new ArrayList<>();
     if (!scope.hasElapsed(shardChangeNanos, BACKLOG_PERIOD)) {
-      checkBound(objections, "pending loads", loader.getPendingLoadCount(), MAX_PENDING_LOADS);
+      checkBound(violations, "pending loads", loader.getPendingLoadCount(), MAX_PENDING_LOADS);
       checkBound(
-          objections,
+          violations,
           "uncheckpointed bytes",
           shards.sumOverShards(Shard::getUncheckpointedBytes),
           config.getMaxUncheckpointedBytes() / 2);
       checkBound(
-          objections,
+          violations,
           "ms of commit lag",
           commitLog.getCommitLag().toMillis(),
           MAX_COMMIT_LAG.toMillis());
     }
-    return objections;
+    return violations;
   }
 
-  private static void checkBound(List<String> objections, String unit, long value, long bound) {
+  private static void checkBound(List<String> violations, String unit, long value, long bound) {
     if (value > bound) {
-      objections.add("has %d %s, expected at most %d".formatted(value, unit, bound));
+      violations.add("has %d %s, expected at most %d".formatted(value, unit, bound));
     }
   }
 }
