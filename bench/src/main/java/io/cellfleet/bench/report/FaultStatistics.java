@@ -138,8 +138,7 @@ final class FaultStatistics {
               last.endUs() < faultUs ? offsetUs : Math.max(0, offsetUs), operation.getLatencyUs());
     }
     for (AttemptRecord attempt : operation.attempts()) {
-      if (attempt.reply() == null
-          && attempt.endUs() >= faultUs
+      if (attempt.isRefused() && attempt.endUs() >= faultUs
           && !failedNodes.contains(attempt.node())) {
         measurements.healthyEntryErrors().merge(attempt.describeOutcome(), 1L, Long::sum);
       }

@@ -1,5 +1,6 @@
 package io.cellfleet.bench.report;
 
+import io.cellfleet.client.Outcome.FailureKind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -100,7 +101,8 @@ class RunStatisticsTest {
     addEvent(15_000, EventType.FAULT_ENDED, "a", "pause");
     var statistics = new RunStatistics(new EventLog(events));
     var healthyRefusal = new AttemptRecord("b", 10_100_000, 10_200_000, 504, null, "late", null);
-    var failedRefusal = new AttemptRecord("a", 11_100_000, 11_200_000, 503, null, "fenced", null);
+    var hedge = new AttemptRecord("b", 12_100_000, 12_150_000, 0, FailureKind.ABANDONED, "", null);
+var failedRefusal = new AttemptRecord("a", 11_100_000, 11_200_000, 503, null, "fenced", null);
     statistics.addCell(
         List.of(
             createWrite(4_000, createSuccess(4_900, "a", 1)),
@@ -108,7 +110,7 @@ class RunStatisticsTest {
             createWrite(9_900, createSuccess(10_900, "b", 2)),
             createWrite(10_100, healthyRefusal, createSuccess(10_900, "b", 2)),
             createWrite(11_100, failedRefusal, createSuccess(16_100, "b", 2)),
-            createWrite(12_000, createSuccess(12_150, "b", 2)),
+            createWrite(12_000, hedge, createSuccess(12_150, "b", 2)),
             createWrite(20_000, createSuccess(20_300, "b", 2)),
             createWrite(35_000, createSuccess(45_000, "b", 2))));
     FaultReport fault = statistics.summarizeFaults().getFirst();
