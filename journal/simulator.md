@@ -145,8 +145,12 @@ after a handoff the merge kept the unexpired reply and cleared the date. A delet
 cell's latest reply. The check had hidden this by skipping every delay above 12 minutes.
 
 A third model accepted the fix and the check at `3546bc3`. With delays of up to 4,000 s waited out, 151 focused seeds
-pass, and 7 fail without the second purge date. With the usual limit only seed 412 of 417 fails without it, so that seed
-is a regression test, and there is no mutation.
+pass, and 7 fail without the second purge date. With the usual limit only seed 412 of 417 fails without it. A pinned seed
+guards nothing after a change to the core, so the mutation `purge-only-at-checkpoint-date` forces a `Date` that is ahead by just that limit,
+and 6 of 22 seeds detect it.
+
+No focus detects the later bug, a purge only at the latest date: 0 of 80 seeds with that lead, 0 of 60 with one node and a check that
+excuses no error after the deletion, and 0 of 60 with a day's lead right after the first scripts as well. It has no mutation.
 
 Seed 16870 failed the same check at `da1965a`: one node was paused for 220 s, 0.1 s after a `Date` that was 6,800 s ahead. On resuming, it
 cannot tell which date is wrong, and believing the lower one could expire an idempotency record early. The manual permits the delay,

@@ -23,6 +23,7 @@ public enum Choice {
 
   // FaultInjector
   LONG_FAULTS,
+  SMALL_DATE_LEAD,
 
   // ClockFaults
   WRONG_WALL_CLOCK,

@@ -38,22 +38,6 @@ class SimulationTest {
     assertThat(failures).isEmpty();
   }
 
-  @ParameterizedTest
-  @CsvSource({"251", "412"})
-  void erasesReplyThatWasStampedWithFutureDate(long seed) {
-    var focus = Set.of(Choice.ONLY_STORE_DATE, Choice.PURGE_CHECK);
-    assertThat(
-            Simulation.runSeed(seed, Mode.MESSAGING, focus, NodeFactory.PRODUCTION, null)
-                .violation())
-        .isEmpty();
-  }
-
-  @Test
-  void erasesBytesOnTimeIfDateIsAheadOnlyAfterTheDeletion() {
-    assertThat(Simulation.runSeed(3133, Mode.MESSAGING, NodeFactory.PRODUCTION, null).violation())
-        .isEmpty();
-  }
-
   @Test
   void replaysSeedExactlyWithAndWithoutTraceOutput() {
     var firstLines = new ArrayList<String>();

@@ -138,7 +138,8 @@ final class FaultStatistics {
               last.endUs() < faultUs ? offsetUs : Math.max(0, offsetUs), operation.getLatencyUs());
     }
     for (AttemptRecord attempt : operation.attempts()) {
-      if (attempt.isRefused() && attempt.endUs() >= faultUs
+      if (attempt.isRefused()
+          && attempt.endUs() >= faultUs
           && !failedNodes.contains(attempt.node())) {
         measurements.healthyEntryErrors().merge(attempt.describeOutcome(), 1L, Long::sum);
       }

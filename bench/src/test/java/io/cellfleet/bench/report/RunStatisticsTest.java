@@ -1,6 +1,5 @@
 package io.cellfleet.bench.report;
 
-import io.cellfleet.client.Outcome.FailureKind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -17,6 +16,7 @@ import io.cellfleet.bench.history.Json;
 import io.cellfleet.bench.history.Operation;
 import io.cellfleet.bench.load.Partition;
 import io.cellfleet.bench.load.Workload;
+import io.cellfleet.client.Outcome.FailureKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,7 +102,7 @@ class RunStatisticsTest {
     var statistics = new RunStatistics(new EventLog(events));
     var healthyRefusal = new AttemptRecord("b", 10_100_000, 10_200_000, 504, null, "late", null);
     var hedge = new AttemptRecord("b", 12_100_000, 12_150_000, 0, FailureKind.ABANDONED, "", null);
-var failedRefusal = new AttemptRecord("a", 11_100_000, 11_200_000, 503, null, "fenced", null);
+    var failedRefusal = new AttemptRecord("a", 11_100_000, 11_200_000, 503, null, "fenced", null);
     statistics.addCell(
         List.of(
             createWrite(4_000, createSuccess(4_900, "a", 1)),

@@ -62,7 +62,8 @@ public final class BenchCommand implements Callable<Integer> {
   // are for clients behind a load balancer. Turn it on to measure what the Java client gets.
   @Option(
       names = "--route-to-owner",
-      description = "Routes each request to its cell's owner and hedges it, as the Java client does.")
+      description =
+          "Routes each request to its cell's owner and hedges it, as the Java client does.")
   boolean routeToOwner;
 
   @Option(

@@ -12,6 +12,7 @@ import io.cellfleet.simulator.environment.NodeProcess;
 import io.cellfleet.simulator.environment.SeededRandom;
 import io.cellfleet.simulator.environment.SimulatedNetwork;
 import io.cellfleet.simulator.environment.World;
+import io.cellfleet.simulator.messaging.DeletedBytesPurged;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -97,7 +98,11 @@ public final class FaultInjector {
               durationNanos);
       case STORE_DATE ->
           clockFaults.startDateFault(
-              random.nextLogUniform(1, Nanos.DAY / Nanos.SECOND) * (random.nextBoolean() ? 1 : -1),
+              random.applyFocus(
+                  Choice.SMALL_DATE_LEAD,
+                  DeletedBytesPurged.PURGE_TIMEOUT_SECONDS,
+                  random.nextLogUniform(1, Nanos.DAY / Nanos.SECOND)
+                      * (random.nextBoolean() ? 1 : -1)),
               durationNanos);
       case ZOMBIE ->
           new ZombieFault(world, fleet, operator, clients, schedule, clockFaults, target)
