@@ -19,19 +19,19 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Clients request results of several times a node's heap, and do not read them. */
 class LargeResultsIT {
-  private static final int NODE_COUNT = 2;
+  private static final int FLEET_SIZE = 2;
   private static final String QUERY =
       "GET /v1/cells/notebook/a/listNotes HTTP/1.1\r\nHost: localhost\r\n\r\n";
 
   @Test
   void ownerAndEntryNodeRefuseTheExcessAndRecover(@TempDir Path directory) throws IOException {
-    try (var fleet = new NotebookFleet(directory, NODE_COUNT)) {
+    try (var fleet = new NotebookFleet(directory, FLEET_SIZE)) {
       fleet.startNodes();
       for (int index = 0; index < 8; index++) {
         assertThat(fleet.addNote("a", "x".repeat(1_000_000))).isEqualTo(200);
       }
 
-      for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
+      for (int nodeIndex = 0; nodeIndex < FLEET_SIZE; nodeIndex++) {
         int port = fleet.getCellPort(nodeIndex);
         try (Closer connections = Closer.create()) {
           Set<String> statuses = new HashSet<>(sendQueries(port, 50, connections));

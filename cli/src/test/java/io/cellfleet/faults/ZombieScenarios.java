@@ -258,9 +258,7 @@ class ZombieScenarios extends FleetScenario {
     failover.get();
     reads.get();
     checkWaitingWrites(writes.get(), seconds);
-    if (seconds != 5) {
-      expectFenced(seconds > 5);
-    }
+    expectFenced(true);
   }
 
   /** A command that waited for longer than the deduplication window must never be applied. */

@@ -22,6 +22,7 @@ import io.cellfleet.core.checkpoint.TransferBuilder;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.handoff.HandoffReceiver;
 import io.cellfleet.core.handoff.HandoffSender;
+import io.cellfleet.core.health.HeartbeatMonitor;
 import io.cellfleet.core.health.PeerObserver;
 import io.cellfleet.core.health.RejoinCheck;
 import io.cellfleet.core.health.StoreMonitor;
@@ -36,6 +37,7 @@ import io.cellfleet.core.log.LogClient;
 import io.cellfleet.core.log.LogHost;
 import io.cellfleet.core.log.LogSelector;
 import io.cellfleet.core.log.RollUpWriter;
+import io.cellfleet.core.log.SealedLogs;
 import io.cellfleet.core.log.WriterElection;
 import io.cellfleet.core.membership.FleetDiscovery;
 import io.cellfleet.core.membership.IsolationDetector;
@@ -59,6 +61,7 @@ import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.NodeStatus;
 import io.cellfleet.core.proto.Route;
 import io.cellfleet.core.proto.WrittenLog;
+import io.cellfleet.core.recovery.ClaimPrefetcher;
 import io.cellfleet.core.recovery.ColdStart;
 import io.cellfleet.core.recovery.FailureDetector;
 import io.cellfleet.core.recovery.IncarnationSweeper;
@@ -131,6 +134,8 @@ final class Components {
   final RecoveryFailures recoveryFailures;
   final FailureDetector detector;
   final ShardClaimer claimer;
+  final ClaimPrefetcher prefetcher;
+  final SealedLogs sealedLogs;
   final ColdStart coldStart;
   final WitnessService witnessService;
   final WitnessSelector witnessSelector;
@@ -195,7 +200,7 @@ final class Components {
 
     // Health.
     var eventLoop = new EventLoopMonitor(scope);
-    observer = new PeerObserver(scope, membership, peers, eventLoop, storeMonitor);
+    observer = new PeerObserver(scope, membership, peers, eventLoop, storeMonitor, lease);
     rejoinCheck = new RejoinCheck(scope, membership, observer, address);
 
     // Owned shards.
@@ -236,10 +241,12 @@ final class Components {
         new TransferBuilder(scope, config.tuning(), layers, horizon, memory, backlog::isFull);
 
     // Failover.
+    sealedLogs = new SealedLogs(scope, bucket, leases, membership, peers);
     recovery =
         new LogRecovery(
             scope,
-            bucket,
+            incarnation,
+            sealedLogs,
             leases,
             layers,
             new RecoveryResultWriter(
@@ -253,9 +260,12 @@ final class Components {
     detector =
         new FailureDetector(
             scope, clock, bucket, lease, membership, prober, recovery, recoveryFailures);
+    prefetcher =
+        new ClaimPrefetcher(scope, config, ownership, layers, routes, membership, this::isReady);
     claimer =
         new ShardClaimer(
             transfers,
+            prefetcher,
             ownership,
             layers,
             shards,
@@ -330,6 +340,7 @@ final class Components {
   /** Starts the work that needs a live lease and a first view of the fleet. */
   void startBackgroundWork() {
     orphans.startScanning();
+    new HeartbeatMonitor(scope, membership, observer, recovery, counters).startMonitoring();
     new CheckpointScheduler(
             scope, config, shards, commitLog, checkpointer, membership, this::isReady)
         .startScheduling();

@@ -5,9 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.PeerResponse;
 import io.cellfleet.core.proto.RecordBlock;
+import io.cellfleet.core.proto.SealedLogQuery;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -86,12 +88,22 @@ final class PeerRequestDispatcher {
               .checkProcessGone(request.getProbeIncarnation())
               .thenApply(response::setConfirmed);
       case HEARTBEAT ->
-          completedFuture(response.setHeartbeat(components.observer.answerHeartbeat()));
+          completedFuture(
+              response.setHeartbeat(components.observer.answerHeartbeat(request.getHeartbeat())));
       case OBSERVE_INCARNATION ->
           components
               .observer
               .observePeer(request.getObserveIncarnation())
               .thenApply(response::setObservation);
+      case PENDING_RECOVERY -> {
+        components.prefetcher.prefetchResult(request.getPendingRecovery());
+        yield completedFuture(response.setConfirmed(true));
+      }
+      case CLAIMED_ROUTES -> {
+        request.getClaimedRoutes().getRoutesList().forEach(components.routes::updateRoute);
+        yield completedFuture(response.setConfirmed(true));
+      }
+      case SEALED_LOG_QUERY -> answerSealedLogQuery(request.getSealedLogQuery());
       case HANDOFF_OFFER -> {
         components
             .receiver
@@ -131,6 +143,18 @@ final class PeerRequestDispatcher {
       case DESCRIBE_NODE -> completedFuture(response.setDescription(reporter.describeNode()));
       case BODY_NOT_SET -> completedFuture(response);
     };
+  }
+
+  /** If the log is damaged, the caller gets no records, reads the log itself and reports that. */
+  private CompletableFuture<PeerResponse.Builder> answerSealedLogQuery(SealedLogQuery query) {
+    return CorruptObjectException.recoverWith(
+        components
+            .sealedLogs
+            .readRecords(query.getLog(), query.getClient())
+            .thenApply(records ->
+                PeerResponse.newBuilder()
+                    .setRetainedRecords(RecordBlock.newBuilder().addAllRecords(records))),
+        _ -> completedFuture(PeerResponse.newBuilder()));
   }
 
   /** The result shares {@code bytes}, so the event loop does not copy the state in a handoff. */

@@ -12,6 +12,7 @@ public final class Counters {
   /** The counted events. The lower-case names appear in the admin API and the metrics. */
   public enum Event {
     INCARNATIONS_STARTED,
+    FAILURE_VOTES,
     PEERS_FENCED,
     RECOVERIES,
     SHARDS_CLAIMED,

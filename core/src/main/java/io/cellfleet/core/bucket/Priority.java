@@ -12,7 +12,7 @@ public enum Priority {
    */
   OWNERSHIP(false, 64),
   /** The bulk of a recovery. */
-  RECOVERY(true, 64),
+  RECOVERY(true, 192),
   RESTORE(true, 32),
   CHECKPOINT(true, 16),
   PREFETCH(true, 4),

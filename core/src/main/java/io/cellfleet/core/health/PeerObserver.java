@@ -4,10 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.async.EventLoopMonitor;
 import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.membership.PeerClient;
 import io.cellfleet.core.proto.Heartbeat;
+import io.cellfleet.core.proto.HeartbeatRequest;
 import io.cellfleet.core.proto.Observation;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.PeerResponse;
@@ -35,25 +37,34 @@ public final class PeerObserver {
   private final PeerClient peers;
   private final EventLoopMonitor eventLoop;
   private final StoreMonitor store;
+  private final LeaseKeeper lease;
 
   public PeerObserver(
       TaskScope scope,
       Membership membership,
       PeerClient peers,
       EventLoopMonitor eventLoop,
-      StoreMonitor store) {
+      StoreMonitor store,
+      LeaseKeeper lease) {
     this.scope = scope;
     this.membership = membership;
     this.peers = peers;
     this.eventLoop = eventLoop;
     this.store = store;
+    this.lease = lease;
   }
 
-  public Heartbeat answerHeartbeat() {
-    return Heartbeat.newBuilder()
-        .setStoreSilent(store.isSilent())
-        .setOverloaded(eventLoop.isOverloaded())
-        .build();
+  public Heartbeat answerHeartbeat(HeartbeatRequest request) {
+    Heartbeat.Builder answer =
+        Heartbeat.newBuilder()
+            .setStoreSilent(store.isSilent())
+            .setOverloaded(eventLoop.isOverloaded());
+    lease
+        .findPublishedVersion()
+        .filter(version ->
+            request.hasKnownLeaseEtag() && !version.etag().equals(request.getKnownLeaseEtag()))
+        .ifPresent(version -> answer.setLease(version.value()).setLeaseEtag(version.etag()));
+    return answer.build();
   }
 
   public CompletableFuture<Observation> observePeer(String incarnation) {
@@ -75,9 +86,9 @@ public final class PeerObserver {
   /**
    * Returns the answer of {@code peer}, if any. That of a node of revision 0 has default values.
    */
-  CompletableFuture<Optional<Heartbeat>> sendHeartbeat(Member peer) {
+  CompletableFuture<Optional<Heartbeat>> sendHeartbeat(Member peer, HeartbeatRequest request) {
     return peers
-        .sendControl(peer, PeerRequest.newBuilder().setHeartbeat(true))
+        .sendControl(peer, PeerRequest.newBuilder().setHeartbeat(request))
         .thenApply(
             response -> Optional.of(response.getHeartbeat()).filter(_ -> peer.isReachable()));
   }
@@ -100,7 +111,9 @@ public final class PeerObserver {
                 && (storeProbe == null || storeProbe.getNow(false));
         result.complete(conclusive ? Observation.UNRESPONSIVE : Observation.INCONCLUSIVE);
       } else if (!result.isDone()) {
-        scope.spawn(sendHeartbeat(peer).thenAccept(this::recordAnswer));
+        scope.spawn(
+            sendHeartbeat(peer, HeartbeatRequest.getDefaultInstance())
+                .thenAccept(this::recordAnswer));
         scope.schedule(HEARTBEAT_INTERVAL, () -> sendHeartbeats(count - 1));
       }
     }

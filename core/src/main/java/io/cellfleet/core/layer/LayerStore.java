@@ -36,11 +36,13 @@ public final class LayerStore {
   private final TaskScope scope;
   private final Bucket bucket;
   private final int blockBytes;
+  private final PrefetchedBlocks prefetched;
 
   public LayerStore(TaskScope scope, Bucket bucket, int blockBytes) {
     this.scope = scope;
     this.bucket = bucket;
     this.blockBytes = blockBytes;
+    this.prefetched = new PrefetchedBlocks(scope, bucket);
   }
 
   /** Writes changes that are in hash order, so that {@link #readRange} can read a part of them. */
@@ -96,6 +98,14 @@ public final class LayerStore {
                     .thenApply(stored ->
                         record.toBuilder().setChange(stored.getFirst().getChange()).build())
                 : completedFuture(record));
+  }
+
+  /**
+   * Lets a {@link #readRange} in the next few seconds start sooner, as far as {@code maxBytes} of
+   * memory allow.
+   */
+  public void prefetchRange(Layer layer, Range<Long> hashes, long maxBytes) {
+    prefetched.prefetchBlocks(layer.getKey(), selectBlocks(layer, hashes), maxBytes);
   }
 
   /** Returns the number of bytes that {@link #readRange} would fetch. */
@@ -182,9 +192,11 @@ public final class LayerStore {
     if (blocks.isEmpty()) {
       return completedFuture(List.of());
     }
-    return bucket
-        .readRange(
-            key, blocks.getFirst().getOffset(), Math.toIntExact(sumLengths(blocks)), priority)
+    return prefetched
+        .findBlocks(key, blocks)
+        .orElseGet(() ->
+            bucket.readRange(
+                key, blocks.getFirst().getOffset(), Math.toIntExact(sumLengths(blocks)), priority))
         .thenCompose(
             body -> scope.compute(() -> decodeBlocks(key, blocks, body).filter(filter).toList()));
   }

@@ -6,10 +6,12 @@ import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.CasResult;
 import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.bucket.Priority;
+import io.cellfleet.core.bucket.Versioned;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.spi.Scheduler;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +74,10 @@ public final class LeaseKeeper {
   /** Returns the lease as last confirmed by the store. */
   public Lease getPublishedLease() {
     return published;
+  }
+
+  public Optional<Versioned<Lease>> findPublishedVersion() {
+    return Optional.ofNullable(etag).map(known -> new Versioned<>(published, known));
   }
 
   /**

@@ -49,10 +49,18 @@ public final class LogReader {
   public CompletableFuture<List<LogRecord>> readUnsealed(String incarnation) {
     return readWrittenLog()
         .thenCompose(written -> findExtent(written.getFloorSlot()))
-        .thenCompose(extent -> readRecords(extent, incarnation));
+        .thenCompose(this::readBatches)
+        .thenApply(batches -> selectRecords(batches, incarnation));
   }
 
-  CompletableFuture<List<LogRecord>> readRecords(Extent extent, String incarnation) {
+  public static List<LogRecord> selectRecords(List<LogBatch> batches, String incarnation) {
+    return batches.stream()
+        .filter(batch -> batch.getIncarnation().equals(incarnation))
+        .flatMap(batch -> batch.getRecordsList().stream())
+        .toList();
+  }
+
+  CompletableFuture<List<LogBatch>> readBatches(Extent extent) {
     return readRequiredSegment(extent.lastSlot(), extent)
         .thenCompose(last -> {
           List<Long> slots = new ArrayList<>(last.getCoverSlotsList());
@@ -61,7 +69,7 @@ public final class LogReader {
               slots,
               slot ->
                   readRequiredSegment(slot, extent)
-                      .thenApply(segment -> extractRecords(slot, segment, incarnation)));
+                      .thenApply(segment -> parseBatches(slot, segment)));
         });
   }
 
@@ -141,12 +149,10 @@ public final class LogReader {
                     }));
   }
 
-  private List<LogRecord> extractRecords(long slot, Segment segment, String incarnation) {
+  private List<LogBatch> parseBatches(long slot, Segment segment) {
     String key = LogKeys.getSlotKey(log, slot);
     return segment.getBatchesList().stream()
         .map(batch -> Frames.parsePayload(key, batch, LogBatch.parser()))
-        .filter(batch -> batch.getIncarnation().equals(incarnation))
-        .flatMap(batch -> batch.getRecordsList().stream())
         .toList();
   }
 

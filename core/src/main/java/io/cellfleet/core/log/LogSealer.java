@@ -11,12 +11,13 @@ import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.log.LogReader.Extent;
 import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LogBatch;
 import io.cellfleet.core.proto.LogDescriptor;
-import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.Segment;
 import io.cellfleet.core.proto.WrittenLog;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
@@ -48,11 +49,32 @@ public final class LogSealer {
   }
 
   /**
-   * Seals the log, and returns every record of {@code incarnation} above the floor that the writer
-   * has confirmed or still can confirm, in any order and with duplicates.
+   * Seals the log, and returns every batch above the floor that the writer has confirmed or still
+   * can confirm, in any order and with duplicates.
    */
-  public CompletableFuture<List<LogRecord>> sealAndRead(String incarnation) {
-    return sealLog().thenCompose(extent -> reader.readRecords(extent, incarnation));
+  public CompletableFuture<List<LogBatch>> sealAndRead() {
+    return sealLog().thenCompose(reader::readBatches);
+  }
+
+  /**
+   * Starts to look for the log's end, which changes nothing, and returns a faster {@link
+   * #sealAndRead}. Its result is valid only if the writer's lease is fenced with {@code floorSlot}
+   * as its floor, since it does not read that lease.
+   */
+  public Supplier<CompletableFuture<List<LogBatch>>> prepareSealing(long floorSlot) {
+    CompletableFuture<Extent> listed = reader.findExtent(floorSlot);
+    // An own log is normally idle, and then ends at its floor.
+    return () ->
+        (log.getNumber() == 0 && !listed.isDone()
+                ? completedFuture(new Extent(floorSlot, floorSlot))
+                : listed)
+            .thenCompose(this::sealWhileReading);
+  }
+
+  private CompletableFuture<List<LogBatch>> sealWhileReading(Extent extent) {
+    CompletableFuture<List<LogBatch>> batches = reader.readBatches(extent);
+    return createSeals(extent.lastSlot())
+        .thenCompose(sealed -> sealed.contains(false) ? sealAndRead() : batches);
   }
 
   /** Seals the log, so that no owner can get a further record confirmed in it. */

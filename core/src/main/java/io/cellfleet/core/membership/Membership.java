@@ -2,6 +2,8 @@ package io.cellfleet.core.membership;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
@@ -21,11 +23,14 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,10 +54,12 @@ public final class Membership {
   private final LeaseStore leases;
   private final String ownIncarnation;
   private final Map<String, Member> members = new LinkedHashMap<>();
+  private final NavigableMap<String, Member> ring = new TreeMap<>();
   private final SequencedMap<String, Lease> endedLeases = new LinkedHashMap<>();
   private final Map<String, CompletableFuture<Void>> discoveries = new HashMap<>();
   private final List<Consumer<String>> listeners = new ArrayList<>();
   private final List<Consumer<NodeStatus>> statusListeners = new ArrayList<>();
+  private final List<Consumer<Member>> fenceListeners = new ArrayList<>();
   private long lastDrainNanos;
 
   public Membership(TaskScope scope, LeaseStore leases, String ownIncarnation) {
@@ -72,12 +79,24 @@ public final class Membership {
     statusListeners.add(listener);
   }
 
+  /** Calls {@code listener} with each peer that leaves the fleet without retiring. */
+  public void addFenceListener(Consumer<Member> listener) {
+    fenceListeners.add(listener);
+  }
+
   public String getOwnIncarnation() {
     return ownIncarnation;
   }
 
   public Collection<Member> getMembers() {
     return members.values();
+  }
+
+  /** Returns the peers in the circular order of incarnation ids, starting after this node. */
+  public Stream<Member> streamSuccessors() {
+    return Streams.stream(
+        Iterables.concat(
+            ring.tailMap(ownIncarnation).values(), ring.headMap(ownIncarnation).values()));
   }
 
   public List<Member> listMembers(Predicate<Member> filter) {
@@ -166,14 +185,20 @@ public final class Membership {
       return;
     }
     if (lease.getState() == LeaseState.LIVE) {
-      members.computeIfAbsent(incarnation, _ -> new Member(lease)).lease =
-          Member.summarizeLease(lease);
+      Member member = members.computeIfAbsent(incarnation, _ -> new Member(lease));
+      member.lease = Member.summarizeLease(lease);
+      ring.put(incarnation, member);
       return;
     }
-    members.remove(incarnation);
+    Member removed = members.remove(incarnation);
+    ring.remove(incarnation);
     endedLeases.put(incarnation, lease);
     if (endedLeases.size() > MAX_ENDED_LEASES) {
       endedLeases.pollFirstEntry();
+    }
+    if (removed != null && lease.getState() != LeaseState.RETIRED) {
+      removed.abandonCalls();
+      fenceListeners.forEach(listener -> listener.accept(removed));
     }
     notifyListeners(incarnation);
   }

@@ -98,9 +98,19 @@ public final class PeerClient {
         .thenApply(Reply::response);
   }
 
-  /** Tells every peer about a lease that has ended, so that none of them has to read it. */
+  /** Sends a small request to every reachable peer. */
+  public CompletableFuture<Void> broadcastRequest(PeerRequest.Builder request) {
+    return Futures.runAll(
+        membership.listMembers(Member::isReachable), member -> sendControl(member, request));
+  }
+
+  /** Tells every peer about a lease that has ended, its holder too, so that none has to read it. */
   public CompletableFuture<Void> announceEndedLease(Lease lease) {
+    Member holder = membership.findMember(lease.getIncarnation());
     membership.observeLease(lease);
+    if (holder != null) {
+      scope.spawn(sendEndedLease(holder, lease));
+    }
 
     return Futures.runAll(
         membership.listMembers(Member::isReachable), member -> sendEndedLease(member, lease));
@@ -127,7 +137,8 @@ public final class PeerClient {
       ByteString request,
       Duration timeout,
       @Nullable ByteString overloadResponse) {
-    return callAfterProof(target, channel, request, timeout, overloadResponse)
+    return target
+        .trackCall(callAfterProof(target, channel, request, timeout, overloadResponse))
         .thenApply(result -> {
           membership.recordCallResult(target, result);
           return switch (result) {

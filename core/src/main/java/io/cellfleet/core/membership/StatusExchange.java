@@ -12,6 +12,7 @@ import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.proto.NodeStatus;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.Route;
+import io.cellfleet.core.proto.RouteList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,6 +33,7 @@ public final class StatusExchange {
   private static final Duration MIN_BROADCAST_INTERVAL = Duration.ofMillis(200);
 
   private static final Duration BROADCAST_INTERVAL_PER_PEER = Duration.ofMillis(2);
+  private static final Duration CLAIM_BROADCAST_INTERVAL = Duration.ofMillis(10);
 
   /**
    * A node that has just started would miss its timeouts if it opened all its connections at once.
@@ -44,6 +46,8 @@ public final class StatusExchange {
   private final Supplier<NodeStatus.Builder> ownStatus;
   private final Consumer<Route> routeListener;
   private final CoalescingTask broadcastTask;
+  private final CoalescingTask claimTask;
+  private final RouteList.Builder claimedRoutes = RouteList.newBuilder();
   private final List<Member> heartbeatTargets = new ArrayList<>();
   private final ConcurrencyLimiter broadcastCalls = new ConcurrencyLimiter(MAX_BROADCAST_CALLS);
   private final LeaseKeeper lease;
@@ -66,6 +70,9 @@ public final class StatusExchange {
     this.routeListener = routeListener;
     this.broadcastTask =
         new CoalescingTask(scope, this::getBroadcastInterval, () -> scope.spawn(exchangeWithAll()));
+    this.claimTask =
+        new CoalescingTask(
+            scope, () -> membership.scaleInterval(CLAIM_BROADCAST_INTERVAL), this::broadcastClaims);
     scope.repeat(HEARTBEAT_INTERVAL, this::sendHeartbeat);
   }
 
@@ -76,6 +83,13 @@ public final class StatusExchange {
   /** Returns whether this node's latest round trips took several times as long as its peers'. */
   public boolean isLagging() {
     return slowness.isLagging();
+  }
+
+  /** Tells all peers of a claim at once, because their requests are waiting for it. */
+  public void announceClaim(Route route) {
+    claimedRoutes.addRoutes(route);
+    claimTask.requestRun();
+    announceChange();
   }
 
   public void announceChange() {
@@ -135,6 +149,11 @@ public final class StatusExchange {
           membership.recordStatus(member, response.getStatus());
           response.getStatus().getShardsList().forEach(routeListener);
         });
+  }
+
+  private void broadcastClaims() {
+    scope.spawn(peers.broadcastRequest(PeerRequest.newBuilder().setClaimedRoutes(claimedRoutes)));
+    claimedRoutes.clear();
   }
 
   private Duration getBroadcastInterval() {

@@ -235,8 +235,7 @@ public final class FailureDetector {
           confirmFailure(watch)
               .thenCompose(reason ->
                   reason.isPresent()
-                      ? recovery.fenceAndRecover(
-                          lease, membership.getOwnIncarnation(), reason.get())
+                      ? recovery.fenceAndRecover(lease, reason.get())
                       : completedFuture(null));
       case FENCED ->
           scope.hasElapsed(

@@ -8,7 +8,6 @@ import io.cellfleet.core.async.ConcurrencyLimiter;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.CasResult;
 import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.bucket.Priority;
@@ -16,16 +15,19 @@ import io.cellfleet.core.bucket.Versioned;
 import io.cellfleet.core.layer.LayerStore;
 import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.log.LogClient;
-import io.cellfleet.core.log.LogSealer;
+import io.cellfleet.core.log.SealedLogs;
 import io.cellfleet.core.membership.PeerClient;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogRecord;
+import io.cellfleet.core.proto.PeerRequest;
+import io.cellfleet.core.proto.PendingRecovery;
 import io.cellfleet.core.witness.ReadRevocation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -51,7 +53,8 @@ public final class LogRecovery {
   private static final long MAX_RECOVERING_BYTES = 48 << 20;
 
   private final TaskScope scope;
-  private final Bucket bucket;
+  private final String ownIncarnation;
+  private final SealedLogs sealedLogs;
   private final LeaseStore leases;
   private final LayerStore layers;
   private final RecoveryResultWriter results;
@@ -65,7 +68,8 @@ public final class LogRecovery {
 
   public LogRecovery(
       TaskScope scope,
-      Bucket bucket,
+      String ownIncarnation,
+      SealedLogs sealedLogs,
       LeaseStore leases,
       LayerStore layers,
       RecoveryResultWriter results,
@@ -74,7 +78,8 @@ public final class LogRecovery {
       ReadRevocation revocation,
       Counters counters) {
     this.scope = scope;
-    this.bucket = bucket;
+    this.ownIncarnation = ownIncarnation;
+    this.sealedLogs = sealedLogs;
     this.leases = leases;
     this.layers = layers;
     this.results = results;
@@ -92,58 +97,113 @@ public final class LogRecovery {
     return pendingCount >= MAX_CONCURRENT_RECOVERIES;
   }
 
+  public Takeover prepareTakeover(Versioned<Lease> lease) {
+    return new Takeover(lease, logClient, sealedLogs);
+  }
+
+  /**
+   * Fences and recovers an incarnation even if it still renews its lease. Its logs are stopped
+   * while the fence is being written.
+   */
+  public CompletableFuture<Void> takeOver(Takeover takeover, String reason) {
+    if (takeover.getVersion().value().getState() != LeaseState.LIVE) {
+      return completedFuture(null);
+    }
+    CompletableFuture<CasResult<Lease>> fence = fenceLease(takeover.getVersion(), reason);
+    return recoverIncarnation(takeover, fence)
+        .thenCompose(_ -> fence)
+        .thenCompose(result ->
+            result.current().value().getState() == LeaseState.LIVE
+                ? takeOver(prepareTakeover(result.current()), reason)
+                : completedFuture(null));
+  }
+
   /** Fences {@code lease} and recovers its incarnation, unless the lease has changed. */
-  CompletableFuture<Void> fenceAndRecover(
-      Versioned<Lease> lease, String ownIncarnation, String reason) {
+  CompletableFuture<Void> fenceAndRecover(Versioned<Lease> lease, String reason) {
+    return fenceLease(lease, reason)
+        .thenCompose(result ->
+            result instanceof CasResult.Applied<Lease>
+                ? recoverIncarnation(result.current())
+                : completedFuture(null));
+  }
+
+  CompletableFuture<Void> recoverIncarnation(Versioned<Lease> fenced) {
+    return recoverIncarnation(
+        prepareTakeover(fenced), completedFuture(new CasResult.Applied<>(fenced)));
+  }
+
+  private CompletableFuture<CasResult<Lease>> fenceLease(Versioned<Lease> lease, String reason) {
     return leases
         .writeLease(
             lease.value().toBuilder().setState(LeaseState.FENCED).setFencedBy(ownIncarnation),
             lease.etag(),
             Priority.OWNERSHIP)
-        .thenCompose(result -> {
-          if (result instanceof CasResult.Conflict<Lease>) {
-            return completedFuture(null);
+        .thenApply(result -> {
+          if (result instanceof CasResult.Applied<Lease>) {
+            logger
+                .atWarn()
+                .addKeyValue("event", "fence")
+                .addKeyValue("reason", reason)
+                .log(
+                    "Fenced {}/{}: {}",
+                    lease.value().getNodeId(),
+                    lease.value().getIncarnation(),
+                    reason);
+            counters.increment(Counters.Event.PEERS_FENCED);
+            scope.spawn(peers.announceEndedLease(result.current().value()));
           }
-          logger
-              .atWarn()
-              .addKeyValue("event", "fence")
-              .addKeyValue("reason", reason)
-              .log(
-                  "Fenced {}/{}: {}",
-                  lease.value().getNodeId(),
-                  lease.value().getIncarnation(),
-                  reason);
-          counters.increment(Counters.Event.PEERS_FENCED);
-          scope.spawn(peers.announceEndedLease(result.current().value()));
-          return recoverIncarnation(result.current());
+          return result;
         });
   }
 
-  CompletableFuture<Void> recoverIncarnation(Versioned<Lease> fenced) {
+  /** Collects the records at once, and publishes them if {@code fence} is applied. */
+  private CompletableFuture<Void> recoverIncarnation(
+      Takeover takeover, CompletableFuture<CasResult<Lease>> fence) {
     pendingCount++;
     unpublishedCount++;
+    Lease lease = takeover.getVersion().value();
     long rollUpBytes =
-        fenced.value().getRollUpsList().stream()
+        lease.getRollUpsList().stream()
             .mapToLong(rollUp -> LayerStore.countBytes(rollUp.getLayer()))
             .sum();
-    CompletableFuture<Void> readsRevoked = revocation.revokeReads(fenced.value());
-    CompletableFuture<Lease> recovered =
+
+    CompletableFuture<Optional<Lease.Builder>> written =
         limiter
             .submit(
                 Math.max(rollUpBytes, MAX_RECOVERING_BYTES / MAX_CONCURRENT_RECOVERIES),
-                () ->
-                    collectRecords(
-                            scope,
-                            layers,
-                            fenced.value(),
-                            log -> fenceInLog(log, fenced.value().getIncarnation()))
-                        .thenCompose(records -> writeResult(fenced.value(), records)))
-            .whenComplete((_, _) -> pendingCount--)
-            .thenCompose(
-                result -> readsRevoked.thenCompose(_ -> publishResult(result, fenced.etag())));
+                () -> writeIfFenced(takeover, fence))
+            .whenComplete((_, _) -> pendingCount--);
+    return fence
+        .thenCompose(result ->
+            result instanceof CasResult.Applied<Lease>
+                ? publishAfterRevocation(result.current(), written.thenApply(Optional::orElseThrow))
+                : completedFuture(null))
+        .whenComplete((_, _) -> unpublishedCount--);
+  }
+
+  private CompletableFuture<Optional<Lease.Builder>> writeIfFenced(
+      Takeover takeover, CompletableFuture<CasResult<Lease>> fence) {
+    CompletableFuture<List<LogRecord>> collected =
+        collectRecords(scope, layers, takeover.getVersion().value(), takeover::stopAndRead);
+    return fence.thenCompose(result -> {
+      if (result instanceof CasResult.Conflict<Lease>) {
+        return collected.handle((_, _) -> Optional.empty());
+      }
+      takeover.shareLogs();
+      return collected
+          .thenCompose(records -> writeResult(result.current().value(), records))
+          .thenApply(Optional::of);
+    });
+  }
+
+  private CompletableFuture<Void> publishAfterRevocation(
+      Versioned<Lease> fenced, CompletableFuture<Lease.Builder> written) {
+    CompletableFuture<Void> readsRevoked = revocation.revokeReads(fenced.value());
+    CompletableFuture<Lease> recovered =
+        written.thenCompose(
+            result -> readsRevoked.thenCompose(_ -> publishResult(result, fenced.etag())));
     return CorruptObjectException.recoverWith(
             recovered, corruption -> requireRecoveredElsewhere(fenced.value(), corruption))
-        .whenComplete((_, _) -> unpublishedCount--)
         .thenAccept(lease -> scope.spawn(peers.announceEndedLease(lease)));
   }
 
@@ -161,18 +221,6 @@ public final class LogRecovery {
         .thenCombine(logged, Iterables::concat)
         .thenCompose(
             records -> scope.compute(() -> selectGaplessRun(records, lease.getBaseSequence())));
-  }
-
-  /**
-   * A live writer refuses just this client. Sealing stops the log for all, but needs nobody's help.
-   */
-  private CompletableFuture<List<LogRecord>> fenceInLog(LogDescriptor log, String incarnation) {
-    return logClient
-        .fenceClient(log.getWriter(), incarnation)
-        .thenCompose(records ->
-            records.isPresent()
-                ? completedFuture(records.get())
-                : new LogSealer(bucket, leases, log, Priority.RECOVERY).sealAndRead(incarnation));
   }
 
   private static List<LogRecord> selectGaplessRun(Iterable<LogRecord> records, long baseSequence) {
@@ -196,6 +244,13 @@ public final class LogRecovery {
   }
 
   private CompletableFuture<Lease> publishResult(Lease.Builder recovered, String fencedEtag) {
+    scope.spawn(
+        peers.broadcastRequest(
+            PeerRequest.newBuilder()
+                .setPendingRecovery(
+                    PendingRecovery.newBuilder()
+                        .setIncarnation(recovered.getIncarnation())
+                        .setRecords(recovered.getRecoveredRecords()))));
     return leases
         .writeLease(recovered, fencedEtag, Priority.OWNERSHIP)
         .thenApply(result -> {

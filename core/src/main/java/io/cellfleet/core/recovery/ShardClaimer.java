@@ -40,6 +40,7 @@ public final class ShardClaimer {
   private static final long MAX_CLAIMING_BYTES = 48 << 20;
 
   private final TransferBuilder transfers;
+  private final ClaimPrefetcher prefetcher;
   private final OwnershipStore store;
   private final LayerStore layers;
   private final OwnedShards shards;
@@ -53,6 +54,7 @@ public final class ShardClaimer {
 
   public ShardClaimer(
       TransferBuilder transfers,
+      ClaimPrefetcher prefetcher,
       OwnershipStore store,
       LayerStore layers,
       OwnedShards shards,
@@ -62,6 +64,7 @@ public final class ShardClaimer {
       StatusExchange statuses,
       MoveHistory moves) {
     this.transfers = transfers;
+    this.prefetcher = prefetcher;
     this.store = store;
     this.layers = layers;
     this.shards = shards;
@@ -83,7 +86,7 @@ public final class ShardClaimer {
 
   /** Fails with {@link CorruptObjectException} if the shard cannot be served. */
   public CompletableFuture<Void> resolveShard(ShardId shard) {
-    return store.readRecord(shard, Priority.OWNERSHIP).thenCompose(this::actOnRecord);
+    return prefetcher.takeRecord(shard).thenCompose(this::actOnRecord);
   }
 
   private CompletableFuture<Void> actOnRecord(Versioned<OwnershipRecord> record) {
@@ -95,7 +98,7 @@ public final class ShardClaimer {
     routes.updateRoute(OwnershipStore.toRoute(record.value()));
     if (owner.equals(membership.getOwnIncarnation())) {
       shards.activateUnloaded(record);
-      statuses.announceChange();
+      statuses.announceClaim(OwnershipStore.toRoute(record.value()));
       return completedFuture(null);
     }
     if (owner.isEmpty()) {

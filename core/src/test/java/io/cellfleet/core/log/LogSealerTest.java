@@ -170,7 +170,8 @@ class LogSealerTest {
               new LeaseStore(environment.scope, sealerBucket),
               LOG,
               Priority.OWNERSHIP)
-          .sealAndRead(WRITER)
+          .sealAndRead()
+          .thenApply(batches -> LogReader.selectRecords(batches, WRITER))
           .thenApply(records ->
               new Recovery(
                   records.stream().map(LogRecord::getSequence).collect(Collectors.toSet()),

@@ -234,7 +234,10 @@ public final class FaultInjector {
     }
   }
 
-  /** Cuts {@code group} from the other nodes, whose own network counts as healthy. */
+  /**
+   * Cuts {@code group} from the other nodes, whose network counts as healthy unless they are
+   * outnumbered.
+   */
   private void startPartition(FaultKind kind, List<NodeProcess> group, long durationNanos) {
     List<String> inside = getNodeIds(group);
     List<String> outside = getNodeIds(fleet.findProcesses(process -> !group.contains(process)));
@@ -247,8 +250,34 @@ public final class FaultInjector {
     var endActions = new ArrayList<Runnable>();
     partitions.forEach(partition -> endActions.add(fleet.getNetwork().startPartition(partition)));
     group.forEach(process -> endActions.add(process.getFaults().startFault(kind, 1)));
+    markAffectedProcesses(kind, inside, outside, endActions);
     schedule.addFault(
         kind, partitions.toString(), durationNanos, () -> endActions.forEach(Runnable::run));
+  }
+
+  /**
+   * Marks the processes that restart inside a partition, and those outside if they are outnumbered:
+   * the larger side may fence the smaller one. One node is never a majority.
+   */
+  private void markAffectedProcesses(
+      FaultKind kind, List<String> inside, List<String> outside, List<Runnable> endActions) {
+    findProcesses(inside).forEach(process -> process.getFaults().startFault(kind, 1).run());
+    int insideCount = findProcesses(inside).size();
+    if (insideCount > 1
+        && insideCount > findProcesses(outside).stream().filter(NodeProcess::isReady).count()) {
+      findProcesses(outside).forEach(process -> process.getFaults().startFault(kind, 1).run());
+    }
+    endActions.add(
+        world
+                .queue()
+                .schedule(
+                    100 * Nanos.MILLISECOND,
+                    () -> markAffectedProcesses(kind, inside, outside, endActions))
+            ::cancel);
+  }
+
+  private List<NodeProcess> findProcesses(List<String> nodeIds) {
+    return fleet.findProcesses(process -> nodeIds.contains(process.getConfig().nodeId()));
   }
 
   /** Starts a fault that affects the operations of {@code target} or of every process. */

@@ -1,0 +1,88 @@
+package io.cellfleet.core.log;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.bucket.Bucket;
+import io.cellfleet.core.bucket.Priority;
+import io.cellfleet.core.lease.LeaseStore;
+import io.cellfleet.core.membership.Member;
+import io.cellfleet.core.membership.Membership;
+import io.cellfleet.core.membership.PeerClient;
+import io.cellfleet.core.proto.LogBatch;
+import io.cellfleet.core.proto.LogDescriptor;
+import io.cellfleet.core.proto.LogRecord;
+import io.cellfleet.core.proto.PeerRequest;
+import io.cellfleet.core.proto.SealedLogQuery;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads a failed writer's log once for all of its clients that failed with it. Their recoveries ask
+ * the node that fenced the writer, and read the log themselves only if that node does not answer.
+ */
+public final class SealedLogs {
+  private static final Duration RETENTION = Duration.ofSeconds(5);
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
+
+  private final TaskScope scope;
+  private final Bucket bucket;
+  private final LeaseStore leases;
+  private final Membership membership;
+  private final PeerClient peers;
+  private final Map<LogDescriptor, CompletableFuture<List<LogBatch>>> contents = new HashMap<>();
+
+  public SealedLogs(
+      TaskScope scope, Bucket bucket, LeaseStore leases, Membership membership, PeerClient peers) {
+    this.scope = scope;
+    this.bucket = bucket;
+    this.leases = leases;
+    this.membership = membership;
+    this.peers = peers;
+  }
+
+  /** Like {@link #readRecords}, on the node that has probably read the log already. */
+  public CompletableFuture<List<LogRecord>> fetchRecords(LogDescriptor log, String client) {
+    Member fencer =
+        membership
+            .findEndedLease(log.getWriter())
+            .map(lease -> membership.findMember(lease.getFencedBy()))
+            .filter(Member::isReachable)
+            .orElse(null);
+    if (fencer == null) {
+      return readRecords(log, client);
+    }
+    SealedLogQuery.Builder query = SealedLogQuery.newBuilder().setLog(log).setClient(client);
+    return peers
+        .sendRequest(fencer, PeerRequest.newBuilder().setSealedLogQuery(query), QUERY_TIMEOUT)
+        .thenCompose(reply ->
+            reply.response().hasRetainedRecords()
+                ? completedFuture(reply.response().getRetainedRecords().getRecordsList())
+                : readRecords(log, client));
+  }
+
+  /** Seals {@code log}, and returns the records of {@code client} that a recovery needs. */
+  public CompletableFuture<List<LogRecord>> readRecords(LogDescriptor log, String client) {
+    CompletableFuture<List<LogBatch>> batches = contents.get(log);
+    if (batches == null || batches.isCompletedExceptionally()) {
+      batches = createSealer(log).sealAndRead();
+      shareContent(log, batches);
+    }
+    return batches.thenApply(content -> LogReader.selectRecords(content, client));
+  }
+
+  /** Answers from {@code batches}, the result of sealing {@code log}, for a short time. */
+  public void shareContent(LogDescriptor log, CompletableFuture<List<LogBatch>> batches) {
+    contents.put(log, batches);
+    var _ =
+        batches.whenComplete(
+            (_, _) -> scope.schedule(RETENTION, () -> contents.remove(log, batches)));
+  }
+
+  public LogSealer createSealer(LogDescriptor log) {
+    return new LogSealer(bucket, leases, log, Priority.RECOVERY);
+  }
+}
