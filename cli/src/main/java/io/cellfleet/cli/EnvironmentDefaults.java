@@ -11,7 +11,8 @@ import picocli.CommandLine.Model.OptionSpec;
 /**
  * Reads the default of {@code --some-flag} from {@code CELLFLEET_SOME_FLAG}, unless it is empty.
  */
-record EnvironmentDefaults(Map<String, String> environment) implements IDefaultValueProvider {
+public record EnvironmentDefaults(Map<String, String> environment)
+    implements IDefaultValueProvider {
   @Override
   public @Nullable String defaultValue(ArgSpec argument) {
     // CELLFLEET_VERSION is a common name for an image tag, and must not be parsed as --version.

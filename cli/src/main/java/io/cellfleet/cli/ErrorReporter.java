@@ -15,7 +15,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 public final class ErrorReporter {
   private ErrorReporter() {}
 
-  static int reportUsageError(ParameterException error, String[] unusedArguments) {
+  public static int reportUsageError(ParameterException error, String[] unusedArguments) {
     PrintWriter stderr = error.getCommandLine().getErr();
     String name = error.getCommandLine().getCommandSpec().qualifiedName();
     stderr.printf(
@@ -24,7 +24,8 @@ public final class ErrorReporter {
     return ExitCode.USAGE;
   }
 
-  static int reportFailure(Exception failure, CommandLine command, ParseResult unusedResult) {
+  public static int reportFailure(
+      Exception failure, CommandLine command, ParseResult unusedResult) {
     LoggerFactory.getLogger(ErrorReporter.class).debug("The command failed", failure);
     command
         .getErr()

@@ -63,7 +63,7 @@ public final class Termination {
   }
 
   /** Runs {@code command}, flushes the log and exits with the code that it returned. */
-  static void runAndExit(IntSupplier command) {
+  public static void runAndExit(IntSupplier command) {
     if ("1".equals(System.getenv(EXIT_ON_STDIN_EOF))) {
       Thread.ofPlatform().daemon().name("stdin-monitor").start(Termination::haltAtStdinEof);
     }

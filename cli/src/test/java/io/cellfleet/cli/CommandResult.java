@@ -1,5 +1,6 @@
 package io.cellfleet.cli;
 
+import io.cellfleet.cli.main.Main;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;

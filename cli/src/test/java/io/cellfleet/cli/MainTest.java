@@ -3,6 +3,7 @@ package io.cellfleet.cli;
 import static io.cellfleet.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellfleet.cli.main.Main;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Map;

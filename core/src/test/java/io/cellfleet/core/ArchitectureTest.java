@@ -1,6 +1,7 @@
 package io.cellfleet.core;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
@@ -26,6 +27,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -110,6 +112,11 @@ class ArchitectureTest {
                   "the target belongs to " + this,
                   access -> pattern.matcher(access.getTarget().getFullName()).lookingAt()));
     }
+  }
+
+  @Test
+  void packagesHaveNoCycles() {
+    slices().matching("io.cellfleet.(**)").should().beFreeOfCycles().check(CORE_CLASSES);
   }
 
   @ParameterizedTest

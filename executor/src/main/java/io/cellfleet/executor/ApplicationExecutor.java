@@ -6,9 +6,9 @@ import io.cellfleet.api.RejectionException;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.CellExecutor;
+import io.cellfleet.core.spi.CommandState;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
-import io.cellfleet.core.state.Table;
 import io.cellfleet.core.state.Transaction;
 import java.util.HashSet;
 import java.util.List;
@@ -83,7 +83,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
 
   @Override
   public CompletableFuture<List<ExecutionResult>> executeCommands(
-      List<CellRequest> commands, Table state) {
+      List<CellRequest> commands, CommandState state) {
     var batch = new CommandBatch(runner, commands, state, budget);
     return submitInvocation(commands.getFirst(), state, batch::runLaterCommands)
         .thenApply(batch::collectResults);

@@ -1,8 +1,8 @@
 package io.cellfleet.executor;
 
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.spi.CommandState;
 import io.cellfleet.core.spi.ExecutionResult;
-import io.cellfleet.core.state.Table;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -22,7 +22,7 @@ final class CommandBatch {
 
   private final TransactionRunner runner;
   private final List<CellRequest> commands;
-  private final Table initialState;
+  private final CommandState initialState;
   private final ResultBudget budget;
 
   /** Appended to by the worker, and read by the event loop, possibly before the batch has ended. */
@@ -31,7 +31,7 @@ final class CommandBatch {
   CommandBatch(
       TransactionRunner runner,
       List<CellRequest> commands,
-      Table initialState,
+      CommandState initialState,
       ResultBudget budget) {
     this.runner = runner;
     this.commands = commands;
@@ -44,7 +44,7 @@ final class CommandBatch {
       return;
     }
     long startNanos = System.nanoTime();
-    Table state = initialState;
+    CommandState state = initialState;
     ExecutionResult result = firstResult;
     for (CellRequest command : commands.subList(1, commands.size())) {
       state = state.applyResult(result);

@@ -1,7 +1,9 @@
 package io.cellfleet.simulator;
 
 import com.google.common.base.Throwables;
+import io.cellfleet.simulator.environment.Choice;
 import io.cellfleet.simulator.environment.Nanos;
+import io.cellfleet.simulator.fleet.Scenario;
 import io.cellfleet.simulator.history.InvariantViolation;
 import java.util.Locale;
 import java.util.Map;

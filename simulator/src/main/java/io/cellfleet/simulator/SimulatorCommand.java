@@ -1,6 +1,9 @@
 package io.cellfleet.simulator;
 
+import io.cellfleet.simulator.environment.Choice;
 import io.cellfleet.simulator.environment.Nanos;
+import io.cellfleet.simulator.fleet.NodeFactory;
+import io.cellfleet.simulator.fleet.Scenario;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.Set;

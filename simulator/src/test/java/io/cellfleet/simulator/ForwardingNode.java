@@ -10,6 +10,7 @@ import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerAddress;
+import io.cellfleet.simulator.fleet.NodeFactory;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

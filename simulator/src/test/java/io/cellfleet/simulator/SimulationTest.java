@@ -2,7 +2,8 @@ package io.cellfleet.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellfleet.simulator.Scenario.Mode;
+import io.cellfleet.simulator.fleet.NodeFactory;
+import io.cellfleet.simulator.fleet.Scenario.Mode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

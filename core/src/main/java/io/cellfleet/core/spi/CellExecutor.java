@@ -1,7 +1,6 @@
 package io.cellfleet.core.spi;
 
 import io.cellfleet.core.proto.CellRequest;
-import io.cellfleet.core.state.Table;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,7 +17,7 @@ public interface CellExecutor {
    * on the state that the earlier ones leave. Returns their results.
    */
   default CompletableFuture<List<ExecutionResult>> executeCommands(
-      List<CellRequest> commands, Table state) {
+      List<CellRequest> commands, CommandState state) {
     return execute(commands.getFirst(), state).thenApply(List::of);
   }
 

@@ -1,7 +1,6 @@
 package io.cellfleet.simulator.environment;
 
 import io.cellfleet.core.spi.Scheduler;
-import io.cellfleet.simulator.invariant.NoUnexpectedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,5 @@
 package io.cellfleet.simulator.environment;
 
-import io.cellfleet.simulator.fault.CopiedBucketFault;
-import io.cellfleet.simulator.fault.OwnershipRaces;
-import io.cellfleet.simulator.fault.ZombieFault;
-
 /** The faults that a seed can enable. */
 public enum FaultKind {
   CRASH(Category.EXIT),
@@ -29,9 +25,9 @@ public enum FaultKind {
   PARTITION(Category.NETWORK),
   /** A firewall refuses connections to a live node, so its peers fence it while it writes. */
   CONNECTION_REFUSAL(Category.NETWORK),
-  /** See {@link ZombieFault}. */
+  /** See {@code ZombieFault}. */
   ZOMBIE(Category.NETWORK),
-  /** See {@link OwnershipRaces}. */
+  /** See {@code OwnershipRaces}. */
   OWNERSHIP_RACE(Category.NETWORK),
   PEER_DELAY(Category.NETWORK),
   PEER_LOSS(Category.NETWORK),
@@ -45,7 +41,7 @@ public enum FaultKind {
   STORE_RESPONSE_LOSS(Category.STORE),
   STORE_THROTTLE(Category.STORE),
   OBJECT_CORRUPTION(Category.CORRUPTION),
-  /** See {@link CopiedBucketFault}. */
+  /** See {@code CopiedBucketFault}. */
   COPIED_BUCKET(Category.OTHER_FLEET),
   SLOW_COMPUTE(Category.CPU),
   SLOW_CELL(Category.CPU);

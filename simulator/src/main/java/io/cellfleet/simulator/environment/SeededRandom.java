@@ -1,6 +1,5 @@
 package io.cellfleet.simulator.environment;
 
-import io.cellfleet.simulator.Choice;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;

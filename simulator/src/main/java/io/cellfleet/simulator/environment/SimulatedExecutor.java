@@ -2,9 +2,9 @@ package io.cellfleet.simulator.environment;
 
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.CellExecutor;
+import io.cellfleet.core.spi.CommandState;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
-import io.cellfleet.core.state.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,12 +18,12 @@ public record SimulatedExecutor(EventLoop loop, CellCode cell) implements CellEx
 
   @Override
   public CompletableFuture<List<ExecutionResult>> executeCommands(
-      List<CellRequest> commands, Table state) {
+      List<CellRequest> commands, CommandState state) {
     return loop.runOnWorker(
         FaultKind.SLOW_CELL,
         () -> {
           List<ExecutionResult> results = new ArrayList<>();
-          Table current = state;
+          CommandState current = state;
           for (CellRequest command : commands) {
             results.add(cell.execute(command, current));
             current = current.applyResult(results.getLast());

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.spi.PeerTransport;
-import io.cellfleet.simulator.invariant.FleetsStaySeparate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

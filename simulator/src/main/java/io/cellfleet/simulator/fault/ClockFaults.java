@@ -1,6 +1,6 @@
 package io.cellfleet.simulator.fault;
 
-import io.cellfleet.simulator.Choice;
+import io.cellfleet.simulator.environment.Choice;
 import io.cellfleet.simulator.environment.DateErrors;
 import io.cellfleet.simulator.environment.FaultKind;
 import io.cellfleet.simulator.environment.Host;

@@ -1,9 +1,9 @@
 package io.cellfleet.simulator.fault;
 
-import io.cellfleet.simulator.Fleet;
 import io.cellfleet.simulator.environment.FaultKind;
 import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.World;
+import io.cellfleet.simulator.fleet.Fleet;
 import java.util.List;
 
 /** Copies the bucket and runs a second fleet on the copy, in the same network. */

@@ -1,12 +1,12 @@
 package io.cellfleet.simulator.fault;
 
 import io.cellfleet.core.proto.CellRequest;
-import io.cellfleet.simulator.Choice;
-import io.cellfleet.simulator.Fleet;
+import io.cellfleet.simulator.environment.Choice;
 import io.cellfleet.simulator.environment.FaultKind;
 import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.NodeProcess;
 import io.cellfleet.simulator.environment.World;
+import io.cellfleet.simulator.fleet.Fleet;
 import io.cellfleet.simulator.messaging.ScriptCell;
 import java.util.function.Predicate;
 

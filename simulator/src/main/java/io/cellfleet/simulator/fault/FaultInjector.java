@@ -1,9 +1,6 @@
 package io.cellfleet.simulator.fault;
 
-import io.cellfleet.simulator.Choice;
-import io.cellfleet.simulator.Clients;
-import io.cellfleet.simulator.Fleet;
-import io.cellfleet.simulator.Operator;
+import io.cellfleet.simulator.environment.Choice;
 import io.cellfleet.simulator.environment.FaultKind;
 import io.cellfleet.simulator.environment.FaultScope;
 import io.cellfleet.simulator.environment.Host;
@@ -12,6 +9,9 @@ import io.cellfleet.simulator.environment.NodeProcess;
 import io.cellfleet.simulator.environment.SeededRandom;
 import io.cellfleet.simulator.environment.SimulatedNetwork;
 import io.cellfleet.simulator.environment.World;
+import io.cellfleet.simulator.fleet.Clients;
+import io.cellfleet.simulator.fleet.Fleet;
+import io.cellfleet.simulator.fleet.Operator;
 import io.cellfleet.simulator.messaging.DeletedBytesPurged;
 import java.util.ArrayList;
 import java.util.Collections;

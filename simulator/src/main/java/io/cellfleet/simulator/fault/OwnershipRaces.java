@@ -1,24 +1,24 @@
 package io.cellfleet.simulator.fault;
 
-import static io.cellfleet.simulator.Choice.DELAYED_FORWARDS;
-import static io.cellfleet.simulator.Choice.ISOLATION_WITH_WRONG_CLOCK;
-import static io.cellfleet.simulator.Choice.RETURNED_SHARD;
-import static io.cellfleet.simulator.Choice.STALLED_RECOVERY;
-import static io.cellfleet.simulator.Choice.SUCCESSIVE_DRAINS;
+import static io.cellfleet.simulator.environment.Choice.DELAYED_FORWARDS;
+import static io.cellfleet.simulator.environment.Choice.ISOLATION_WITH_WRONG_CLOCK;
+import static io.cellfleet.simulator.environment.Choice.RETURNED_SHARD;
+import static io.cellfleet.simulator.environment.Choice.STALLED_RECOVERY;
+import static io.cellfleet.simulator.environment.Choice.SUCCESSIVE_DRAINS;
 
 import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.spi.StoreRequest;
-import io.cellfleet.simulator.Choice;
-import io.cellfleet.simulator.Clients;
-import io.cellfleet.simulator.Fleet;
-import io.cellfleet.simulator.Operator;
-import io.cellfleet.simulator.Scenario;
+import io.cellfleet.simulator.environment.Choice;
 import io.cellfleet.simulator.environment.FaultKind;
 import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.NodeProcess;
 import io.cellfleet.simulator.environment.World;
+import io.cellfleet.simulator.fleet.Clients;
+import io.cellfleet.simulator.fleet.Fleet;
+import io.cellfleet.simulator.fleet.Operator;
+import io.cellfleet.simulator.fleet.Scenario;
 import io.cellfleet.simulator.history.Operation;
 import java.util.List;
 import java.util.Optional;

@@ -4,6 +4,7 @@ import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.simulator.environment.NodeProcess;
 import io.cellfleet.simulator.fault.ObjectCorruption;
+import io.cellfleet.simulator.fleet.FleetInvariant;
 import io.cellfleet.simulator.history.Attempt;
 import io.cellfleet.simulator.history.InvariantViolation;
 

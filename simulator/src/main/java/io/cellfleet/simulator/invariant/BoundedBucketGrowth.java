@@ -6,6 +6,7 @@ import io.cellfleet.simulator.environment.Messages;
 import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.NodeProcess;
 import io.cellfleet.simulator.environment.World;
+import io.cellfleet.simulator.fleet.FleetInvariant;
 import io.cellfleet.simulator.history.InvariantViolation;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

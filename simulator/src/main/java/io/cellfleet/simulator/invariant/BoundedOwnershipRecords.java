@@ -7,6 +7,7 @@ import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.simulator.environment.NodeProcess;
+import io.cellfleet.simulator.fleet.FleetInvariant;
 import io.cellfleet.simulator.history.InvariantViolation;
 
 /** Any node may have to read an ownership record whole, so its inline changes have a limit. */

@@ -1,11 +1,11 @@
 package io.cellfleet.simulator.invariant;
 
-import io.cellfleet.simulator.Clients;
-import io.cellfleet.simulator.Fleet;
-import io.cellfleet.simulator.Operator;
 import io.cellfleet.simulator.environment.EventQueue;
 import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.NodeProcess;
+import io.cellfleet.simulator.fleet.Clients;
+import io.cellfleet.simulator.fleet.Fleet;
+import io.cellfleet.simulator.fleet.Operator;
 import io.cellfleet.simulator.history.CellName;
 import io.cellfleet.simulator.history.InvariantViolation;
 import io.cellfleet.simulator.history.Operation;

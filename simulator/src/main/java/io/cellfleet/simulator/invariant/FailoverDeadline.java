@@ -1,13 +1,13 @@
 package io.cellfleet.simulator.invariant;
 
-import io.cellfleet.simulator.Clients;
-import io.cellfleet.simulator.Fleet;
-import io.cellfleet.simulator.Scenario;
 import io.cellfleet.simulator.environment.FaultKind;
 import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.NodeProcess;
 import io.cellfleet.simulator.environment.World;
 import io.cellfleet.simulator.fault.FaultInjector;
+import io.cellfleet.simulator.fleet.Clients;
+import io.cellfleet.simulator.fleet.Fleet;
+import io.cellfleet.simulator.fleet.Scenario;
 import io.cellfleet.simulator.history.CellName;
 import io.cellfleet.simulator.history.InvariantViolation;
 import io.cellfleet.simulator.history.Operation;

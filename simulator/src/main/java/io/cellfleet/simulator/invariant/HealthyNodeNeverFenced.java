@@ -3,6 +3,7 @@ package io.cellfleet.simulator.invariant;
 import io.cellfleet.simulator.environment.FaultKind.Category;
 import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.NodeProcess;
+import io.cellfleet.simulator.fleet.FleetInvariant;
 import io.cellfleet.simulator.history.InvariantViolation;
 import java.util.HashMap;
 import java.util.Map;

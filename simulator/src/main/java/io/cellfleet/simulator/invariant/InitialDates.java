@@ -7,6 +7,7 @@ import io.cellfleet.simulator.environment.FaultKind.Category;
 import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.NodeProcess;
 import io.cellfleet.simulator.environment.World;
+import io.cellfleet.simulator.fleet.FleetInvariant;
 import java.util.HashMap;
 import java.util.Map;
 

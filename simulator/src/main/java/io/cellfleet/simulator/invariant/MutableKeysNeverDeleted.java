@@ -3,6 +3,7 @@ package io.cellfleet.simulator.invariant;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.simulator.environment.NodeProcess;
+import io.cellfleet.simulator.fleet.FleetInvariant;
 import io.cellfleet.simulator.history.InvariantViolation;
 import java.util.List;
 

@@ -4,6 +4,7 @@ import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.simulator.environment.FaultKind.Category;
 import io.cellfleet.simulator.environment.Messages;
 import io.cellfleet.simulator.environment.NodeProcess;
+import io.cellfleet.simulator.fleet.FleetInvariant;
 import io.cellfleet.simulator.history.Attempt;
 import io.cellfleet.simulator.history.HistoryChecker;
 import io.cellfleet.simulator.history.InvariantViolation;

@@ -5,6 +5,7 @@ import io.cellfleet.simulator.environment.EventQueue;
 import io.cellfleet.simulator.environment.FaultKind.Category;
 import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.NodeProcess;
+import io.cellfleet.simulator.fleet.FleetInvariant;
 import io.cellfleet.simulator.history.Attempt;
 import io.cellfleet.simulator.history.InvariantViolation;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package io.cellfleet.simulator.mutation;
 
-import io.cellfleet.simulator.Choice;
-import io.cellfleet.simulator.NodeFactory;
-import io.cellfleet.simulator.Scenario;
 import io.cellfleet.simulator.Simulation;
+import io.cellfleet.simulator.environment.Choice;
+import io.cellfleet.simulator.fleet.NodeFactory;
+import io.cellfleet.simulator.fleet.Scenario;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;

@@ -3,8 +3,8 @@ package io.cellfleet.simulator.mutation;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
-import io.cellfleet.simulator.Choice;
-import io.cellfleet.simulator.Scenario;
+import io.cellfleet.simulator.environment.Choice;
+import io.cellfleet.simulator.fleet.Scenario;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

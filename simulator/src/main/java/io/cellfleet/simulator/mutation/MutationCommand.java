@@ -2,7 +2,7 @@ package io.cellfleet.simulator.mutation;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.cellfleet.simulator.Choice;
+import io.cellfleet.simulator.environment.Choice;
 import io.cellfleet.simulator.environment.TraceAppender;
 import io.cellfleet.simulator.mutation.MutantLoader.SeedRunner;
 import java.io.IOException;

@@ -1,5 +1,8 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.main;
 
+import io.cellfleet.cli.EnvironmentDefaults;
+import io.cellfleet.cli.ErrorReporter;
+import io.cellfleet.cli.Termination;
 import io.cellfleet.cli.bench.BenchCommand;
 import io.cellfleet.cli.bench.CheckCommand;
 import io.cellfleet.cli.bench.ReportCommand;
@@ -56,7 +59,7 @@ public final class Main {
     Termination.runAndExit(() -> createCommandLine(System.getenv()).execute(arguments));
   }
 
-  static CommandLine createCommandLine(Map<String, String> environment) {
+  public static CommandLine createCommandLine(Map<String, String> environment) {
     return new CommandLine(new Main())
         .registerConverter(Duration.class, new DurationConverter())
         .registerConverter(InetSocketAddress.class, new SocketAddressConverter())

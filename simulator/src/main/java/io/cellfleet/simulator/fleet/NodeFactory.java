@@ -1,4 +1,4 @@
-package io.cellfleet.simulator;
+package io.cellfleet.simulator.fleet;
 
 import io.cellfleet.core.FleetNode;
 import io.cellfleet.core.Node;

@@ -1,4 +1,4 @@
-package io.cellfleet.simulator;
+package io.cellfleet.simulator.fleet;
 
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.spi.Scheduler;
@@ -14,7 +14,6 @@ import io.cellfleet.simulator.history.CellName;
 import io.cellfleet.simulator.history.HistoryChecker;
 import io.cellfleet.simulator.history.Operation;
 import io.cellfleet.simulator.history.TestCell;
-import io.cellfleet.simulator.invariant.FleetInvariant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -49,7 +48,7 @@ public final class Clients {
   private Scheduler.Timer nextBurst = () -> {};
   private Consumer<NodeProcess> attemptListener = _ -> {};
 
-  Clients(
+  public Clients(
       World world,
       Scenario scenario,
       Fleet fleet,
@@ -65,7 +64,7 @@ public final class Clients {
   }
 
   /** Calls {@code listener} in the task in which a node receives an attempt. */
-  void setAttemptListener(Consumer<NodeProcess> listener) {
+  public void setAttemptListener(Consumer<NodeProcess> listener) {
     attemptListener = listener;
   }
 

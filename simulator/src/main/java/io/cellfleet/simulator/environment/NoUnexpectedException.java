@@ -1,7 +1,6 @@
-package io.cellfleet.simulator.invariant;
+package io.cellfleet.simulator.environment;
 
 import com.google.common.base.Throwables;
-import io.cellfleet.simulator.environment.EventQueue;
 import io.cellfleet.simulator.history.InvariantViolation;
 import java.util.Arrays;
 import java.util.function.Consumer;

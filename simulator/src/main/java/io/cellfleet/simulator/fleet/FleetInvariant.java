@@ -1,4 +1,4 @@
-package io.cellfleet.simulator.invariant;
+package io.cellfleet.simulator.fleet;
 
 import io.cellfleet.core.NodeReport;
 import io.cellfleet.core.proto.CellResponse;

@@ -1,4 +1,4 @@
-package io.cellfleet.simulator;
+package io.cellfleet.simulator.fleet;
 
 import io.cellfleet.core.Node;
 import io.cellfleet.core.spi.Scheduler;
@@ -7,7 +7,6 @@ import io.cellfleet.simulator.environment.EventQueue;
 import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.NodeProcess;
 import io.cellfleet.simulator.environment.World;
-import io.cellfleet.simulator.invariant.FleetInvariant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -28,7 +27,7 @@ public final class Operator {
   private Scheduler.Timer nextGatePoll = () -> {};
   private List<String> lastGateReasons = List.of();
 
-  Operator(World world, Scenario scenario, Fleet fleet, List<FleetInvariant> invariants) {
+  public Operator(World world, Scenario scenario, Fleet fleet, List<FleetInvariant> invariants) {
     this.world = world;
     this.invariants = invariants;
     this.fleet = fleet;

@@ -1,4 +1,4 @@
-package io.cellfleet.simulator;
+package io.cellfleet.simulator.fleet;
 
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.config.NodeConfig;
@@ -11,6 +11,7 @@ import io.cellfleet.simulator.environment.CellCode;
 import io.cellfleet.simulator.environment.EventLoop;
 import io.cellfleet.simulator.environment.Host;
 import io.cellfleet.simulator.environment.Nanos;
+import io.cellfleet.simulator.environment.NoUnexpectedException;
 import io.cellfleet.simulator.environment.NodeProcess;
 import io.cellfleet.simulator.environment.SeededRandom;
 import io.cellfleet.simulator.environment.SimulatedExecutor;
@@ -18,8 +19,6 @@ import io.cellfleet.simulator.environment.SimulatedNetwork;
 import io.cellfleet.simulator.environment.SimulatedStore;
 import io.cellfleet.simulator.environment.StepFaults;
 import io.cellfleet.simulator.environment.World;
-import io.cellfleet.simulator.invariant.FleetInvariant;
-import io.cellfleet.simulator.invariant.NoUnexpectedException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -49,7 +48,7 @@ public final class Fleet {
   private int processCount;
   private int releaseNumber = 1;
 
-  Fleet(
+  public Fleet(
       World world,
       Scenario scenario,
       NodeFactory nodeFactory,

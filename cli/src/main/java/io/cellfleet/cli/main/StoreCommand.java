@@ -1,8 +1,9 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.main;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import io.cellfleet.cli.Termination;
 import io.cellfleet.cli.converter.AdminUrlConverter;
 import io.cellfleet.cli.converter.ByteSizeConverter;
 import io.cellfleet.cli.converter.DurationConverter;

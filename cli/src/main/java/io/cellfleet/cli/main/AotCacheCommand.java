@@ -1,4 +1,4 @@
-package io.cellfleet.cli;
+package io.cellfleet.cli.main;
 
 import io.cellfleet.cli.node.NodeCommand;
 import io.cellfleet.store.LocalStore;

@@ -1,13 +1,12 @@
-package io.cellfleet.simulator;
+package io.cellfleet.simulator.fleet;
 
 import com.google.common.collect.ImmutableMap;
 import io.cellfleet.core.config.MessageLimits;
 import io.cellfleet.core.config.Tuning;
+import io.cellfleet.simulator.environment.Choice;
 import io.cellfleet.simulator.environment.FaultKind;
 import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.SeededRandom;
-import io.cellfleet.simulator.fault.OwnershipRaces;
-import io.cellfleet.simulator.fault.ZombieFault;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
@@ -60,9 +59,9 @@ public record Scenario(
   public enum Mode {
     /** Any subset of the faults except corruption. One seed in eight has none. */
     MIXED,
-    /** Short runs of three to five nodes, in which every fault is a {@link ZombieFault}. */
+    /** Short runs of three to five nodes, in which every fault is a {@code ZombieFault}. */
     FENCING,
-    /** Like {@link #FENCING}, with {@link OwnershipRaces} as the faults. */
+    /** Like {@link #FENCING}, with {@code OwnershipRaces} as the faults. */
     OWNERSHIP,
     /** Operator actions only. No request may fail. */
     FAULT_FREE,
@@ -78,7 +77,7 @@ public record Scenario(
    * @param keyCount the number of distinct keys in a cell
    * @param meanIntervalNanos the mean time between bursts of operations
    */
-  record Load(
+  public record Load(
       int cellCount,
       int keyCount,
       int maxValueBytes,
@@ -87,7 +86,7 @@ public record Scenario(
       double queryFraction,
       double keylessFraction) {}
 
-  static Scenario drawScenario(Mode mode, SeededRandom random) {
+  public static Scenario drawScenario(Mode mode, SeededRandom random) {
     var load =
         new Load(
             (int) random.nextLogUniform(1, 48),

@@ -1,4 +1,4 @@
-package io.cellfleet.simulator;
+package io.cellfleet.simulator.fleet;
 
 import com.google.protobuf.ByteString;
 import io.cellfleet.simulator.environment.SeededRandom;

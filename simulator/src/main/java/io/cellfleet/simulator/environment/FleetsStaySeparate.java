@@ -1,9 +1,7 @@
-package io.cellfleet.simulator.invariant;
+package io.cellfleet.simulator.environment;
 
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.PeerRequest;
-import io.cellfleet.simulator.environment.Messages;
-import io.cellfleet.simulator.environment.NodeProcess;
 import io.cellfleet.simulator.history.InvariantViolation;
 import java.util.List;
 

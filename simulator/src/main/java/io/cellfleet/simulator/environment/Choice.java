@@ -1,4 +1,4 @@
-package io.cellfleet.simulator;
+package io.cellfleet.simulator.environment;
 
 /**
  * The outcomes of random draws that a run's focus can force, so that a rare combination of faults
