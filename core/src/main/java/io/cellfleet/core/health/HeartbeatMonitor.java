@@ -7,7 +7,6 @@ import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.bucket.Versioned;
-import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.proto.Heartbeat;
@@ -15,7 +14,6 @@ import io.cellfleet.core.proto.HeartbeatRequest;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.recovery.LogRecovery;
 import io.cellfleet.core.recovery.Takeover;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -30,28 +28,18 @@ import org.jspecify.annotations.Nullable;
  * <p>Lease expiry, in {@code FailureDetector}, covers the failures that no vote decides.
  */
 public final class HeartbeatMonitor {
-  private static final Duration MAX_SILENCE = PeerObserver.HEARTBEAT_INTERVAL.multipliedBy(3);
-
-  /** A node whose every answer is late for this long has a slow link. */
-  private static final Duration MAX_LATENESS_DURATION = Duration.ofSeconds(1);
-
-  /** Fencing an overloaded node would only move its load, so it gets this much longer. */
-  private static final Duration OVERLOAD_ALLOWANCE = LeaseKeeper.TTL;
 
   private static final int MAX_SUBJECT_COUNT = 8;
 
   private static final class Subject {
     final Member member;
-    long answerNanos;
-    long timelyAnswerNanos;
-    boolean overloaded;
+    final HeartbeatHistory history;
     boolean voting;
     @Nullable Versioned<Lease> lease;
 
     Subject(Member member, long nowNanos) {
       this.member = member;
-      answerNanos = nowNanos;
-      timelyAnswerNanos = nowNanos;
+      history = new HeartbeatHistory(nowNanos);
     }
   }
 
@@ -78,7 +66,7 @@ public final class HeartbeatMonitor {
   }
 
   public void startMonitoring() {
-    // A killed process resets its connections, which need not wait for the next heartbeat.
+    // A killed process refuses connections, which need not wait for the next heartbeat.
     membership.addListener(incarnation ->
         Optional.ofNullable(membership.findMember(incarnation))
             .map(subjects::get)
@@ -125,26 +113,14 @@ public final class HeartbeatMonitor {
   }
 
   private void recordAnswer(Subject subject, Heartbeat answer, long sendNanos) {
-    subject.overloaded = answer.getOverloaded();
+    subject.history.recordAnswer(answer, sendNanos, scope.readNanos());
     if (answer.hasLease()) {
       subject.lease = new Versioned<>(answer.getLease(), answer.getLeaseEtag());
-    }
-    if (!answer.getStoreSilent()) {
-      boolean timely = !scope.hasElapsed(sendNanos, PeerObserver.OBSERVATION_PERIOD);
-      subject.answerNanos = timely ? sendNanos : scope.readNanos();
-      if (timely || subject.overloaded) {
-        subject.timelyAnswerNanos = subject.answerNanos;
-      }
     }
   }
 
   private boolean isSuspect(Subject subject) {
-    if (subject.overloaded) {
-      return subject.member.isGone() || scope.hasElapsed(subject.answerNanos, OVERLOAD_ALLOWANCE);
-    }
-    return !subject.member.isReachable()
-        || scope.hasElapsed(subject.answerNanos, MAX_SILENCE)
-        || scope.hasElapsed(subject.timelyAnswerNanos, MAX_LATENESS_DURATION);
+    return subject.member.isGone() || subject.history.isSuspect(scope.readNanos());
   }
 
   private void voteIfSuspect(Subject subject) {

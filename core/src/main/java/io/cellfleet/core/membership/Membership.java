@@ -256,8 +256,9 @@ public final class Membership {
 
   void recordCallResult(Member member, PeerResult result) {
     boolean reachable = result instanceof PeerResult.Answered;
-    member.gone = result instanceof PeerResult.Gone;
-    if (member.reachable != reachable) {
+    boolean gone = result instanceof PeerResult.Gone;
+    if (member.reachable != reachable || member.gone != gone) {
+      member.gone = gone;
       member.reachable = reachable;
       notifyListeners(member.getIncarnation());
     }
