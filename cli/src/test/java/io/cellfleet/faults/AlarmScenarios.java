@@ -18,7 +18,7 @@ class AlarmScenarios extends FleetScenario {
 
   @BeforeEach
   void addRecordingCell() throws IOException {
-    addCellType(RecordingCell.class);
+    addCellTypes(RecordingCell.class);
   }
 
   @Test

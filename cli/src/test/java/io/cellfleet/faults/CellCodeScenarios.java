@@ -34,7 +34,7 @@ class CellCodeScenarios extends FleetScenario {
   @Test
   @Tag("ci")
   void quarantinesDefectiveCellsThroughDeploy() throws Exception {
-    addCellType(DefectiveCell.class);
+    addCellTypes(DefectiveCell.class);
     startFleet();
     var deploy =
         new FutureTask<>(() -> {

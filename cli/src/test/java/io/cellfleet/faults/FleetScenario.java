@@ -48,6 +48,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -115,13 +117,13 @@ abstract class FleetScenario {
     results = new Results(directory);
   }
 
-  /** Has the nodes load {@code type} in addition to the examples. */
-  void addCellType(Class<?> type) throws IOException {
+  /** Has the nodes load {@code types} in addition to the examples. */
+  void addCellTypes(Class<?>... types) throws IOException {
     settings.nodeArguments.add(
         "--app=%s,%s"
             .formatted(
                 Host.CHECKOUT.resolve("examples/target/cellfleet-examples.jar"),
-                Host.createJar(directory, type)));
+                Host.createJar(directory, types)));
   }
 
   /** Starts the fleet that {@link #settings} describes, and the load. */
@@ -241,11 +243,53 @@ abstract class FleetScenario {
   }
 
   /** After a deploy, a node chosen by index or by role may own nothing. */
+  NodeMonitor findLargestOwner(List<NodeMonitor> candidates) {
+    return Collections.max(
+        candidates, Comparator.comparingDouble(node -> node.getStatus().getOwnedShare()));
+  }
+
   long crashLargestOwner(List<NodeMonitor> candidates) throws Exception {
-    return crashNodes(
-        List.of(
-            Collections.max(
-                candidates, Comparator.comparingDouble(node -> node.getStatus().getOwnedShare()))));
+    return crashNodes(List.of(findLargestOwner(candidates)));
+  }
+
+  /** Sends requests straight to {@code node} during its pause and for one second afterwards. */
+  void pauseNode(NodeMonitor node, int pauseMs) throws Exception {
+    load.setDirectTarget(node.getAddress());
+    fleet.getProcesses().pauseNodes(List.of(node.getNodeId()), Duration.ofMillis(pauseMs), () -> {});
+    Thread.sleep(1_000);
+    load.setDirectTarget(null);
+    fleet.waitUntilReady(List.of(node));
+  }
+
+  /** Runs {@code groups} from before {@code fault} until after it, and checks them in order. */
+  void runWithClients(List<CheckedClients> groups, Fault fault) throws Exception {
+    var stopped = new AtomicBoolean();
+    int groupSize = CheckedClients.CLIENT_COUNT;
+    var clients =
+        new FutureTask<>(
+            () ->
+                ProbeClient.runConcurrently(
+                    groups.size() * groupSize,
+                    index -> {
+                      for (int iteration = 0; !stopped.get(); iteration++) {
+                        groups.get(index / groupSize).sendCommands(index % groupSize, iteration);
+                        Thread.sleep(CheckedClients.ITERATION_INTERVAL);
+                      }
+                      return null;
+                    }));
+    Thread.startVirtualThread(clients);
+    try {
+      runSteps("steady:5s");
+      fault.injectFault();
+      fleet.waitUntilReady(fleet.getNodes());
+      runSteps("steady:5s");
+    } finally {
+      stopped.set(true);
+    }
+    clients.get();
+    for (CheckedClients group : groups) {
+      group.checkFinalState();
+    }
   }
 
   /** Starts all nodes, which must have stopped, and expects service within 10 s of joining. */

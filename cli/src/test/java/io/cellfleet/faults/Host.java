@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The ports, files and commands that scenarios use on this machine. Thread-safe. */
 final class Host {
@@ -66,13 +67,13 @@ final class Host {
         directory.resolve("launcher.sh"), PosixFilePermissions.fromString("rwx------"));
   }
 
-  /** Writes the scenario's JAR, with {@code type} and its nested classes. */
-  static Path createJar(Path directory, Class<?> type) throws IOException {
+  /** Writes the scenario's JAR, with {@code types} and their nested classes. */
+  static Path createJar(Path directory, Class<?>... types) throws IOException {
     Path jar = directory.resolve("cells.jar");
     // Running nodes keep the unlinked file.
     Files.deleteIfExists(jar);
     try (var output = new JarOutputStream(Files.newOutputStream(jar))) {
-      for (Class<?> member : type.getNestMembers()) {
+      for (Class<?> member : Stream.of(types).flatMap(type -> Stream.of(type.getNestMembers())).toList()) {
         String name = member.getName().replace('.', '/') + ".class";
         output.putNextEntry(new JarEntry(name));
         Resources.copy(Resources.getResource(name), output);

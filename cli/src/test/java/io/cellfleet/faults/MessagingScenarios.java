@@ -15,10 +15,6 @@ import org.junit.jupiter.api.Test;
 /** Nodes fail while clients set alarms, send messages and check out carts. */
 @Tag("ci")
 class MessagingScenarios extends FleetScenario {
-  private static final Duration ITERATION_INTERVAL = Duration.ofMillis(200);
-
-  private volatile boolean stopped;
-
   @Test
   void deliversOnceThroughDeploy() throws Exception {
     runFault(() -> runSteps("deploy"));
@@ -68,7 +64,7 @@ class MessagingScenarios extends FleetScenario {
   }
 
   private void runFault(Fault fault) throws Exception {
-    addCellType(RecordingCell.class);
+    addCellTypes(RecordingCell.class);
     startFleet();
     // The alarm check comes first: its interval without requests is also the messages' deadline.
     List<CheckedClients> groups =
@@ -77,29 +73,6 @@ class MessagingScenarios extends FleetScenario {
             new MessageClients(this),
             new CheckoutClients(this),
             new TransactionClients(this));
-    var clients =
-        new FutureTask<>(() ->
-            runConcurrently(
-                groups.size() * CLIENT_COUNT,
-                index -> {
-                  for (int iteration = 0; !stopped; iteration++) {
-                    groups.get(index / CLIENT_COUNT).sendCommands(index % CLIENT_COUNT, iteration);
-                    Thread.sleep(ITERATION_INTERVAL);
-                  }
-                  return null;
-                }));
-    Thread.startVirtualThread(clients);
-    try {
-      runSteps("steady:5s");
-      fault.injectFault();
-      fleet.waitUntilReady(fleet.getNodes());
-      runSteps("steady:5s");
-    } finally {
-      stopped = true;
-    }
-    clients.get();
-    for (CheckedClients group : groups) {
-      group.checkFinalState();
-    }
+    runWithClients(groups, fault);
   }
 }

@@ -14,4 +14,7 @@ if [[ $* =~ --node-id=(node[0-9]+) ]]; then
 else
   export JAVA_OPTS="-Xmx1g -XX:MaxDirectMemorySize=12g"
 fi
+if [[ -L $directory/previous-cellfleet && " $* " == *" --app-version=v1 "* ]]; then
+  exec "$directory/previous-cellfleet" "$@"
+fi
 exec "$directory/cellfleet" "$@"

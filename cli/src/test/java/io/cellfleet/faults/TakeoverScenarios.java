@@ -1,0 +1,70 @@
+package io.cellfleet.faults;
+
+import io.cellfleet.bench.fleet.NodeMonitor;
+import io.cellfleet.bench.network.Cut;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Faults end before, during and after a takeover, while attempts of one command race. */
+@Tag("promises")
+class TakeoverScenarios extends LedgerScenario {
+  @Test
+  void keepsOneOrderThroughShortPauses() throws Exception {
+    runFault(
+        startLedgerFleet(),
+        () -> {
+          for (int pauseMs : List.of(300, 600, 900, 1_400, 2_200, 3_500)) {
+            NodeMonitor writer = inspector.findLogWriter(fleet.getNodes());
+            NodeMonitor owner = findLargestOwner(listOtherNodes(List.of(writer)));
+            permitFencing(List.of(owner, writer));
+            pauseNode(owner, pauseMs);
+            pauseNode(writer, pauseMs);
+          }
+        });
+  }
+
+  @Test
+  void keepsOneOrderThroughShortPartitions() throws Exception {
+    settings.proxiesPeers = true;
+    settings.nodeCount = 5;
+    runFault(
+        startLedgerFleet(),
+        () -> {
+          for (Cut cut : List.of(Cut.ALL_TRAFFIC, Cut.SENT_BYTES, Cut.RECEIVED_BYTES)) {
+            // The owner still reaches its log's writer and the store, so only a seal stops it.
+            NodeMonitor writer = inspector.findLogWriter(fleet.getNodes());
+            NodeMonitor owner = findLargestOwner(listOtherNodes(List.of(writer)));
+            permitFencing(List.of(owner, writer));
+            load.setDirectTarget(owner.getAddress());
+            cutFromPeers(List.of(owner, writer), cut);
+            Thread.sleep(4_000);
+            fleet.getProcesses().getNetwork().endCut();
+            runSteps("steady:4s");
+            load.setDirectTarget(null);
+            fleet.waitUntilReady(fleet.getNodes());
+          }
+        });
+  }
+
+  /** The changes exceed the backlog budget, and what an ownership record holds inline. */
+  @Test
+  void keepsLargeWritesThroughDeployAndCrash() throws Exception {
+    settings.nodeArguments.add("--memory-limit=128MiB");
+    List<LedgerClients> ledgers = startLedgerFleet();
+    for (LedgerClients ledger : ledgers) {
+      ledger.minPayloadBytes = 300_000;
+      ledger.maxPayloadBytes = 2_000_000;
+    }
+    runFault(
+        ledgers,
+        () -> {
+          fleet.getStore().setFaults(Map.of("lostResponseRate", 0.05));
+          runSteps("deploy:2");
+          crashLargestOwner(fleet.getNodes());
+          runSteps("steady:3s");
+          fleet.getStore().resetFaults();
+        });
+  }
+}
