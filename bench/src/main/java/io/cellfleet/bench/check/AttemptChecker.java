@@ -11,13 +11,20 @@ import io.cellfleet.bench.history.Operation;
 import io.cellfleet.bench.history.Operation.Origin;
 import io.cellfleet.client.Outcome.FailureKind;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
+import com.google.common.collect.Range;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /** Verifies the status and the duration of each attempt. Thread-safe. */
 final class AttemptChecker {
   private static final long RESPONSE_DEADLINE_US = 10_000_000;
+  /** Several times what a client needs to adopt a new fleet id, once it has got status 421. */
+  private static final long MAX_MISMATCH_DURATION_US = 30_000_000;
+
   private static final Set<Integer> RETRYABLE_STATUSES = Set.of(429, 503, 504);
 
   /** An interval in which a node was not running. */
@@ -27,15 +34,18 @@ final class AttemptChecker {
   private final Findings findings;
   private final boolean hasDeadline;
 
-  /** When no node was running for the first time. Only after that can the fleet have a new id. */
-  private final long fleetStopUs;
+  /** Each time at which no node was left running. Only then can the fleet get a new id. */
+  private final NavigableSet<Long> fleetStopsUs;
+
+  /** The interval in which attempts got status 421, by the preceding stop of the fleet. */
+  private final Map<Long, Range<Long>> mismatchesByStopUs = new ConcurrentHashMap<>();
 
   private final Set<Origin> sentOrigins = ConcurrentHashMap.newKeySet();
   private final Set<Origin> servedOrigins = ConcurrentHashMap.newKeySet();
 
   AttemptChecker(EventLog events, Findings findings) {
     this.findings = findings;
-    fleetStopUs = findFleetStopUs(events);
+    fleetStopsUs = findFleetStopsUs(events);
     hasDeadline = events.findAll(EventType.WORKERD_SELECTED).isEmpty();
     for (Event stop :
         events.findAll(
@@ -95,20 +105,37 @@ final class AttemptChecker {
         findings.recordCheck(
             Rule.PERMITTED_STATUS,
             RETRYABLE_STATUSES.contains(attempt.status())
-                || (attempt.status() == 421 && attempt.endUs() > fleetStopUs),
+                || (attempt.status() == 421 && recordFleetMismatch(attempt.endUs())),
             operation.cell(),
             message);
       }
       if (hasDeadline && attempt.failure() != FailureKind.NOT_SENT && wasNodeRunning(attempt)) {
         boolean isAnswered =
-            (attempt.failure() == null || attempt.failure() == FailureKind.ABANDONED)
+            (attempt.failure() == null || isOvertaken(attempt, operation))
                 && attempt.endUs() - attempt.startUs() <= RESPONSE_DEADLINE_US;
         findings.recordCheck(Rule.RESPONSE_DEADLINE, isAnswered, operation.cell(), message);
       }
     }
   }
 
-  private static long findFleetStopUs(EventLog events) {
+  /** Returns whether a stop of the fleet explains a status 421 at {@code timeUs}. */
+  private boolean recordFleetMismatch(long timeUs) {
+    Long stopUs = fleetStopsUs.lower(timeUs);
+    if (stopUs == null) {
+      return false;
+    }
+    Range<Long> interval = mismatchesByStopUs.merge(stopUs, Range.singleton(timeUs), Range::span);
+    return interval.upperEndpoint() - interval.lowerEndpoint() <= MAX_MISMATCH_DURATION_US;
+  }
+
+  private static boolean isOvertaken(AttemptRecord attempt, Operation operation) {
+    return attempt.failure() == FailureKind.ABANDONED
+        && operation.attempts().stream()
+            .anyMatch(other -> other.reply() != null && other.endUs() <= attempt.endUs());
+  }
+
+  private static NavigableSet<Long> findFleetStopsUs(EventLog events) {
+    var stopsUs = new TreeSet<Long>();
     Set<String> runningNodes = new HashSet<>();
     for (Event event :
         events.findAll(
@@ -116,10 +143,10 @@ final class AttemptChecker {
       if (event.type() == EventType.READY) {
         runningNodes.add(event.node());
       } else if (runningNodes.remove(event.node()) && runningNodes.isEmpty()) {
-        return event.timeUs();
+        stopsUs.add(event.timeUs());
       }
     }
-    return Long.MAX_VALUE;
+    return stopsUs;
   }
 
   private boolean wasNodeRunning(AttemptRecord attempt) {

@@ -262,6 +262,20 @@ class HistoryCheckerTest {
 
     events.add(new Event(2 * SECOND_US, EventType.KILLED, "node1", "", Map.of()));
     assertViolations();
+
+    addStock("b", 5, createError(40, 41, 421), createSuccess(42, 43, 2, 10));
+    assertViolations(Rule.PERMITTED_STATUS);
+  }
+
+  @Test
+  void acceptsAbandonedAttemptOnlyAfterAnotherWasAnswered() throws Exception {
+    var abandoned =
+        new AttemptRecord("node0", 0, 2 * SECOND_US, 0, FailureKind.ABANDONED, "", null);
+    addStock("a", 5, abandoned, createSuccess(1, 2, 1, 5));
+    assertViolations();
+
+    addStock("b", 5, abandoned, createError(1, 2, 503));
+    assertViolations(Rule.RESPONSE_DEADLINE);
   }
 
   @Test

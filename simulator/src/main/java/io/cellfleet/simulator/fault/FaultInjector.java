@@ -262,7 +262,9 @@ public final class FaultInjector {
   private void markAffectedProcesses(
       FaultKind kind, List<String> inside, List<String> outside, List<Runnable> endActions) {
     findProcesses(inside).forEach(process -> process.getFaults().startFault(kind, 1).run());
-    int insideCount = findProcesses(inside).size();
+    // A process without an incarnation has no vote.
+    long insideCount =
+        findProcesses(inside).stream().filter(process -> process.getIncarnation().isPresent()).count();
     if (insideCount > 1
         && insideCount > findProcesses(outside).stream().filter(NodeProcess::isReady).count()) {
       findProcesses(outside).forEach(process -> process.getFaults().startFault(kind, 1).run());

@@ -62,6 +62,7 @@ final class ExactlyOnce implements HistoryInvariant {
     if (other != null
         && (reply.getVersion() != other.getVersion()
             || reply.getRejected() != other.getRejected()
+            || !reply.getBody().equals(other.getBody())
             || !(reply.getReplayed() || other.getReplayed()))) {
       throw new InvariantViolation(
           getClass(),

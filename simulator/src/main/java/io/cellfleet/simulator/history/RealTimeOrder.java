@@ -19,7 +19,7 @@ final class RealTimeOrder implements HistoryInvariant {
   @Override
   public void checkResponse(Attempt attempt, CellResponse response) {
     Attempt origin =
-        response.getReply().getReplayed()
+        response.getReply().getReplayed() && attempt.operation().kind() != Operation.Kind.QUERY
             ? firstAttempts.getOrDefault(attempt.operation().id(), attempt)
             : attempt;
     long minVersion =
