@@ -5,9 +5,7 @@ import static io.cellfleet.faults.ProbeClient.runConcurrently;
 
 import io.cellfleet.bench.fleet.NodeMonitor;
 import io.cellfleet.bench.scenario.ScenarioRunner;
-import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +26,11 @@ class CopyScenarios extends LedgerScenario {
           copyBucket();
           NodeMonitor replaced = findLargestOwner(fleet.getNodes());
           fleet.getProcesses().killNodes(List.of(replaced));
-          Process copy = startNodeOnCopy(replaced);
-          resources.register(copy::destroyForcibly);
+          Process copy =
+              startUnmonitoredNode(
+                  "cellfleet/copy",
+                  replaced.getNodeId(),
+                  replaced.getAddress().endpoint().getPort());
 
           List<Long> expected = readVersions(replaced, javaClients);
           results.expectAtLeast("lowest version in the copy", Collections.min(expected), 1);
@@ -58,50 +59,25 @@ class CopyScenarios extends LedgerScenario {
   private void copyBucket() throws Exception {
     fleet.getStore().setFaults(Map.of("accessKeyId", "bench", "writeRate", 1e9, "readRate", 1e9));
     var copy =
-        new FutureTask<>(
-            () -> {
-              // The store may still apply requests of the paused nodes.
-              Thread.sleep(1_000);
-              List<String> keys = bucket.listKeys();
-              return runConcurrently(
-                  4,
-                  taskIndex -> {
-                    for (int index = taskIndex; index < keys.size(); index += 4) {
-                      String key = keys.get(index);
-                      bucket.writeObject("copy/" + key, bucket.readObject(key));
-                    }
-                    return null;
-                  });
-            });
+        new FutureTask<>(() -> {
+          // The store may still apply requests of the paused nodes.
+          Thread.sleep(1_000);
+          List<String> keys = bucket.listKeys();
+          return runConcurrently(
+              4,
+              taskIndex -> {
+                for (int index = taskIndex; index < keys.size(); index += 4) {
+                  String key = keys.get(index);
+                  bucket.writeObject("copy/" + key, bucket.readObject(key));
+                }
+                return null;
+              });
+        });
     fleet
         .getProcesses()
         .pauseNodes(
             fleet.getNodes().stream().map(NodeMonitor::getNodeId).toList(), Duration.ZERO, copy);
     copy.get();
-  }
-
-  private Process startNodeOnCopy(NodeMonitor replaced) throws IOException {
-    int port = replaced.getAddress().endpoint().getPort();
-    var command =
-        new ArrayList<>(
-            List.of(
-                Host.LAUNCHER.toString(),
-                "node",
-                "--bucket=s3://cellfleet/copy",
-                "--endpoint=http://127.0.0.1:" + bucket.port(),
-                "--node-id=" + replaced.getNodeId(),
-                "--listen=127.0.0.1:" + port,
-                "--peer-listen=127.0.0.1:" + (port + 1),
-                "--admin-listen=127.0.0.1:" + Host.allocatePorts(),
-                "--warm-up=0"));
-    command.addAll(settings.nodeArguments);
-    var builder =
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(directory.resolve("logs/copy.log").toFile());
-    builder.environment().put("JAVA_OPTS", "-Xmx" + settings.maxHeap);
-    builder.environment().put("CELLFLEET_EXIT_ON_STDIN_EOF", "1");
-    return builder.start();
   }
 
   private List<Long> readVersions(NodeMonitor node, LedgerClients clients) throws Exception {

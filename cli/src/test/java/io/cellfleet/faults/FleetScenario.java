@@ -49,9 +49,9 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -137,15 +137,15 @@ abstract class FleetScenario {
             options, settings.nodeCount, population.getTotalBytes(), 0, directory.resolve("logs"));
     history = new HistoryWriter(directory.resolve("history"));
     resources.register(history::close);
-    fleet = Fleet.startLocal(new LocalProcesses(plan, history), "", history);
-    resources.register(fleet::close);
-    var client = new RecordingClient(workload, population, fleet, history, "");
-    resources.register(client::close);
     HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     resources.register(http::shutdownNow);
     probes = new ProbeClient(http, history);
     inspector = new NodeInspector(http, directory);
     bucket = new BucketClient(http, options.basePort());
+    fleet = Fleet.startLocal(new LocalProcesses(plan, history), "", history);
+    resources.register(fleet::close);
+    var client = new RecordingClient(workload, population, fleet, history, "");
+    resources.register(client::close);
 
     fleet.waitUntilReady(fleet.getNodes());
     bulkTransfer = new BulkTransfer(population, client, settings.nodeCount, partition);
@@ -255,7 +255,9 @@ abstract class FleetScenario {
   /** Sends requests straight to {@code node} during its pause and for one second afterwards. */
   void pauseNode(NodeMonitor node, int pauseMs) throws Exception {
     load.setDirectTarget(node.getAddress());
-    fleet.getProcesses().pauseNodes(List.of(node.getNodeId()), Duration.ofMillis(pauseMs), () -> {});
+    fleet
+        .getProcesses()
+        .pauseNodes(List.of(node.getNodeId()), Duration.ofMillis(pauseMs), () -> {});
     Thread.sleep(1_000);
     load.setDirectTarget(null);
     fleet.waitUntilReady(List.of(node));
@@ -266,17 +268,16 @@ abstract class FleetScenario {
     var stopped = new AtomicBoolean();
     int groupSize = CheckedClients.CLIENT_COUNT;
     var clients =
-        new FutureTask<>(
-            () ->
-                ProbeClient.runConcurrently(
-                    groups.size() * groupSize,
-                    index -> {
-                      for (int iteration = 0; !stopped.get(); iteration++) {
-                        groups.get(index / groupSize).sendCommands(index % groupSize, iteration);
-                        Thread.sleep(CheckedClients.ITERATION_INTERVAL);
-                      }
-                      return null;
-                    }));
+        new FutureTask<>(() ->
+            ProbeClient.runConcurrently(
+                groups.size() * groupSize,
+                index -> {
+                  for (int iteration = 0; !stopped.get(); iteration++) {
+                    groups.get(index / groupSize).sendCommands(index % groupSize, iteration);
+                    Thread.sleep(CheckedClients.ITERATION_INTERVAL);
+                  }
+                  return null;
+                }));
     Thread.startVirtualThread(clients);
     try {
       runSteps("steady:5s");
@@ -346,6 +347,8 @@ abstract class FleetScenario {
     List<CheckResult.Violation> missedDeadlines =
         check.violations().stream()
             .filter(violation -> DEADLINE_RULES.contains(violation.rule()))
+            // A slow machine does not explain why a running node drops a connection.
+            .filter(violation -> !violation.message().contains("connection_lost"))
             .toList();
     boolean isSafe = check.undecidedCells().isEmpty() && check.violations().equals(missedDeadlines);
     results.recordCheck(

@@ -73,7 +73,8 @@ final class Host {
     // Running nodes keep the unlinked file.
     Files.deleteIfExists(jar);
     try (var output = new JarOutputStream(Files.newOutputStream(jar))) {
-      for (Class<?> member : Stream.of(types).flatMap(type -> Stream.of(type.getNestMembers())).toList()) {
+      for (Class<?> member :
+          Stream.of(types).flatMap(type -> Stream.of(type.getNestMembers())).toList()) {
         String name = member.getName().replace('.', '/') + ".class";
         output.putNextEntry(new JarEntry(name));
         Resources.copy(Resources.getResource(name), output);

@@ -6,6 +6,7 @@ import static io.cellfleet.faults.LedgerHistory.NO_VERSION;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import io.cellfleet.bench.fleet.NodeMonitor;
+import io.cellfleet.bench.history.Json;
 import io.cellfleet.client.CellRejectedException;
 import io.cellfleet.client.FleetClient;
 import io.cellfleet.client.FleetUnavailableException;
@@ -25,7 +26,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
-import io.cellfleet.bench.history.Json;
 
 /**
  * Sends each command of a {@link LedgerCell} several times with one idempotency key, concurrently

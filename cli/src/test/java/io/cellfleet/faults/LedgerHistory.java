@@ -80,21 +80,19 @@ final class LedgerHistory {
     }
     answers.stream()
         .collect(groupingBy(Answer::command))
-        .forEach(
-            (command, attempts) -> {
-              long version = versions.getOrDefault(command.name(), NO_VERSION);
-              if (!attempts.stream().allMatch(answer -> isPossible(answer, version))
-                  || (version != NO_VERSION && attempts.stream().noneMatch(this::mayHaveAppended))
-                  || (recordsAllAnswers && !hasSingleResult(attempts, version))) {
-                violations.add("stored at version=%d, but got %s".formatted(version, attempts));
-              }
-            });
+        .forEach((command, attempts) -> {
+          long version = versions.getOrDefault(command.name(), NO_VERSION);
+          if (!attempts.stream().allMatch(answer -> isPossible(answer, version))
+              || (version != NO_VERSION && attempts.stream().noneMatch(this::mayHaveAppended))
+              || (recordsAllAnswers && !hasSingleResult(attempts, version))) {
+            violations.add("stored at version=%d, but got %s".formatted(version, attempts));
+          }
+        });
     reads.stream()
-        .filter(
-            read ->
-                read.version() < read.minVersion()
-                    || read.version() > names.size()
-                    || !read.summary().equals(summarizeNames(names, (int) read.version())))
+        .filter(read ->
+            read.version() < read.minVersion()
+                || read.version() > names.size()
+                || !read.summary().equals(summarizeNames(names, (int) read.version())))
         .forEach(read -> violations.add("stale or wrong " + read));
     if (getMaxVersion() > names.size()) {
       violations.add("version=%d exceeds the final %d".formatted(getMaxVersion(), names.size()));
@@ -122,9 +120,8 @@ final class LedgerHistory {
   private static boolean hasSingleResult(List<Answer> attempts, long storedVersion) {
     List<Answer> withoutWrite =
         attempts.stream()
-            .filter(
-                answer ->
-                    answer.outcome() == Outcome.UNCHANGED || answer.outcome() == Outcome.REJECTED)
+            .filter(answer ->
+                answer.outcome() == Outcome.UNCHANGED || answer.outcome() == Outcome.REJECTED)
             .toList();
     return withoutWrite.isEmpty()
         || (storedVersion == NO_VERSION && withoutWrite.stream().distinct().count() == 1);

@@ -1,14 +1,10 @@
 package io.cellfleet.faults;
 
-import static io.cellfleet.faults.CheckedClients.CLIENT_COUNT;
-import static io.cellfleet.faults.ProbeClient.runConcurrently;
-
 import io.cellfleet.bench.fleet.NodeMonitor;
 import io.cellfleet.bench.network.Cut;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 

@@ -22,6 +22,7 @@ class TakeoverScenarios extends LedgerScenario {
             pauseNode(owner, pauseMs);
             pauseNode(writer, pauseMs);
           }
+          expectTakeover();
         });
   }
 
@@ -45,10 +46,11 @@ class TakeoverScenarios extends LedgerScenario {
             load.setDirectTarget(null);
             fleet.waitUntilReady(fleet.getNodes());
           }
+          expectTakeover();
         });
   }
 
-  /** The changes exceed the backlog budget, and what an ownership record holds inline. */
+  /** Every change of a ledger has its own object, which a recovery must resolve. */
   @Test
   void keepsLargeWritesThroughDeployAndCrash() throws Exception {
     settings.nodeArguments.add("--memory-limit=128MiB");
@@ -66,5 +68,13 @@ class TakeoverScenarios extends LedgerScenario {
           runSteps("steady:3s");
           fleet.getStore().resetFaults();
         });
+  }
+
+  private void expectTakeover() throws Exception {
+    long fenceCount = 0;
+    for (NodeMonitor node : fleet.getNodes()) {
+      fenceCount += inspector.fetchReport(node).requiredAt("/counters/peers_fenced").asLong();
+    }
+    results.recordTimingCheck("fenced incarnations", fenceCount, fenceCount > 0);
   }
 }

@@ -11,6 +11,9 @@ if [[ $* =~ --node-id=(node[0-9]+) ]]; then
   export CELLFLEET_MACHINE_ID=$node_id
   export LD_PRELOAD=$directory/preload.so
   export FAULT_CLOCK_FILE=$directory/$node_id.clock
+  if [[ -f $directory/endpoint ]]; then
+    set -- "${@/#--endpoint=*/--endpoint=$(<"$directory/endpoint")}"
+  fi
 else
   export JAVA_OPTS="-Xmx1g -XX:MaxDirectMemorySize=12g"
 fi

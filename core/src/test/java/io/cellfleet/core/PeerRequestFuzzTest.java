@@ -89,7 +89,11 @@ public class PeerRequestFuzzTest {
   void answersStatusWithExtremeShardId(long shard) {
     sendRequests(
         List.of(
-            PeerRequest.newBuilder().setSender(INCARNATION).setStatus(NodeStatus.newBuilder().addShards(Route.newBuilder().setShard(shard).setGeneration(9)))
+            PeerRequest.newBuilder()
+                .setSender(INCARNATION)
+                .setStatus(
+                    NodeStatus.newBuilder()
+                        .addShards(Route.newBuilder().setShard(shard).setGeneration(9)))
                 .build()
                 .toByteString()));
   }

@@ -2,6 +2,7 @@ package io.cellfleet.bench.check;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Range;
 import io.cellfleet.bench.history.AttemptRecord;
 import io.cellfleet.bench.history.AttemptRecord.Reply;
 import io.cellfleet.bench.history.Event;
@@ -15,13 +16,13 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
-import com.google.common.collect.Range;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /** Verifies the status and the duration of each attempt. Thread-safe. */
 final class AttemptChecker {
   private static final long RESPONSE_DEADLINE_US = 10_000_000;
+
   /** Several times what a client needs to adopt a new fleet id, once it has got status 421. */
   private static final long MAX_MISMATCH_DURATION_US = 30_000_000;
 

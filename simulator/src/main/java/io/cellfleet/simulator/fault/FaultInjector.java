@@ -264,7 +264,9 @@ public final class FaultInjector {
     findProcesses(inside).forEach(process -> process.getFaults().startFault(kind, 1).run());
     // A process without an incarnation has no vote.
     long insideCount =
-        findProcesses(inside).stream().filter(process -> process.getIncarnation().isPresent()).count();
+        findProcesses(inside).stream()
+            .filter(process -> process.getIncarnation().isPresent())
+            .count();
     if (insideCount > 1
         && insideCount > findProcesses(outside).stream().filter(NodeProcess::isReady).count()) {
       findProcesses(outside).forEach(process -> process.getFaults().startFault(kind, 1).run());
