@@ -48,18 +48,44 @@ class OperatorCommandsIT {
   }
 
   @Test
-  void rolloutStopsWhenNewVersionRaisesErrorRate() throws IOException {
+  void rolloutNamesFailingMethodAndRollsBack() throws Exception {
     startFleet(3);
+    writeCells();
+    try (var server = new StubServer()) {
+      var command =
+          server.createActionCommand((_, nodeId, version) -> fleet.restartNode(nodeId, version));
+      var rollout =
+          CompletableFuture.supplyAsync(() ->
+              CommandResult.runRollout(
+                  fleet.getEnvironment(),
+                  command,
+                  "--to-version=faulty",
+                  "--observe=1s",
+                  "--rollback"));
+      for (int index = 0; !rollout.isDone(); index++) {
+        fleet.addNote("c" + index, "text");
+      }
 
-    var rollout =
-        CompletableFuture.supplyAsync(
-            () -> runRollout("faulty", nodeId -> fleet.restartNode(nodeId, "faulty")));
-    for (int index = 0; !rollout.isDone(); index++) {
-      fleet.addNote("c" + index, "text");
+      assertThat(rollout.join().stderr())
+          .contains("stopped: In version faulty, notebook.addNote fails", "Rolled back to v1")
+          .doesNotContain("n0: restarting");
+      assertThat(rollout.join().exitCode()).isEqualTo(1);
     }
+    assertThat(fleet.runCommand("status").stdout()).contains("Nodes: 3 on v1");
+  }
 
-    assertThat(rollout.join().stderr()).containsPattern("stopped: n[12] has an error rate of");
-    assertThat(fleet.runCommand("status").stdout()).containsIgnoringWhitespaces("n0 ready v1");
+  @Test
+  void gateIsClosedForOnlyNodeButRolloutRestartsIt() throws Exception {
+    startFleet(1);
+    assertThat(fleet.runCommand("status").stdout()).contains("n0 is the last ready node");
+
+    CommandResult result = runRollout("v2", nodeId -> fleet.restartNode(nodeId, "v2"));
+
+    assertThat(result.exitCode()).as(result.stderr()).isZero();
+    assertThat(fleet.addNote("c0", "text")).isEqualTo(200);
+    assertThat(fleet.scrapeMetrics())
+        .contains(
+            "cellfleet_method_responses_total{method=\"addNote\",outcome=\"success\",type=\"notebook\"} 1");
   }
 
   @Test

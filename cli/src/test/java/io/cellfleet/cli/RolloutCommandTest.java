@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,6 +25,8 @@ class RolloutCommandTest {
   private final Map<String, ObjectNode> nodes = new ConcurrentHashMap<>();
   private final Set<String> gateQueries = ConcurrentHashMap.newKeySet();
   private volatile boolean gateOpen = true;
+  private volatile boolean previousRelease;
+  private final List<String> actions = new CopyOnWriteArrayList<>();
   @AutoClose private StubServer server;
 
   @BeforeEach
@@ -35,7 +38,16 @@ class RolloutCommandTest {
     server.addRoute(
         "/v1/fleet/rollout-gate",
         exchange -> {
-          gateQueries.add(exchange.getRequestURI().getQuery());
+          String query = exchange.getRequestURI().getQuery();
+          gateQueries.add(query);
+          if (previousRelease && query.contains("&")) {
+            return new StubServer.Response(400, "{}");
+          }
+          if (query.contains("toVersion=faulty&allowRegressions=false")
+              && listVersions().contains("faulty")) {
+            return new StubServer.Response(
+                503, "{\"reasons\": [\"a.b fails\"], \"regressions\": [\"a.b fails\"]}");
+          }
           return gateOpen
               ? new StubServer.Response(200, "{}")
               : new StubServer.Response(503, "{\"reasons\": [\"n9 has a backlog\"]}");
@@ -45,11 +57,12 @@ class RolloutCommandTest {
   @Test
   void limitsConcurrentRestartsAlthoughGateStaysOpen() {
     Set<String> started = ConcurrentHashMap.newKeySet();
+    var canaryMayFinish = new CompletableFuture<Void>();
     var restartsMayFinish = new CompletableFuture<Void>();
     List<String> command =
         server.createRestartCommand(nodeId -> {
           started.add(nodeId);
-          restartsMayFinish.join();
+          (nodeId.equals("n1") ? canaryMayFinish : restartsMayFinish).join();
           startNode(nodeId, "v2");
         });
 
@@ -58,11 +71,19 @@ class RolloutCommandTest {
     await()
         .during(Duration.ofSeconds(1))
         .atMost(Duration.ofMinutes(1))
+        .until(() -> started.equals(Set.of("n1")));
+    started.clear();
+    canaryMayFinish.complete(null);
+    await()
+        .during(Duration.ofSeconds(1))
+        .atMost(Duration.ofMinutes(1))
         .until(() -> started.size() == 3);
-    assertThat(started).containsExactlyInAnyOrder("n1", "n2", "n3");
+    assertThat(started).containsExactlyInAnyOrder("n2", "n3", "n4");
     restartsMayFinish.complete(null);
     assertThat(result.join().parseJson().get("restarted")).hasSize(5);
-    assertThat(gateQueries).containsExactly("maxUnavailable=3");
+    assertThat(gateQueries)
+        .containsExactly(
+            "maxUnavailable=3&toVersion=v2&allowRegressions=false&allowDowntime=false");
   }
 
   @Test
@@ -162,6 +183,79 @@ class RolloutCommandTest {
 
     assertThat(result.stdout()).contains("\"remaining\":[\"late\"]");
     assertThat(result.exitCode()).isEqualTo(1);
+  }
+
+  @Test
+  void rollsBackCanaryThatRegressesUnlessRegressionsAreAllowed() {
+    CommandResult result = runRollout(createCommand(), "--to-version=faulty", "--rollback");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.stdout()).contains("a.b fails", "Rolled back to v1");
+    assertThat(actions).containsExactly("restart n1 faulty", "restart n1 v1");
+    assertThat(runRollout(createCommand(), "--to-version=faulty", "--allow-regressions").exitCode())
+        .isZero();
+  }
+
+  @Test
+  void surgeStopsEachNodeAfterStartingItsSuccessor() {
+    nodes.remove("n4");
+    startNode("n4-v1", "v1");
+
+    CommandResult result = runRollout(createCommand(), "--surge=2");
+
+    assertThat(result.exitCode()).as(result.stderr()).isZero();
+    assertThat(nodes).containsOnlyKeys("n0-v2", "n1-v2", "n2-v2", "n3-v2", "n4-v2");
+    assertThat(actions).startsWith("start n1-v2 v2", "stop n1 v2").endsWith("stop n0 v2");
+    int extraNodeCount = 0;
+    for (String action : actions) {
+      extraNodeCount += action.startsWith("start") ? 1 : -1;
+      assertThat(extraNodeCount).as("%s", actions).isBetween(0, 2);
+    }
+  }
+
+  @Test
+  void surgeRollsBackByStoppingCanary() {
+    CommandResult result =
+        runRollout(createCommand(), "--to-version=faulty", "--rollback", "--surge=3");
+
+    assertThat(result.stdout()).contains("Rolled back to v1");
+    assertThat(actions).containsExactly("start n1-faulty faulty", "stop n1-faulty faulty");
+  }
+
+  @Test
+  void surgeOfFixReplacesCanaryOfStoppedSurge() {
+    startNode("n1-faulty", "faulty");
+
+    assertThat(runRollout(createCommand(), "--surge=3").exitCode()).isZero();
+    assertThat(listVersions()).containsOnly("v2");
+    assertThat(actions).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void restartsSingleNodeAlsoThroughGateOfPreviousRelease() {
+    nodes.keySet().retainAll(Set.of("n0"));
+    previousRelease = true;
+
+    assertThat(runRollout(createCommand()).exitCode()).isZero();
+    assertThat(gateQueries)
+        .contains("maxUnavailable=1")
+        .anyMatch(query -> query.endsWith("allowDowntime=true"));
+  }
+
+  /** Returns a command that follows {@code ROLLOUT_ACTION} and {@code ROLLOUT_VERSION}. */
+  private List<String> createCommand() {
+    return server.createActionCommand((action, nodeId, version) -> {
+      actions.add(action + " " + nodeId + " " + version);
+      if (action.equals("stop")) {
+        nodes.remove(nodeId);
+      } else {
+        startNode(nodeId, version);
+      }
+    });
+  }
+
+  private List<String> listVersions() {
+    return nodes.values().stream().map(node -> node.get("appVersion").asString()).toList();
   }
 
   private void startNode(String nodeId, String version) {

@@ -22,6 +22,10 @@ final class StubServer implements AutoCloseable {
     Response handleRequest(HttpExchange exchange) throws IOException;
   }
 
+  interface ActionHandler {
+    void runAction(String action, String nodeId, String version);
+  }
+
   private final HttpServer server;
 
   StubServer() throws IOException {
@@ -61,6 +65,20 @@ final class StubServer implements AutoCloseable {
         });
     return List.of(
         "curl", "-fsS", "--noproxy", "*", "--data-raw", "{node}", "http://" + getAddress() + path);
+  }
+
+  /** Returns a command for {@code rollout} that passes its environment to {@code handler}. */
+  List<String> createActionCommand(ActionHandler handler) {
+    List<String> curlCommand =
+        createRestartCommand(body -> {
+          String[] words = body.split(" ", -1);
+          handler.runAction(words[0], words[1], words[2]);
+        });
+    return List.of(
+        "sh",
+        "-c",
+        "curl -fsS --noproxy '*' -d \"$ROLLOUT_ACTION $ROLLOUT_NODE_ID $ROLLOUT_VERSION\" \"$0\"",
+        curlCommand.getLast());
   }
 
   @Override

@@ -72,6 +72,7 @@ import io.cellfleet.core.recovery.PeerProber;
 import io.cellfleet.core.recovery.RecoveryFailures;
 import io.cellfleet.core.recovery.RecoveryResultWriter;
 import io.cellfleet.core.recovery.ShardClaimer;
+import io.cellfleet.core.rollout.VersionCheck;
 import io.cellfleet.core.routing.RouteTable;
 import io.cellfleet.core.routing.Router;
 import io.cellfleet.core.schema.SchemaHistory;
@@ -334,7 +335,8 @@ final class Components {
     mover = new ShardMover(scope, clock, membership, routes, sender);
     drainer = new Drainer(scope, bucket, lease, membership, shards, mover, this::isReleasingShards);
     backlogCheck = new BacklogCheck(scope, config, shards, loader, commitLog);
-    gate = new RolloutGate(config.nodeId(), membership, statuses, orphans);
+    var versions = new VersionCheck(initialLease, clock, membership, peers, activity.getMethods());
+    gate = new RolloutGate(config.nodeId(), membership, statuses, orphans, versions);
   }
 
   /** Starts the work that needs a live lease and a first view of the fleet. */

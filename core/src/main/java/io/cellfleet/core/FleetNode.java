@@ -19,6 +19,8 @@ import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.recovery.LateObjectSweeper;
+import io.cellfleet.core.rollout.GateDecision;
+import io.cellfleet.core.rollout.GateQuery;
 import io.cellfleet.core.schema.SchemaHistory;
 import io.cellfleet.core.schema.SchemaStore;
 import io.cellfleet.core.spi.NodeEnvironment;
@@ -162,7 +164,8 @@ public final class FleetNode implements Node {
         0,
         config.memoryLimitBytes(),
         Map.of(),
-        counters.toMap());
+        counters.toMap(),
+        List.of());
   }
 
   @Override
@@ -178,12 +181,13 @@ public final class FleetNode implements Node {
   }
 
   @Override
-  public CompletableFuture<List<String>> checkRolloutGate(int maxUnavailable) {
-    List<String> notReady = List.of("Node " + config.nodeId() + " is not ready");
+  public CompletableFuture<GateDecision> checkRolloutGate(GateQuery query) {
+    GateDecision notReady =
+        GateDecision.forReasons(List.of("Node " + config.nodeId() + " is not ready"));
     return incarnation == null || !isReady()
         ? completedFuture(notReady)
         : scope.limitWait(
-            incarnation.components.gate.checkGate(maxUnavailable), FLEET_QUERY_TIMEOUT, notReady);
+            incarnation.components.gate.checkGate(query), FLEET_QUERY_TIMEOUT, notReady);
   }
 
   @Override

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.NodeDescription;
+import io.cellfleet.core.rollout.GateDecision;
+import io.cellfleet.core.rollout.GateQuery;
 import io.cellfleet.core.spi.PeerAddress;
 import java.util.List;
 import java.util.Optional;
@@ -58,13 +60,8 @@ public interface Node {
   /** Returns the owners that this node knows, as hints for clients. */
   List<OwnerRoutes> listRoutes();
 
-  /**
-   * Returns the reasons why no further node may be drained now. The gate is open if there is none.
-   *
-   * @param maxUnavailable how many nodes may be draining, starting or catching up at once, the next
-   *     one included
-   */
-  CompletableFuture<List<String>> checkRolloutGate(int maxUnavailable);
+  /** Decides whether a further node may be drained now. */
+  CompletableFuture<GateDecision> checkRolloutGate(GateQuery query);
 
   /**
    * Gives up every shard, and completes when the node owns none. It goes on forwarding. Idempotent.

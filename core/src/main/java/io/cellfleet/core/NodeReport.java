@@ -1,5 +1,6 @@
 package io.cellfleet.core;
 
+import io.cellfleet.core.activity.MethodTotals;
 import java.util.List;
 import java.util.Map;
 
@@ -24,4 +25,5 @@ public record NodeReport(
     long residentBytes,
     long memoryLimitBytes,
     Map<String, Long> gauges,
-    Map<String, Long> counters) {}
+    Map<String, Long> counters,
+    List<MethodTotals> methods) {}

@@ -11,6 +11,7 @@ import io.cellfleet.core.proto.PeerResponse;
 import io.cellfleet.core.proto.RecordBlock;
 import io.cellfleet.core.proto.SealedLogQuery;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -141,6 +142,13 @@ final class PeerRequestDispatcher {
           completedFuture(
               response.setLeases(components.discovery.findLeases(request.getLeaseQuery())));
       case DESCRIBE_NODE -> completedFuture(response.setDescription(reporter.describeNode()));
+      case SAMPLE_WINDOW_MILLIS ->
+          completedFuture(
+              response.setMethodSamples(
+                  components
+                      .activity
+                      .getMethods()
+                      .buildSamples(Duration.ofMillis(request.getSampleWindowMillis()))));
       case BODY_NOT_SET -> completedFuture(response);
     };
   }

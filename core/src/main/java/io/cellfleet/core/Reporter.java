@@ -75,7 +75,8 @@ final class Reporter {
         components.memory.getResidentBytes(),
         config.memoryLimitBytes(),
         gauges,
-        counters.toMap());
+        counters.toMap(),
+        components.activity.getMethods().listTotals());
   }
 
   NodeDescription describeNode() {

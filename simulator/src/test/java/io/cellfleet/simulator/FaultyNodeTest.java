@@ -9,6 +9,8 @@ import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.rollout.GateDecision;
+import io.cellfleet.core.rollout.GateQuery;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.PeerResult;
@@ -103,7 +105,7 @@ class FaultyNodeTest {
               @Override
               public NodeReport getReport() {
                 return new NodeReport(
-                    "", "drained", "", "", List.of(), 0, 0, 0, Map.of(), Map.of());
+                    "", "drained", "", "", List.of(), 0, 0, 0, Map.of(), Map.of(), List.of());
               }
             });
   }
@@ -162,8 +164,9 @@ class FaultyNodeTest {
         (config, environment) ->
             new ForwardingNode(config, environment) {
               @Override
-              public CompletableFuture<List<String>> checkRolloutGate(int maxUnavailable) {
-                return CompletableFuture.completedFuture(List.of("closed"));
+              public CompletableFuture<GateDecision> checkRolloutGate(GateQuery query) {
+                return CompletableFuture.completedFuture(List.of("closed"))
+                    .thenApply(GateDecision::forReasons);
               }
             });
   }
@@ -285,7 +288,8 @@ class FaultyNodeTest {
           @Override
           public NodeReport getReport() {
             return isReady()
-                ? new NodeReport("", "ready", "", "", shards.get(), 0, 0, 0, Map.of(), Map.of())
+                ? new NodeReport(
+                    "", "ready", "", "", shards.get(), 0, 0, 0, Map.of(), Map.of(), List.of())
                 : super.getReport();
           }
         };

@@ -8,6 +8,8 @@ import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.NodeDescription;
+import io.cellfleet.core.rollout.GateDecision;
+import io.cellfleet.core.rollout.GateQuery;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.simulator.fleet.NodeFactory;
@@ -74,8 +76,8 @@ class ForwardingNode implements Node {
   }
 
   @Override
-  public CompletableFuture<List<String>> checkRolloutGate(int maxUnavailable) {
-    return delegate.checkRolloutGate(maxUnavailable);
+  public CompletableFuture<GateDecision> checkRolloutGate(GateQuery query) {
+    return delegate.checkRolloutGate(query);
   }
 
   @Override

@@ -137,14 +137,20 @@ public final class Fleet implements AutoCloseable {
   }
 
   /** Starts one more local node. */
-  public void addNode(String appVersion) throws IOException {
-    startProbes(addMonitor(getProcesses().startNewNode(monitors.size(), appVersion)));
+  public NodeMonitor addNode(String appVersion) throws IOException {
+    NodeMonitor node = addMonitor(getProcesses().startNewNode(monitors.size(), appVersion));
+    startProbes(node);
+    return node;
   }
 
   /** Drains and stops the last {@code count} local nodes at once, permanently. */
   public void removeNodes(int count) throws InterruptedException {
     checkState(count < nodes.size(), "Cannot remove %s of %s nodes", count, nodes.size());
     List<NodeMonitor> removed = getNodes().subList(nodes.size() - count, nodes.size());
+    removeNodes(removed);
+  }
+
+  public void removeNodes(List<NodeMonitor> removed) throws InterruptedException {
     getProcesses().terminateNodes(removed);
     nodes.removeAll(removed);
     removed.forEach(node -> requireNonNull(probeThreads.remove(node)).interrupt());
@@ -234,6 +240,9 @@ public final class Fleet implements AutoCloseable {
 
   /** Waits until {@code maxUnavailable} nodes may be drained at once. */
   public void waitForRolloutGate(int maxUnavailable) throws InterruptedException {
+    if (nodes.size() == 1) {
+      return; // The gate never opens for the last ready node.
+    }
     Polling.waitUntil(
         "the rollout gate is open",
         READY_TIMEOUT,

@@ -23,7 +23,7 @@ import java.util.function.Function;
 public final class ScenarioParser {
   /** The syntax of every step. */
   public static final String SYNTAX =
-      "warmup:TIME, steady:TIME, rate:FACTOR:TIME, find-peak:FACTOR:TIME, deploy[:NODES[:BATCH]][+FAULT@TIME...], add:NODES[:TIME], remove:NODES[:TIME], kill[:NODES[:DOWNTIME]], terminate[:NODES], pause:TIME[:NODES], lose:TIME[:NODES], stutter:TIME[:NODES], cut:TIME[:NODES], cut-peers:TIME[:NODES], isolate:TIME[:NODES], delay:TIME[:NODES], kill-writer[:DOWNTIME], FAULT-writer:TIME, outage:TIME, errors:SHARE:TIME, lost-responses:SHARE:TIME, observe:NAME:TIME, observe-deploy[:TIMEOUT[:NODE_TIMEOUT]], observe-restart[:TIMEOUT]";
+      "warmup:TIME, steady:TIME, rate:FACTOR:TIME, find-peak:FACTOR:TIME, deploy[:NODES[:BATCH]][+FAULT@TIME...], surge[:COUNT], add:NODES[:TIME], remove:NODES[:TIME], kill[:NODES[:DOWNTIME]], terminate[:NODES], pause:TIME[:NODES], lose:TIME[:NODES], stutter:TIME[:NODES], cut:TIME[:NODES], cut-peers:TIME[:NODES], isolate:TIME[:NODES], delay:TIME[:NODES], kill-writer[:DOWNTIME], FAULT-writer:TIME, outage:TIME, errors:SHARE:TIME, lost-responses:SHARE:TIME, observe:NAME:TIME, observe-deploy[:TIMEOUT[:NODE_TIMEOUT]], observe-restart[:TIMEOUT]";
 
   private final Queue<String> tokens;
   private final Function<String, Duration> durationParser;
@@ -107,7 +107,8 @@ public final class ScenarioParser {
             "with --upstream all nodes share one access key");
         boolean overlapsFaults = action instanceof Step.Deploy deploy && !deploy.faults().isEmpty();
         checkArgument(
-            local.workerdBinary() == null || !(step.needsRelay() || overlapsFaults),
+            local.workerdBinary() == null
+                || !(step.needsRelay() || overlapsFaults || action instanceof Step.Surge),
             "it needs --target cellfleet");
       }
     }
@@ -120,6 +121,7 @@ public final class ScenarioParser {
       case "rate" -> new Step.Load(parseNumber(1_000), parseDuration(""));
       case "find-peak" -> new Step.FindPeak(parseNumber(1_000), parseDuration(""));
       case "deploy" -> new Step.Deploy(parseNodeCount("all"), parseNodeCount("1"), List.of());
+      case "surge" -> new Step.Surge(parseNodeCount("4"));
       case "add" -> new Step.AddNodes(parseExplicitNodeCount(), parseDuration("20s"));
       case "remove" -> new Step.RemoveNodes(parseExplicitNodeCount(), parseDuration("20s"));
       case "terminate" -> new Step.Terminate(parseNodeCount("1"));

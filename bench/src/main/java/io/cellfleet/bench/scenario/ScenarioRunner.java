@@ -159,6 +159,8 @@ public final class ScenarioRunner {
         load.setRateMultiplier(1);
       }
       case Step.Deploy deploy -> runDeploy(deploy);
+      case Step.Surge(int surgeCount) ->
+          SurgeDeploy.replaceNodes(fleet, surgeCount, "v" + ++appVersionNumber);
       case Step.AddNodes(int nodeCount, Duration observationPeriod) -> {
         for (int index = 0; index < nodeCount; index++) {
           fleet.addNode("v" + appVersionNumber);

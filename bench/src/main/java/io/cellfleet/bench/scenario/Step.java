@@ -57,6 +57,8 @@ public record Step(String text, Action action) {
   record Deploy(int nodeCount, int batchSize, List<ScheduledFault> faults)
       implements ProcessAction {}
 
+  record Surge(int surgeCount) implements ProcessAction {}
+
   record AddNodes(int nodeCount, Duration observationPeriod) implements ProcessAction {}
 
   record RemoveNodes(int nodeCount, Duration observationPeriod) implements ProcessAction {}

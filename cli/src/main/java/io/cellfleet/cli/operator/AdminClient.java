@@ -25,7 +25,7 @@ import tools.jackson.databind.node.MissingNode;
  */
 public final class AdminClient {
   /** Whether the next node may be drained, and if not, why. */
-  record RolloutGate(boolean open, List<String> reasons) {}
+  record RolloutGate(boolean open, List<String> reasons, List<String> regressions) {}
 
   private static final Supplier<HttpClient> DEFAULT_HTTP_CLIENT =
       Suppliers.memoize(HttpClient::newHttpClient);
@@ -65,15 +65,23 @@ public final class AdminClient {
     return parseResult(sendRequest("POST", "/v1/node/drain"), "nodeId");
   }
 
-  RolloutGate getRolloutGate(int maxUnavailable) {
-    HttpResponse<String> response =
-        sendRequest("GET", "/v1/fleet/rollout-gate?maxUnavailable=" + maxUnavailable);
+  /** {@code parameters} is empty, or further query parameters that each start with an ampersand. */
+  RolloutGate getRolloutGate(int maxUnavailable, String parameters) {
+    String path = "/v1/fleet/rollout-gate?maxUnavailable=" + maxUnavailable;
+    HttpResponse<String> response = sendRequest("GET", path + parameters);
+    if (response.statusCode() == 400) {
+      // A node of the previous release, which a rollout upgrades, accepts no further parameter.
+      response = sendRequest("GET", path);
+    }
     JsonNode reasons = parseBody(response).path("reasons");
     boolean open = response.statusCode() == 200;
     if (!open && reasons.isEmpty()) {
       throw createResponseException(response);
     }
-    return new RolloutGate(open, reasons.valueStream().map(JsonNode::asString).toList());
+    return new RolloutGate(
+        open,
+        reasons.valueStream().map(JsonNode::asString).toList(),
+        parseBody(response).path("regressions").valueStream().map(JsonNode::asString).toList());
   }
 
   private HttpResponse<String> sendRequest(String method, String path) {

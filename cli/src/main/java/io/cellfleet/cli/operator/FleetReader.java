@@ -38,11 +38,11 @@ final class FleetReader {
   }
 
   /** Asks the node that gave the latest view. A gate that cannot be read is reported as closed. */
-  RolloutGate getRolloutGate(int maxUnavailable) {
+  RolloutGate getRolloutGate(int maxUnavailable, String parameters) {
     try {
-      return clients.getFirst().getRolloutGate(maxUnavailable);
+      return clients.getFirst().getRolloutGate(maxUnavailable, parameters);
     } catch (CommandException failure) {
-      return new RolloutGate(false, List.of(ErrorReporter.describeFailure(failure)));
+      return new RolloutGate(false, List.of(ErrorReporter.describeFailure(failure)), List.of());
     }
   }
 }

@@ -59,6 +59,11 @@ record FleetView(String servedBy, List<Node> nodes) {
     return nodes.reversed().stream().filter(node -> node.nodeId().equals(nodeId)).findFirst();
   }
 
+  /** Returns whether {@code nodeId} is neither stopped nor drained. */
+  boolean isInService(String nodeId) {
+    return findNode(nodeId).filter(node -> !node.state().equals("drained")).isPresent();
+  }
+
   private static String padNumbers(String nodeId) {
     return NUMBER.matcher(nodeId).replaceAll(number -> Strings.padStart(number.group(), 20, '0'));
   }

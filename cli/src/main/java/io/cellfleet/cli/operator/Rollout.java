@@ -4,28 +4,29 @@ import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.ErrorReporter;
-import io.cellfleet.cli.operator.AdminClient.RolloutGate;
+import io.cellfleet.cli.operator.NodeReplacement.Phase;
+import io.cellfleet.cli.operator.RolloutAction.Outcome;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restarts the nodes that do not run the target version. The fleet is its only persistent state.
+ * Replaces the nodes that do not run the target version. The fleet is its only persistent state.
  *
- * <p>Invariants: at most {@code maxUnavailable} restarts are in progress, which the gate cannot
- * ensure because it does not count stopped nodes; a running node is restarted only through an open
- * gate; no restart begins after a failure; and it succeeds only if every selected node runs the
- * target version. Confined to the calling thread.
+ * <p>Invariants: at most {@code maxUnavailable} nodes are unavailable, which the gate cannot ensure
+ * because it does not count stopped nodes; at most {@code surgeCount} successors run beside a node
+ * that has not drained; a running node is drained only through an open gate; the first node is
+ * replaced alone, as the canary; no command starts after a failure; and it succeeds only if every
+ * selected node runs the target version. Confined to the calling thread.
  */
 final class Rollout {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   /** The flags of {@link RolloutCommand}. */
   record Settings(
@@ -36,7 +37,21 @@ final class Rollout {
       Duration readyTimeout,
       Duration gateTimeout,
       Duration observationPeriod,
-      double maxErrorIncreasePercent) {}
+      int surgeCount,
+      boolean allowRegressions) {
+    Settings forRollback(String previousVersion, List<String> changedNodeIds) {
+      return new Settings(
+          previousVersion,
+          changedNodeIds,
+          command,
+          maxUnavailable,
+          readyTimeout,
+          gateTimeout,
+          observationPeriod,
+          surgeCount,
+          /* allowRegressions= */ true);
+    }
+  }
 
   /** The output of {@code --json}. {@code stopReason} is null if the rollout is complete. */
   record Result(
@@ -45,21 +60,25 @@ final class Rollout {
       List<String> skipped,
       List<String> remaining,
       long durationMs,
-      @Nullable String stopReason) {}
+      @Nullable String stopReason) {
+    Result appendToStopReason(String sentence) {
+      return new Result(
+          version, restarted, skipped, remaining, durationMs, stopReason + ". " + sentence);
+    }
+  }
 
   private final Settings settings;
   private final FleetReader client;
   private final Consumer<String> progressHandler;
   private final Stopwatch stopwatch = Stopwatch.createStarted();
-  private final Stopwatch gateStopwatch = Stopwatch.createUnstarted();
-  private final Deque<String> pending = new ArrayDeque<>();
-  private final List<NodeRestart> running = new ArrayList<>();
-  private final List<String> restarted = new ArrayList<>();
+  private final GatePoller gate;
+  private final List<NodeReplacement> replacements = new ArrayList<>();
   private final List<String> skipped = new ArrayList<>();
-  private final List<String> failed = new ArrayList<>();
+  private final List<String> outdated = new ArrayList<>();
   private final List<String> stopReasons = new ArrayList<>();
   private final FleetView initialFleet;
   private FleetView fleet;
+  private boolean canaryPassed;
 
   /** Why {@link #fleet} is outdated, or null if it is current. */
   private @Nullable String fleetError;
@@ -70,36 +89,66 @@ final class Rollout {
     this.progressHandler = progressHandler;
     this.initialFleet = client.getFleet();
     this.fleet = initialFleet;
+    this.gate =
+        new GatePoller(
+            settings,
+            client,
+            /* allowDowntime= */ initialFleet.nodes().size() == 1,
+            this::printProgress);
   }
 
   Result run() {
-    planRestarts();
-    Uninterruptibles.sleepUninterruptibly(settings.observationPeriod());
-    fleet = client.getFleet();
-    var errorRates =
-        new ErrorRateCheck(
-            settings.version(), settings.maxErrorIncreasePercent(), initialFleet, fleet);
-    errorRates.findViolation(initialFleet, fleet).ifPresent(this::stopRollout);
-    while (!running.isEmpty() || hasNextRestart()) {
-      if (hasNextRestart() && running.size() < settings.maxUnavailable()) {
-        startNextRestart();
+    planReplacements();
+    while (hasRunningCommand()
+        || (stopReasons.isEmpty()
+            && !listReplacements(Phase.NEEDS_SUCCESSOR, Phase.AWAITING_DRAIN).isEmpty())) {
+      if (stopReasons.isEmpty()) {
+        startCommands();
       }
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
       refreshFleet();
-      List.copyOf(running).forEach(restart -> advanceRestart(restart, errorRates));
+      replacements.forEach(this::advanceReplacement);
     }
     waitUntilNoNodeIsOutdated();
+    Stream<String> unfinished =
+        replacements.stream()
+            .filter(replacement -> replacement.getPhase() != Phase.DONE)
+            .map(replacement -> replacement.nodeId);
     return new Result(
         settings.version(),
-        restarted,
+        listReplacedNodes(),
         skipped,
-        Stream.concat(failed.stream(), pending.stream()).toList(),
+        Stream.concat(outdated.stream(), unfinished).toList(),
         stopwatch.elapsed().toMillis(),
         stopReasons.isEmpty() ? null : String.join("; ", stopReasons));
   }
 
+  FleetView getInitialFleet() {
+    return initialFleet;
+  }
+
+  /** Returns the selected nodes that run the target version, or whose restart has failed. */
+  List<String> listChangedNodes() {
+    List<NodeReplacement> changed =
+        settings.surgeCount() == 0
+            ? listReplacements(Phase.DONE, Phase.FAILED)
+            : listReplacements(Phase.DONE);
+    return Stream.concat(
+            skipped.stream(), changed.stream().map(replacement -> replacement.successorId))
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the replacements whose successor runs beside a node that is still in service. */
+  List<NodeReplacement> listUnusedSuccessors() {
+    return replacements.stream()
+        .filter(replacement -> settings.surgeCount() > 0 && fleet.isInService(replacement.nodeId))
+        .filter(replacement -> fleet.findNode(replacement.successorId).isPresent())
+        .toList();
+  }
+
   /** Stopped nodes come first, and the node through which the fleet is observed comes last. */
-  private void planRestarts() {
+  private void planReplacements() {
     List<String> nodeIds =
         settings.nodeIds().isEmpty()
             ? fleet.nodes().stream().map(FleetView.Node::nodeId).toList()
@@ -107,11 +156,17 @@ final class Rollout {
     nodeIds.stream()
         .distinct()
         .sorted(Comparator.comparing(this::isInService).thenComparing(fleet.servedBy()::equals))
-        .forEachOrdered(nodeId -> (runsTargetVersion(nodeId) ? skipped : pending).add(nodeId));
+        .forEachOrdered(nodeId -> {
+          if (runsTargetVersion(nodeId)) {
+            skipped.add(nodeId);
+          } else {
+            replacements.add(new NodeReplacement(nodeId, settings, fleet));
+            checkIdIsUnique(nodeId);
+          }
+        });
     printProgress(
         "%d nodes to restart; %d already run %s"
-            .formatted(pending.size(), skipped.size(), settings.version()));
-    pending.forEach(this::checkIdIsUnique);
+            .formatted(replacements.size(), skipped.size(), settings.version()));
   }
 
   /** The restart command gets only the id, so it cannot tell two such nodes apart. */
@@ -137,7 +192,7 @@ final class Rollout {
       boolean timedOut = waitTime.elapsed().compareTo(settings.readyTimeout()) >= 0;
       for (FleetView.Node node : listOutdatedNodes()) {
         if (node.isReady() || timedOut) {
-          failed.add(node.nodeId());
+          outdated.add(node.nodeId());
           skipped.remove(node.nodeId());
           stopRollout(
               "%s (incarnation %s) is still %s with version '%s'"
@@ -154,6 +209,7 @@ final class Rollout {
     return fleet.nodes().stream()
         .filter(node -> settings.nodeIds().isEmpty() || settings.nodeIds().contains(node.nodeId()))
         .filter(node -> !node.appVersion().equals(settings.version()))
+        .filter(node -> fleetError == null || !listReplacedNodes().contains(node.nodeId()))
         .toList();
   }
 
@@ -169,13 +225,21 @@ final class Rollout {
    * service at the start may only be rejoining.
    */
   private boolean isInService(String nodeId) {
-    return Stream.of(initialFleet, fleet)
-        .flatMap(view -> view.findNode(nodeId).stream())
-        .anyMatch(node -> !node.state().equals("drained"));
+    return initialFleet.isInService(nodeId) || fleet.isInService(nodeId);
   }
 
-  private boolean hasNextRestart() {
-    return stopReasons.isEmpty() && !pending.isEmpty();
+  private List<NodeReplacement> listReplacements(Phase... phases) {
+    return replacements.stream()
+        .filter(replacement -> Set.of(phases).contains(replacement.getPhase()))
+        .toList();
+  }
+
+  private List<String> listReplacedNodes() {
+    return listReplacements(Phase.DONE).stream().map(replacement -> replacement.nodeId).toList();
+  }
+
+  private boolean hasRunningCommand() {
+    return !listReplacements(Phase.STARTING_SUCCESSOR, Phase.REPLACING).isEmpty();
   }
 
   private void refreshFleet() {
@@ -187,64 +251,67 @@ final class Rollout {
     }
   }
 
-  private void startNextRestart() {
-    String nodeId = pending.element();
-    if (isInService(nodeId) && !pollGate(nodeId)) {
-      return;
-    }
-    gateStopwatch.reset();
+  private void startCommands() {
+    List<NodeReplacement> eligible =
+        listReplacements(Phase.DONE).isEmpty() ? replacements.subList(0, 1) : replacements;
+    List<NodeReplacement> waiting =
+        listReplacements(Phase.NEEDS_SUCCESSOR, Phase.STARTING_SUCCESSOR, Phase.AWAITING_DRAIN)
+            .stream()
+            .filter(eligible::contains)
+            .toList();
+    long unavailableCount =
+        replacements.stream().filter(replacement -> replacement.isUnavailable(fleet)).count();
+    List<NodeReplacement> needingSuccessor =
+        waiting.stream()
+            .limit(Math.max(0, settings.surgeCount() - unavailableCount))
+            .filter(replacement -> replacement.getPhase() == Phase.NEEDS_SUCCESSOR)
+            .toList();
     try {
-      running.add(new NodeRestart(nodeId, settings, fleet));
-      pending.remove();
-      printProgress(nodeId + ": restarting");
-    } catch (IOException failure) {
-      stopRollout("cannot start the restart command: " + ErrorReporter.describeFailure(failure));
-    }
-  }
-
-  private boolean pollGate(String nodeId) {
-    RolloutGate gate = client.getRolloutGate(settings.maxUnavailable());
-    if (gate.open()) {
-      return true;
-    }
-    if (!gateStopwatch.isRunning()) {
-      gateStopwatch.start();
-      printProgress("%s: waiting for the gate: %s".formatted(nodeId, gate.reasons().getFirst()));
-    } else if (gateStopwatch.elapsed().compareTo(settings.gateTimeout()) > 0) {
-      stopRollout(
-          "the gate is still closed after --gate-timeout=%ds: %s"
-              .formatted(settings.gateTimeout().toSeconds(), gate.reasons().getFirst()));
-    }
-    return false;
-  }
-
-  private void advanceRestart(NodeRestart restart, ErrorRateCheck errorRates) {
-    switch (restart.pollOutcome(fleet, fleetError)) {
-      case NodeRestart.Outcome.InProgress _ -> {}
-      case NodeRestart.Outcome.Failed(String reason) -> {
-        running.remove(restart);
-        failed.add(restart.getNodeId());
-        stopRollout(reason);
+      if (!waiting.isEmpty() && unavailableCount < settings.maxUnavailable()) {
+        NodeReplacement next = waiting.getFirst();
+        if (next.getPhase() == Phase.AWAITING_DRAIN
+            && (!isInService(next.nodeId) || gate.pollGate())) {
+          next.startDrain(fleet);
+          printProgress(next.nodeId + (settings.surgeCount() > 0 ? ": stopping" : ": restarting"));
+          return;
+        }
       }
-      case NodeRestart.Outcome.Ready(Duration duration) -> {
-        running.remove(restart);
-        restarted.add(restart.getNodeId());
+      if (!needingSuccessor.isEmpty()
+          && (canaryPassed || listReplacedNodes().isEmpty() || gate.pollGate())) {
+        canaryPassed = !listReplacedNodes().isEmpty();
+        for (NodeReplacement replacement : needingSuccessor) {
+          replacement.startSuccessor(fleet);
+          printProgress(replacement.successorId + ": starting");
+        }
+      }
+    } catch (IOException failure) {
+      stopRollout("cannot start the command: " + ErrorReporter.describeFailure(failure));
+    } catch (CommandException failure) {
+      stopRollout(ErrorReporter.describeFailure(failure));
+    }
+  }
+
+  private void advanceReplacement(NodeReplacement replacement) {
+    switch (replacement.pollOutcome(fleet, fleetError)) {
+      case Outcome.InProgress _ -> {}
+      case Outcome.Failed(String reason) -> stopRollout(reason);
+      case Outcome.Succeeded(Duration duration) -> {
+        boolean stopped = settings.surgeCount() > 0 && replacement.getPhase() == Phase.DONE;
         printProgress(
-            "%s: ready with %s after %d ms (%d of %d)"
+            "%s after %d ms (%d of %d)"
                 .formatted(
-                    restart.getNodeId(),
-                    settings.version(),
+                    stopped
+                        ? replacement.nodeId + ": stopped"
+                        : replacement.successorId + ": ready with " + settings.version(),
                     duration.toMillis(),
-                    restarted.size(),
-                    restarted.size() + running.size() + failed.size() + pending.size()));
-        if (stopReasons.isEmpty()) {
-          errorRates.findViolation(restart.getInitialFleet(), fleet).ifPresent(this::stopRollout);
-          restarted.stream()
-              .filter(nodeId -> !runsTargetVersion(nodeId))
-              .forEach(nodeId ->
-                  stopRollout(
-                      "%s was ready after its restart, but no longer runs %s"
-                          .formatted(nodeId, settings.version())));
+                    listReplacedNodes().size(),
+                    replacements.size()));
+        for (NodeReplacement done : listReplacements(Phase.DONE)) {
+          if (stopReasons.isEmpty() && !runsTargetVersion(done.successorId)) {
+            stopRollout(
+                "%s was ready after its restart, but no longer runs %s"
+                    .formatted(done.successorId, settings.version()));
+          }
         }
       }
     }
@@ -252,8 +319,8 @@ final class Rollout {
 
   private void stopRollout(String reason) {
     stopReasons.add(reason);
-    if (!running.isEmpty()) {
-      printProgress("stopping after %d restarts in progress: %s".formatted(running.size(), reason));
+    if (hasRunningCommand()) {
+      printProgress("stopping after the commands in progress: " + reason);
     }
   }
 

@@ -6,20 +6,18 @@ import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import picocli.CommandLine.TypeConversionException;
 
 @Command(
     name = "rollout",
     description = {
       "Runs a restart command for each node, behind the rollout gate.",
-      "Stops if a new node is not ready, runs the wrong version or raises the error rate."
+      "Stops if a new node is not ready, runs the wrong version or has a method that regresses."
           + " Run it again to resume: it skips the nodes that run --to-version."
     },
     showEndOfOptionsDelimiterInUsageHelp = true)
@@ -67,18 +65,28 @@ public final class RolloutCommand implements Runnable {
   @Option(
       names = "--observe",
       paramLabel = "DURATION",
-      defaultValue = "3s",
-      description = "How long to measure error rates before the first restart and after each one.")
+      defaultValue = "5s",
+      description = "How long the gate must report a regression before the rollout stops.")
   private Duration observationPeriod;
 
   @Option(
-      names = "--max-error-increase",
-      paramLabel = "PERCENT",
-      defaultValue = "1",
-      converter = PercentConverter.class,
+      names = "--allow-regressions",
+      description = "Go on although a method fails, rejects or is slow more often than before.")
+  private boolean allowRegressions;
+
+  @Option(
+      names = "--rollback",
       description =
-          "By how many percentage points a new node's error rate may exceed the old version's.")
-  private double maxErrorIncreasePercent;
+          "If the rollout stops, return to the previous version. COMMAND must start ROLLOUT_VERSION.")
+  private boolean rollback;
+
+  @Option(
+      names = "--surge",
+      paramLabel = "COUNT",
+      defaultValue = "0",
+      description =
+          "Start each node's successor under a new id before stopping it, up to COUNT ahead. COMMAND must follow ROLLOUT_ACTION.")
+  private int surgeCount;
 
   @Mixin private FleetOptions options;
   @Mixin private Output output;
@@ -87,7 +95,7 @@ public final class RolloutCommand implements Runnable {
       arity = "1..*",
       paramLabel = "COMMAND",
       description =
-          "The program that restarts one node, and its arguments. It gets ROLLOUT_NODE_ID and"
+          "The program that restarts one node, and its arguments. It gets ROLLOUT_ACTION, ROLLOUT_NODE_ID and"
               + " ROLLOUT_VERSION in its environment, and the node id for each argument that is {node}.")
   private List<String> command;
 
@@ -98,9 +106,13 @@ public final class RolloutCommand implements Runnable {
           spec.commandLine(),
           "--max-unavailable is %d, expected at least 1".formatted(maxUnavailable));
     }
+    if (surgeCount < 0) {
+      throw new ParameterException(
+          spec.commandLine(), "--surge is %d, expected at least 0".formatted(surgeCount));
+    }
     for (String argument : command) {
-      if (argument.contains(NodeRestart.NODE_PLACEHOLDER)
-          && !argument.equals(NodeRestart.NODE_PLACEHOLDER)) {
+      if (argument.contains(RolloutAction.NODE_PLACEHOLDER)
+          && !argument.equals(RolloutAction.NODE_PLACEHOLDER)) {
         throw new ParameterException(
             spec.commandLine(),
             "{node} must be a whole argument, but is part of '%s'; in shell text, use \"$ROLLOUT_NODE_ID\""
@@ -116,9 +128,17 @@ public final class RolloutCommand implements Runnable {
             readyTimeout,
             gateTimeout,
             observationPeriod,
-            maxErrorIncreasePercent);
-    Rollout.Result result =
-        new Rollout(settings, options.createClient(), output::printProgress).run();
+            surgeCount,
+            allowRegressions);
+    FleetReader client = options.createClient();
+    var rollout = new Rollout(settings, client, output::printProgress);
+    Rollout.Result result = rollout.run();
+    if (rollback && result.stopReason() != null) {
+      output.printProgress("Stopped: " + result.stopReason());
+      result =
+          result.appendToStopReason(
+              Rollback.revertRollout(rollout, settings, client, output::printProgress));
+    }
     output.printResult(
         result,
         "Restarted %d nodes in %d s. Skipped: %d. Remaining: %d."
@@ -129,17 +149,6 @@ public final class RolloutCommand implements Runnable {
                 result.remaining().size()));
     if (result.stopReason() != null) {
       throw new CommandException("stopped: " + result.stopReason());
-    }
-  }
-
-  /** Parses a number from 0 to 100, with or without a percent sign. */
-  static final class PercentConverter implements ITypeConverter<Double> {
-    @Override
-    public Double convert(String text) {
-      if (!text.matches("(100|\\d{1,2}(\\.\\d+)?|\\.\\d+)%?")) {
-        throw new TypeConversionException("'%s' is not a percentage from 0 to 100".formatted(text));
-      }
-      return Double.valueOf(text.replace("%", ""));
     }
   }
 }

@@ -27,7 +27,7 @@ public final class StatusCommand implements Runnable {
   public void run() {
     FleetReader client = options.createClient();
     List<FleetView.Node> nodes = client.getFleet().nodes();
-    RolloutGate gate = client.getRolloutGate(1);
+    RolloutGate gate = client.getRolloutGate(1, "");
     output.printResult(
         new FleetStatus(nodes, gate),
         formatNodes(nodes) + "\n\n" + formatVersions(nodes) + "\n" + formatRolloutGate(gate));

@@ -25,6 +25,7 @@ public final class ActivityMonitor {
 
   private final TaskScope scope;
   private final Counters counters;
+  private final MethodStatistics methods;
   private final Histogram commandMicros = new Histogram(SIGNIFICANT_DIGITS);
   private final Histogram queryMicros = new Histogram(SIGNIFICANT_DIGITS);
   private final Map<CellId, Integer> sampleCounts = new LinkedHashMap<>();
@@ -35,6 +36,7 @@ public final class ActivityMonitor {
   public ActivityMonitor(TaskScope scope, Counters counters) {
     this.counters = counters;
     this.scope = scope;
+    this.methods = new MethodStatistics(scope::readNanos);
     closeWindow();
   }
 
@@ -57,6 +59,10 @@ public final class ActivityMonitor {
 
   public Map<String, Long> getGauges() {
     return gauges;
+  }
+
+  public MethodStatistics getMethods() {
+    return methods;
   }
 
   public List<HotCell> getHotCells() {

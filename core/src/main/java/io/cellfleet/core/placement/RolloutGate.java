@@ -9,6 +9,9 @@ import io.cellfleet.core.membership.StatusExchange;
 import io.cellfleet.core.memory.MemoryBudget;
 import io.cellfleet.core.proto.NodeStatus;
 import io.cellfleet.core.recovery.OrphanScanner;
+import io.cellfleet.core.rollout.GateDecision;
+import io.cellfleet.core.rollout.GateQuery;
+import io.cellfleet.core.rollout.VersionCheck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -26,26 +29,34 @@ public final class RolloutGate {
   private final Membership membership;
   private final StatusExchange statuses;
   private final OrphanScanner orphans;
+  private final VersionCheck versions;
   private CompletableFuture<Void> previousRefresh = completedFuture(null);
   private CompletableFuture<Void> latestRefresh = completedFuture(null);
 
   public RolloutGate(
-      String nodeId, Membership membership, StatusExchange statuses, OrphanScanner orphans) {
+      String nodeId,
+      Membership membership,
+      StatusExchange statuses,
+      OrphanScanner orphans,
+      VersionCheck versions) {
+    this.versions = versions;
     this.orphans = orphans;
     this.nodeId = nodeId;
     this.membership = membership;
     this.statuses = statuses;
   }
 
-  /**
-   * Returns the reasons why the gate is closed to an operator who restarts up to {@code
-   * maxUnavailable} nodes at once.
-   */
-  public CompletableFuture<List<String>> checkGate(int maxUnavailable) {
-    return refreshStatuses().thenApply(_ -> listReasons(maxUnavailable));
+  /** Versions are compared last, so that polling during a drain fetches no method samples. */
+  public CompletableFuture<GateDecision> checkGate(GateQuery query) {
+    return refreshStatuses()
+        .thenApply(_ -> listReasons(query))
+        .thenCompose(reasons ->
+            reasons.isEmpty() && !query.allowRegressions()
+                ? versions.checkVersion(query.toVersion())
+                : completedFuture(GateDecision.forReasons(reasons)));
   }
 
-  private List<String> listReasons(int maxUnavailable) {
+  private List<String> listReasons(GateQuery query) {
     NodeStatus ownStatus = statuses.buildOwnStatus();
     List<NodeStatus> fleet = new ArrayList<>(List.of(ownStatus));
     List<String> reasons = new ArrayList<>(listObjections(nodeId, ownStatus));
@@ -66,7 +77,7 @@ public final class RolloutGate {
                 .formatted(Objects.toString(membership.findMember(suspect), suspect))));
     if (fleet.stream().filter(status -> status.getGateObjectionsCount() > 0).count()
             + suspects.size()
-        < maxUnavailable) {
+        < query.maxUnavailable()) {
       reasons.clear();
     }
     ownStatus
@@ -79,8 +90,11 @@ public final class RolloutGate {
     if (orphans.countOrphans() > 0) {
       reasons.add("Node %s knows no owner of %d shards".formatted(nodeId, orphans.countOrphans()));
     }
-    checkCapacity(fleet.stream().filter(NodeStatus::getAcceptingShards).toList(), maxUnavailable)
-        .ifPresent(reasons::add);
+    List<NodeStatus> readyNodes = fleet.stream().filter(NodeStatus::getAcceptingShards).toList();
+    if (readyNodes.size() < 2 && !query.allowDowntime()) {
+      reasons.add("Node %s is the last ready node".formatted(nodeId));
+    }
+    checkCapacity(readyNodes, query.maxUnavailable()).ifPresent(reasons::add);
     return reasons;
   }
 

@@ -6,6 +6,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.cellfleet.core.Node;
 import io.cellfleet.core.NodeReport;
 import io.cellfleet.core.proto.NodeDescription;
+import io.cellfleet.core.rollout.GateDecision;
+import io.cellfleet.core.rollout.GateQuery;
 import io.cellfleet.core.spi.Scheduler;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -17,8 +19,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -29,7 +29,6 @@ import tools.jackson.databind.node.ObjectNode;
 public final class AdminApi implements HttpApi {
   private static final String PLAIN_TEXT = "text/plain; charset=utf-8";
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
-  private static final Pattern GATE_QUERY = Pattern.compile("maxUnavailable=([1-9]\\d{0,5})");
 
   private final Future<Node> nodeFuture;
   private final Function<NodeReport, String> metricsFormatter;
@@ -97,16 +96,17 @@ public final class AdminApi implements HttpApi {
   }
 
   private Route routeRolloutGate(String query) {
-    Matcher parameter = GATE_QUERY.matcher(query.isEmpty() ? "maxUnavailable=1" : query);
-    if (!parameter.matches()) {
+    GateQuery gateQuery;
+    try {
+      gateQuery = GateQueryParser.parseQuery(query);
+    } catch (IllegalArgumentException _) {
       return new Problem(
           HttpResponseStatus.BAD_REQUEST,
           "invalid_argument",
-          "The query is '%s', expected maxUnavailable=K with K from 1 to 999999".formatted(query));
+          "The query is '%s', expected %s".formatted(query, GateQueryParser.SYNTAX));
     }
-    int maxUnavailable = Integer.parseInt(parameter.group(1));
     return createEndpoint(
-        node -> node.checkRolloutGate(maxUnavailable).thenApply(AdminApi::describeGate));
+        node -> node.checkRolloutGate(gateQuery).thenApply(AdminApi::describeGate));
   }
 
   private Route.Endpoint createEndpoint(
@@ -143,7 +143,8 @@ public final class AdminApi implements HttpApi {
     return json.put("ownedShardCount", report.ownedShards().size()).toString();
   }
 
-  private static FullHttpResponse describeGate(List<String> reasons) {
+  private static FullHttpResponse describeGate(GateDecision decision) {
+    List<String> reasons = decision.reasons();
     if (reasons.isEmpty()) {
       return createOk("application/json", "{\"open\":true,\"reasons\":[]}");
     }
@@ -152,6 +153,8 @@ public final class AdminApi implements HttpApi {
         .toResponse(json -> {
           json.writeBooleanProperty("open", false).writeArrayPropertyStart("reasons");
           reasons.forEach(json::writeString);
+          json.writeEndArray().writeArrayPropertyStart("regressions");
+          decision.regressions().forEach(json::writeString);
           json.writeEndArray();
         });
   }

@@ -38,6 +38,7 @@ public final class NodeMetrics implements AutoCloseable {
 
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final MethodMeters methodMeters = new MethodMeters(registry);
   private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
   private final MultiGauge nodeState =
       MultiGauge.builder(PREFIX + "node_state")
@@ -77,6 +78,7 @@ public final class NodeMetrics implements AutoCloseable {
     setGauge("memory_limit_bytes", report.memoryLimitBytes());
     report.gauges().forEach(this::setGauge);
     report.counters().forEach(this::setCounter);
+    report.methods().forEach(methodMeters::updateMeters);
     return registry.scrape();
   }
 

@@ -12,10 +12,13 @@ import io.cellfleet.api.Range;
 import io.cellfleet.core.Node;
 import io.cellfleet.core.NodeReport;
 import io.cellfleet.core.OwnerRoutes;
+import io.cellfleet.core.activity.MethodTotals;
 import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.NodeDescription;
+import io.cellfleet.core.rollout.GateDecision;
+import io.cellfleet.core.rollout.GateQuery;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.executor.Application;
 import java.util.List;
@@ -122,7 +125,17 @@ public final class FakeNode implements Node {
   @Override
   public NodeReport getReport() {
     return new NodeReport(
-        "n1", state, "v2", "i1", List.of("s0", "s10"), 5, 600, 7000, Map.of("peers", 4L), counters);
+        "n1",
+        state,
+        "v2",
+        "i1",
+        List.of("s0", "s10"),
+        5,
+        600,
+        7000,
+        Map.of("peers", 4L),
+        counters,
+        List.of(new MethodTotals("cart", "addItem", 7, 2, 1, 500_000_000)));
   }
 
   @Override
@@ -136,9 +149,9 @@ public final class FakeNode implements Node {
   }
 
   @Override
-  public CompletableFuture<List<String>> checkRolloutGate(int maxUnavailable) {
-    latestMaxUnavailable = maxUnavailable;
-    return completedFuture(gateReasons);
+  public CompletableFuture<GateDecision> checkRolloutGate(GateQuery query) {
+    latestMaxUnavailable = query.maxUnavailable();
+    return completedFuture(gateReasons).thenApply(GateDecision::forReasons);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.cellfleet.simulator.fleet;
 
 import io.cellfleet.core.Node;
+import io.cellfleet.core.rollout.GateDecision;
+import io.cellfleet.core.rollout.GateQuery;
 import io.cellfleet.core.spi.Scheduler;
 import io.cellfleet.simulator.environment.EventLoop;
 import io.cellfleet.simulator.environment.EventQueue;
@@ -8,6 +10,7 @@ import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.NodeProcess;
 import io.cellfleet.simulator.environment.World;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -86,7 +89,17 @@ public final class Operator {
       fleet.addNode();
     } else if (fleet.getProcesses().stream().allMatch(NodeProcess::isReady)) {
       NodeProcess process = world.random().pickElement(fleet.getProcesses());
-      callNode(process, node -> node.checkRolloutGate(1), this::handleGateReasons);
+      callNode(
+          process,
+          node ->
+              node.checkRolloutGate(
+                      new GateQuery(
+                          1,
+                          Optional.empty(),
+                          /* allowRegressions= */ false,
+                          /* allowDowntime= */ true))
+                  .thenApply(GateDecision::reasons),
+          this::handleGateReasons);
     }
   }
 

@@ -3,6 +3,8 @@ package io.cellfleet.simulator.scale;
 import io.cellfleet.core.Node;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.proto.ApplicationSchema;
+import io.cellfleet.core.rollout.GateDecision;
+import io.cellfleet.core.rollout.GateQuery;
 import io.cellfleet.simulator.environment.Nanos;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -127,7 +129,14 @@ final class MeteredFleet {
     pendingStops
         .element()
         .callNode(
-            node -> node.checkRolloutGate(options.maxUnavailable),
+            node ->
+                node.checkRolloutGate(
+                        new GateQuery(
+                            options.maxUnavailable,
+                            Optional.empty(),
+                            /* allowRegressions= */ false,
+                            /* allowDowntime= */ true))
+                    .thenApply(GateDecision::reasons),
             objections -> {
               if (objections.isEmpty()) {
                 stopProcess(pendingStops.remove(), restart);

@@ -9,28 +9,36 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run of the restart command. It succeeds when the command has exited with 0 and a new
- * incarnation with the target version has stayed ready for the observation period.
+ * One run of the rollout's command. It succeeds when the command has exited with 0, and a new
+ * incarnation with the target version is ready or, for a stop, the node has left the fleet.
  *
  * <p>Invariant: the node id is never part of a longer argument, so no shell parses it. Not
  * thread-safe.
  */
-final class NodeRestart {
+final class RolloutAction {
   static final String NODE_PLACEHOLDER = "{node}";
   private static final int OUTPUT_TAIL_BYTES = 500;
+
+  /** In lower case, the value of {@code ROLLOUT_ACTION}. */
+  enum Kind {
+    RESTART,
+    START,
+    STOP
+  }
 
   sealed interface Outcome {
     record InProgress() implements Outcome {}
 
-    /** The node became ready after {@code duration}. */
-    record Ready(Duration duration) implements Outcome {}
+    record Succeeded(Duration duration) implements Outcome {}
 
     record Failed(String reason) implements Outcome {}
   }
 
+  private final Kind kind;
   private final String nodeId;
   private final Rollout.Settings settings;
   private final FleetView initialFleet;
@@ -38,11 +46,15 @@ final class NodeRestart {
   private final Process process;
   private final Stopwatch stopwatch = Stopwatch.createStarted();
 
-  /** When the node became ready, or null while it is not. */
-  private @Nullable Duration readyTime;
-
   /** Starts the command. */
-  NodeRestart(String nodeId, Rollout.Settings settings, FleetView initialFleet) throws IOException {
+  RolloutAction(
+      Kind kind,
+      String nodeId,
+      String replacedNodeId,
+      Rollout.Settings settings,
+      FleetView initialFleet)
+      throws IOException {
+    this.kind = kind;
     this.nodeId = nodeId;
     this.settings = settings;
     this.initialFleet = initialFleet;
@@ -53,28 +65,33 @@ final class NodeRestart {
             settings.command().stream()
                 .map(argument -> argument.equals(NODE_PLACEHOLDER) ? nodeId : argument)
                 .toList());
+    builder.environment().put("ROLLOUT_ACTION", getActionName());
     builder.environment().put("ROLLOUT_NODE_ID", nodeId);
+    builder.environment().put("ROLLOUT_REPLACED_NODE_ID", replacedNodeId);
     builder.environment().put("ROLLOUT_VERSION", settings.version());
     process = builder.redirectErrorStream(true).redirectOutput(outputFile.toFile()).start();
     process.getOutputStream().close();
   }
 
-  String getNodeId() {
-    return nodeId;
-  }
-
-  FleetView getInitialFleet() {
-    return initialFleet;
+  private String getActionName() {
+    return kind.name().toLowerCase(Locale.ROOT);
   }
 
   /** Evaluates {@code fleet}, which is outdated unless {@code fleetError} is null. */
   Outcome pollOutcome(FleetView fleet, @Nullable String fleetError) {
     if (process.isAlive()) {
-      return checkTimeout("the restart command has not exited");
+      return checkTimeout("the %s command has not exited".formatted(getActionName()));
     }
     if (process.exitValue() != 0) {
       return createFailure(
-          "the restart command for %s exited with code %d".formatted(nodeId, process.exitValue()));
+          "the %s command for %s exited with code %d"
+              .formatted(getActionName(), nodeId, process.exitValue()));
+    }
+    if (kind == Kind.STOP) {
+      // A surge ends by stopping the node through which the fleet is read.
+      return fleetError != null || fleet.findNode(nodeId).isEmpty()
+          ? createSuccess()
+          : checkTimeout("it is still in the fleet");
     }
     if (fleetError != null) {
       return checkTimeout(fleetError);
@@ -99,25 +116,26 @@ final class NodeRestart {
           "%s runs version '%s', expected '%s'"
               .formatted(nodeId, node.appVersion(), settings.version()));
     }
-    if (readyTime == null) {
-      readyTime = stopwatch.elapsed();
-    }
-    if (stopwatch.elapsed().minus(readyTime).compareTo(settings.observationPeriod()) < 0) {
-      return new Outcome.InProgress();
-    }
+    return createSuccess();
+  }
+
+  private Outcome createSuccess() {
     outputFile.toFile().deleteOnExit();
-    return new Outcome.Ready(readyTime);
+    return new Outcome.Succeeded(stopwatch.elapsed());
   }
 
   private Outcome checkTimeout(String cause) {
-    readyTime = null;
     if (stopwatch.elapsed().compareTo(settings.readyTimeout()) < 0) {
       return new Outcome.InProgress();
     }
     process.destroy();
     return createFailure(
-        "%s is not ready after --ready-timeout=%ds: %s"
-            .formatted(nodeId, settings.readyTimeout().toSeconds(), cause));
+        "%s is not %s after --ready-timeout=%ds: %s"
+            .formatted(
+                nodeId,
+                kind == Kind.STOP ? "stopped" : "ready",
+                settings.readyTimeout().toSeconds(),
+                cause));
   }
 
   private Outcome createFailure(String reason) {

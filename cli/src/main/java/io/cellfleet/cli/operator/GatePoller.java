@@ -1,0 +1,66 @@
+package io.cellfleet.cli.operator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Stopwatch;
+import io.cellfleet.cli.CommandException;
+import io.cellfleet.cli.operator.AdminClient.RolloutGate;
+import java.net.URLEncoder;
+import java.util.function.Consumer;
+
+/** Polls the rollout gate for one rollout, and decides when to stop waiting. Not thread-safe. */
+final class GatePoller {
+  private final Rollout.Settings settings;
+  private final FleetReader client;
+  private final String parameters;
+  private final Consumer<String> progressHandler;
+  private final Stopwatch closedTime = Stopwatch.createUnstarted();
+  private final Stopwatch regressionTime = Stopwatch.createUnstarted();
+
+  GatePoller(
+      Rollout.Settings settings,
+      FleetReader client,
+      boolean allowDowntime,
+      Consumer<String> progressHandler) {
+    this.settings = settings;
+    this.client = client;
+    this.progressHandler = progressHandler;
+    parameters =
+        "&toVersion=%s&allowRegressions=%b&allowDowntime=%b"
+            .formatted(
+                URLEncoder.encode(settings.version(), UTF_8),
+                settings.allowRegressions(),
+                allowDowntime);
+  }
+
+  /**
+   * Returns whether the gate is open. Throws {@link CommandException} once a regression has lasted
+   * for the observation period, or the gate has been closed for its timeout.
+   */
+  boolean pollGate() {
+    RolloutGate gate = client.getRolloutGate(settings.maxUnavailable(), parameters);
+    if (gate.open()) {
+      closedTime.reset();
+      regressionTime.reset();
+      return true;
+    }
+    if (!gate.regressions().isEmpty()) {
+      if (!regressionTime.isRunning()) {
+        regressionTime.start();
+      } else if (regressionTime.elapsed().compareTo(settings.observationPeriod()) >= 0) {
+        throw new CommandException(
+            String.join("; ", gate.regressions())
+                + ". If that is intended, add --allow-regressions");
+      }
+    }
+    if (!closedTime.isRunning()) {
+      closedTime.start();
+      progressHandler.accept("waiting for the gate: " + gate.reasons().getFirst());
+    } else if (closedTime.elapsed().compareTo(settings.gateTimeout()) > 0) {
+      throw new CommandException(
+          "the gate is still closed after --gate-timeout=%ds: %s"
+              .formatted(settings.gateTimeout().toSeconds(), gate.reasons().getFirst()));
+    }
+    return false;
+  }
+}

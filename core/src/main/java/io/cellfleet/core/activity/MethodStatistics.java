@@ -1,0 +1,171 @@
+package io.cellfleet.core.activity;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.MethodSample;
+import io.cellfleet.core.proto.MethodSamples;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts an owner's responses by type and method, and samples them by cell.
+ *
+ * <p>The requests of one cell depend on its state, so they are not independent. Each method
+ * therefore has a table, indexed by cell hash, whose slots hold only their latest response.
+ * Invariant: a sample has at most one response per cell, whatever the cell's request rate.
+ *
+ * <p>Not thread-safe. The node's event loop owns each instance.
+ */
+@SuppressWarnings("EnumOrdinal") // The ordinals never leave this class.
+public final class MethodStatistics {
+  private static final int SLOT_COUNT = 1_024;
+  private static final int MAX_METHOD_COUNT = 1_024;
+
+  /** For this long after its first response, a node's latency reflects the JIT compiler. */
+  private static final Duration WARM_UP_PERIOD = Duration.ofSeconds(20);
+
+  private enum Outcome {
+    SUCCESS,
+    REJECTION,
+    FAILURE
+  }
+
+  private static final class MethodRecord {
+    final String type;
+    final String method;
+    final long[] countsByOutcome = new long[Outcome.values().length];
+    long durationNanos;
+
+    /** 0, or from the high bits: 1 + the serving time in ms, a latency bucket and an outcome. */
+    final long[] slots = new long[SLOT_COUNT];
+
+    MethodRecord(CellRequest request) {
+      type = request.getType();
+      method = request.getMethod();
+    }
+  }
+
+  private final LongSupplier nanoClock;
+  private final Map<String, Map<String, MethodRecord>> recordsByType = new LinkedHashMap<>();
+  private int methodCount;
+  private long firstResponseNanos;
+
+  public MethodStatistics(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
+
+  /** Ignores a response that the application did not cause. Allocates only for a new method. */
+  public void recordResponse(
+      CellRequest request, long cellHash, CellResponse response, long arrivalNanos) {
+    Outcome outcome = classifyResponse(response);
+    if (outcome == null || request.hasAcknowledgement() || request.hasReleaseReceipt()) {
+      return;
+    }
+    long nowNanos = nanoClock.getAsLong();
+    if (methodCount == 0) {
+      firstResponseNanos = nowNanos;
+    }
+    MethodRecord record = findOrCreateRecord(request);
+    if (record != null) {
+      long durationNanos = Math.max(0, nowNanos - arrivalNanos);
+      record.countsByOutcome[outcome.ordinal()]++;
+      record.durationNanos += durationNanos;
+      long servingMillis = NANOSECONDS.toMillis(nowNanos - firstResponseNanos);
+      int bucket = Long.SIZE - Long.numberOfLeadingZeros(NANOSECONDS.toMillis(durationNanos));
+      record.slots[Math.floorMod(cellHash, SLOT_COUNT)] =
+          ((servingMillis + 1) << 16) | ((long) bucket << 8) | outcome.ordinal();
+    }
+  }
+
+  public List<MethodTotals> listTotals() {
+    return streamRecords()
+        .map(record ->
+            new MethodTotals(
+                record.type,
+                record.method,
+                record.countsByOutcome[Outcome.SUCCESS.ordinal()],
+                record.countsByOutcome[Outcome.REJECTION.ordinal()],
+                record.countsByOutcome[Outcome.FAILURE.ordinal()],
+                record.durationNanos))
+        .toList();
+  }
+
+  /** Returns a sample of each method that was called during the last {@code window}. */
+  public MethodSamples buildSamples(Duration window) {
+    long servingMillis =
+        methodCount == 0 ? 0 : NANOSECONDS.toMillis(nanoClock.getAsLong() - firstResponseNanos);
+    long startMillis = Math.max(0, servingMillis - window.toMillis());
+    return MethodSamples.newBuilder()
+        .setServingMillis(servingMillis)
+        .addAllMethods(
+            streamRecords()
+                .map(record -> buildSample(record, startMillis))
+                .filter(sample -> sample.getCellCount() > 0)
+                .toList())
+        .build();
+  }
+
+  private static MethodSample buildSample(MethodRecord record, long startMillis) {
+    int[] outcomeCounts = new int[Outcome.values().length];
+    int[] latencyCounts = new int[Long.SIZE];
+    int bucketCount = 0;
+    for (long slot : record.slots) {
+      long servingMillis = (slot >>> 16) - 1;
+      if (servingMillis >= startMillis) {
+        outcomeCounts[(byte) slot]++;
+        if (servingMillis >= WARM_UP_PERIOD.toMillis()) {
+          int bucket = (byte) (slot >>> 8);
+          latencyCounts[bucket]++;
+          bucketCount = Math.max(bucketCount, bucket + 1);
+        }
+      }
+    }
+    return MethodSample.newBuilder()
+        .setName(record.type + "." + record.method)
+        .setCellCount(Arrays.stream(outcomeCounts).sum())
+        .setRejectionCount(outcomeCounts[Outcome.REJECTION.ordinal()])
+        .setFailureCount(outcomeCounts[Outcome.FAILURE.ordinal()])
+        .addAllLatencyCounts(Arrays.stream(latencyCounts, 0, bucketCount).boxed().toList())
+        .build();
+  }
+
+  private static @Nullable Outcome classifyResponse(CellResponse response) {
+    if (response.hasReply()) {
+      // Another version may have produced a replayed reply.
+      if (response.getReply().getReplayed()) {
+        return null;
+      }
+      return response.getReply().getRejected() ? Outcome.REJECTION : Outcome.SUCCESS;
+    }
+    return switch (response.getError().getKind()) {
+      case CELL_FAILED -> Outcome.FAILURE;
+      case INVALID_ARGUMENT, TOO_LARGE -> Outcome.REJECTION;
+      default -> null;
+    };
+  }
+
+  private @Nullable MethodRecord findOrCreateRecord(CellRequest request) {
+    MethodRecord record =
+        recordsByType.getOrDefault(request.getType(), Map.of()).get(request.getMethod());
+    if (record == null && methodCount < MAX_METHOD_COUNT) {
+      methodCount++;
+      record = new MethodRecord(request);
+      recordsByType
+          .computeIfAbsent(record.type, _ -> new LinkedHashMap<>())
+          .put(record.method, record);
+    }
+    return record;
+  }
+
+  private Stream<MethodRecord> streamRecords() {
+    return recordsByType.values().stream().flatMap(records -> records.values().stream());
+  }
+}

@@ -1,0 +1,110 @@
+package io.cellfleet.core.rollout;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import io.cellfleet.core.proto.MethodSample;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+
+/**
+ * Finds the methods that fail, reject or are slow for more cells in one version than in another.
+ *
+ * <p>All three use {@link Proportion#computePValue}. Its hypothesis tolerates an odds ratio, since
+ * large samples would otherwise make any small difference between two sets of cells significant.
+ * See {@code journal/version-comparison.md}.
+ */
+final class RegressionDetector {
+  /** A deploy repeats the test for each method and node, so several thousand times. */
+  private static final double SIGNIFICANCE_LEVEL = 1e-5;
+
+  private static final double FAILURE_ODDS_RATIO = 2;
+
+  /** Rejections and latency also depend on how many of a sample's cells are hot. */
+  private static final double LOAD_DEPENDENT_ODDS_RATIO = 5;
+
+  /** A slow response takes 4 times the upper bound of the baseline's median, and 128 ms or more. */
+  private static final int SLOW_BUCKET_OFFSET = 3;
+
+  private static final int MIN_SLOW_BUCKET = 8;
+
+  private RegressionDetector() {}
+
+  /** Each argument holds the samples of all nodes of one version. */
+  static List<String> findRegressions(List<MethodSample> candidate, List<MethodSample> baseline) {
+    ListMultimap<String, MethodSample> candidates =
+        Multimaps.index(candidate, MethodSample::getName);
+    ListMultimap<String, MethodSample> baselines = Multimaps.index(baseline, MethodSample::getName);
+    List<String> regressions = new ArrayList<>();
+    for (String name : candidates.keySet()) {
+      var comparison = new MethodComparison(name, candidates.get(name), baselines.get(name));
+      comparison
+          .compareOutcome("fails", MethodSample::getFailureCount, FAILURE_ODDS_RATIO)
+          .ifPresent(regressions::add);
+      comparison
+          .compareOutcome("is rejected", MethodSample::getRejectionCount, LOAD_DEPENDENT_ODDS_RATIO)
+          .ifPresent(regressions::add);
+      comparison.compareLatency().ifPresent(regressions::add);
+    }
+    return regressions;
+  }
+
+  private record MethodComparison(
+      String name, List<MethodSample> candidate, List<MethodSample> baseline) {
+    Optional<String> compareOutcome(
+        String symptom, ToIntFunction<MethodSample> eventCounter, double oddsRatio) {
+      return compareProportions(
+          symptom,
+          samples ->
+              new Proportion(
+                  samples.stream().mapToInt(eventCounter).sum(),
+                  samples.stream().mapToInt(MethodSample::getCellCount).sum()),
+          oddsRatio);
+    }
+
+    /**
+     * Only the median counts, because handoffs lengthen the tail of the nodes that receive them.
+     */
+    Optional<String> compareLatency() {
+      int medianBucket = 0;
+      while (isMajority(countFromBucket(baseline, medianBucket + 1))) {
+        medianBucket++;
+      }
+      int slowBucket = Math.max(MIN_SLOW_BUCKET, medianBucket + SLOW_BUCKET_OFFSET);
+      return isMajority(countFromBucket(candidate, slowBucket))
+          ? compareProportions(
+              "takes %d ms or more".formatted(1L << (slowBucket - 1)),
+              samples -> countFromBucket(samples, slowBucket),
+              LOAD_DEPENDENT_ODDS_RATIO)
+          : Optional.empty();
+    }
+
+    private Optional<String> compareProportions(
+        String symptom, Function<List<MethodSample>, Proportion> counter, double oddsRatio) {
+      Proportion actual = counter.apply(candidate);
+      Proportion expected = counter.apply(baseline);
+      return actual.computePValue(expected, oddsRatio) < SIGNIFICANCE_LEVEL
+          ? Optional.of(
+              "%s %s for %s sampled cells, against %s".formatted(name, symptom, actual, expected))
+          : Optional.empty();
+    }
+  }
+
+  private static boolean isMajority(Proportion proportion) {
+    return 2 * proportion.eventCount() > proportion.sampleSize();
+  }
+
+  private static Proportion countFromBucket(List<MethodSample> samples, int firstBucket) {
+    int eventCount = 0;
+    int sampleSize = 0;
+    for (MethodSample sample : samples) {
+      for (int bucket = 0; bucket < sample.getLatencyCountsCount(); bucket++) {
+        sampleSize += sample.getLatencyCounts(bucket);
+        eventCount += bucket >= firstBucket ? sample.getLatencyCounts(bucket) : 0;
+      }
+    }
+    return new Proportion(eventCount, sampleSize);
+  }
+}

@@ -1,0 +1,81 @@
+package io.cellfleet.core.rollout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.MethodSample;
+import io.cellfleet.core.proto.MethodSamples;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class VersionPairTest {
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "one version, v1 v1, , none",
+    "deploy, v1 v1 v2, , v2 against v1",
+    "old node restarts during deploy, v1 v2 v1, v2, v2 against v1",
+    "rollback before its first node, v1 v1 v2, v1, none",
+    "rollback after its first node, v1 v2 v1, , none",
+    "fix before its first node, v1 v1 v2, v3, none",
+    "fix after its first node, v1 v2 v3, , v3 against v1"
+  })
+  void selectsVersions(
+      String description, String versionsOldestFirst, @Nullable String toVersion, String expected) {
+    List<Lease> leases = new ArrayList<>();
+    for (String version : versionsOldestFirst.split(" ", -1)) {
+      leases.addFirst(
+          Lease.newBuilder().setAppVersion(version).setStartDateSeconds(leases.size()).build());
+    }
+
+    assertThat(
+            VersionPair.selectVersions(leases, Optional.ofNullable(toVersion), 100)
+                .map(pair -> pair.candidate() + " against " + pair.baseline())
+                .orElse("none"))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "baseline reports nothing, 1, 0, 0, 0, 0, 0, 0",
+    "canary awaits shards, 3, 0, 0, 0, 500, 1, 0",
+    "canary gets no request, 10, 0, 0, 0, 500, 0, 0",
+    "canary has just got shards, 30, 1, 50, 0, 500, 1, 0",
+    "healthy canary, 8, 5, 50, 0, 500, 0, 0",
+    "failing canary, 3, 1, 50, 50, 500, 1, 1",
+    "late failures, 300, 290, 50, 50, 500, 1, 1"
+  })
+  void evaluatesCanary(
+      String description,
+      int ageSeconds,
+      int servingSeconds,
+      int cellCount,
+      int failureCount,
+      int baselineCellCount,
+      int expectedReasonCount,
+      int expectedRegressionCount) {
+    GateDecision decision =
+        new VersionPair("v2", "v1", Duration.ofSeconds(ageSeconds))
+            .evaluateSamples(
+                buildSamples(servingSeconds, cellCount, failureCount),
+                buildSamples(900, baselineCellCount, 0));
+
+    assertThat(decision.reasons()).hasSize(expectedReasonCount);
+    assertThat(decision.regressions()).hasSize(expectedRegressionCount);
+  }
+
+  private static List<MethodSamples> buildSamples(
+      int servingSeconds, int cellCount, int failureCount) {
+    MethodSamples.Builder samples =
+        MethodSamples.newBuilder().setServingMillis(1_000L * servingSeconds);
+    if (cellCount > 0) {
+      samples.addMethods(
+          MethodSample.newBuilder().setCellCount(cellCount).setFailureCount(failureCount));
+    }
+    return List.of(samples.build());
+  }
+}
