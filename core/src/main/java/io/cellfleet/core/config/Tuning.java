@@ -17,8 +17,7 @@ import java.time.Duration;
  *     checkpointed
  * @param sharedLogBytesPerSecond the fleet has one shared log for each such rate of record bytes;
  *     overlap writes each byte about a dozen times
- * @param hotShardRequestRate the requests per second from which a cold or slow node gives a shard
- *     away
+ * @param hotShardRequestRate the requests per second from which a shard is placed by its load
  */
 public record Tuning(
     int shardsPerNode,

@@ -96,11 +96,9 @@ public final class HandoffReceiver {
    * Returns the bytes of resident state that the source may send, or nothing to refuse the shard.
    */
   public OptionalLong handleOffer(HandoffOffer offer) {
-    boolean isDrain = offer.getSourceShare() == 0;
     if (!acceptingShards.getAsBoolean()
         || reservations.size() >= MAX_RESERVATIONS
-        || !fitsShareLimit(offer)
-        || !(isDrain || improvesBalance(offer))) {
+        || !meetsTerms(offer)) {
       return OptionalLong.empty();
     }
     long bytes = Math.clamp(memory.getFreeBytes(), 0, offer.getResidentBytes());
@@ -150,20 +148,18 @@ public final class HandoffReceiver {
     shards.activateShard(record, cache);
   }
 
-  private boolean fitsShareLimit(HandoffOffer offer) {
-    return offer.getMaxTargetShare() == 0
-        || getProjectedShare() + new ShardId(offer.getShard()).getShare()
-            <= offer.getMaxTargetShare();
-  }
-
-  /**
-   * A move must leave the target with less than the source had, so no sequence of moves can cycle.
-   */
-  private boolean improvesBalance(HandoffOffer offer) {
+  private boolean meetsTerms(HandoffOffer offer) {
+    HandoffTerms terms = HandoffTerms.fromOffer(offer);
     double newShare = getProjectedShare() + new ShardId(offer.getShard()).getShare();
-    return newShare < offer.getSourceShare()
-        && (offer.getResidentBytes() <= memory.getSpareBytes()
-            || justifiesEviction(newShare, offer.getSourceShare()));
+    return terms.allowsShare(newShare)
+        && switch (terms) {
+          case HandoffTerms.Drain _, HandoffTerms.Offload _ -> true;
+          // The target must end with less than the source had, so no sequence of moves can cycle.
+          case HandoffTerms.Balance balance ->
+              newShare < balance.sourceShare()
+                  && (offer.getResidentBytes() <= memory.getSpareBytes()
+                      || justifiesEviction(newShare, balance.sourceShare()));
+        };
   }
 
   /**

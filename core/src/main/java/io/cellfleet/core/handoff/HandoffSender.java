@@ -96,9 +96,9 @@ public final class HandoffSender {
    *     and the target loads them on demand
    */
   public CompletableFuture<Outcome> moveShard(
-      Shard shard, Member target, HandoffOffer.Builder terms, long stateDeadlineNanos) {
+      Shard shard, Member target, HandoffTerms terms, long stateDeadlineNanos) {
     HandoffOffer offer =
-        terms
+        terms.toOffer()
             .setHandoffId(scope.getRandom().nextLong())
             .setShard(shard.getId().bits())
             .setResidentBytes(scope.readNanos() < stateDeadlineNanos ? shard.getHeapBytes() : 0)

@@ -2,6 +2,7 @@ package io.cellfleet.core.log;
 
 import com.google.common.collect.Comparators;
 import io.cellfleet.core.config.NodeConfig;
+import io.cellfleet.core.membership.CapacityWeight;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.membership.StatusExchange;
@@ -93,8 +94,7 @@ public final class WriterElection {
         .collect(
             Comparators.least(
                 logCount,
-                Member.preferWarm(clock)
-                    .thenComparing(this::isSlow)
+                CapacityWeight.compareForRoles(this::computeWeight)
                     .thenComparing(Lease::getIncarnation)))
         .stream()
         .map(Lease::getIncarnation)
@@ -103,8 +103,8 @@ public final class WriterElection {
                 Membership.computeScore(membership.getOwnIncarnation().hashCode(), writer)));
   }
 
-  private boolean isSlow(Lease candidate) {
+  private double computeWeight(Lease candidate) {
     Member member = membership.findMember(candidate.getIncarnation());
-    return member == null ? statuses.isSlow() : member.getStatus().getSlow();
+    return member == null ? CapacityWeight.computeWeight(candidate, statuses.isSlow(), clock) : member.computeWeight(clock);
   }
 }

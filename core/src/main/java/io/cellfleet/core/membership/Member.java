@@ -5,7 +5,6 @@ import io.cellfleet.core.proto.NodeStatus;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.time.StoreClock;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,8 +12,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** A peer whose lease was live when this node last read it. */
 public final class Member {
-  static final long WARM_AGE_SECONDS = 20;
-
   private record PendingCall(CompletableFuture<PeerResult> result) {}
 
   private final PeerAddress address;
@@ -46,13 +43,8 @@ public final class Member {
     return lease.toBuilder().clearRollUps().clearLogs().clearWrittenLogs().build();
   }
 
-  /** Orders the nodes that have just started, and are still compiling their code, last. */
-  public static Comparator<Lease> preferWarm(StoreClock clock) {
-    return Comparator.comparing(lease -> isCold(lease, clock));
-  }
-
-  public static boolean isCold(Lease lease, StoreClock clock) {
-    return computeAgeSeconds(lease, clock) < WARM_AGE_SECONDS;
+  public double computeWeight(StoreClock clock) {
+    return CapacityWeight.computeWeight(lease, status.getSlow(), clock);
   }
 
   public static long computeAgeSeconds(Lease lease, StoreClock clock) {

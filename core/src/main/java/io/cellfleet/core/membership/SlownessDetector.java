@@ -10,34 +10,32 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Detects that this node's round trips are much longer than those of its peers, because its machine
- * is slow or busy. As a log writer or witness it would add that delay to other nodes' requests.
+ * is slow, busy or often paused. That reduces its {@link CapacityWeight}.
  *
- * <p>Giving up those roles may be what makes it fast again, so the verdict lasts for minutes.
- *
- * <p>A node is also lagging while its latest round trips are slower still. That verdict starts and
- * ends within a second.
+ * <p>The statistic is the median round trip, which one slow peer does not raise, plus a trimmed
+ * mean of timer lag, which ignores an isolated pause and reacts the sooner the longer the lag is. Losing load and roles may be what makes the node fast again, so the result
+ * holds for {@code HOLD_DOWN_DURATION}.
  */
 final class SlownessDetector {
   private static final Logger logger = LoggerFactory.getLogger(SlownessDetector.class);
+
   private static final int SAMPLE_COUNT = 20;
+  private static final int OUTLIER_COUNT = 3;
   private static final double MAX_RATIO = 1.7;
   private static final Duration MIN_DIFFERENCE = Duration.ofMillis(2);
-  private static final Duration VERDICT_LIFETIME = Duration.ofMinutes(3);
-  private static final double LAGGING_RATIO = 3;
-  private static final Duration LAGGING_DIFFERENCE = Duration.ofMillis(10);
-  private static final int LAGGING_SAMPLE_COUNT = 3;
+  private static final Duration HOLD_DOWN_DURATION = Duration.ofMinutes(3);
 
-  /** Every node is slow while it compiles its code, and peers avoid it for that time anyway. */
-  private static final Duration MIN_AGE = Duration.ofSeconds(Member.WARM_AGE_SECONDS);
+  /** Every node is slow while it compiles its code, which the slow start already accounts for. */
+  private static final Duration MIN_AGE = Duration.ofSeconds(CapacityWeight.ROLE_AGE_SECONDS);
 
   private final TaskScope scope;
   private final Runnable changeListener;
   private final long startNanos;
   private final Queue<Long> ownSamples = EvictingQueue.create(SAMPLE_COUNT);
-  private final Queue<Long> peerMedians = EvictingQueue.create(SAMPLE_COUNT);
+  private final Queue<Long> peerRoundTrips = EvictingQueue.create(SAMPLE_COUNT);
+  private final Queue<Long> timerLags = EvictingQueue.create(SAMPLE_COUNT);
   private long roundTripNanos;
   private boolean slow;
-  private int laggingSampleCount;
 
   SlownessDetector(TaskScope scope, Runnable changeListener) {
     this.scope = scope;
@@ -49,41 +47,48 @@ final class SlownessDetector {
     return slow;
   }
 
-  boolean isLagging() {
-    return laggingSampleCount >= LAGGING_SAMPLE_COUNT;
-  }
-
   long getRoundTripNanos() {
     return roundTripNanos;
   }
 
-  /** Records a heartbeat's round trip, and the median that its target reported for its own. */
-  void recordHeartbeat(long elapsedNanos, long peerMedianNanos) {
+  /**
+   * Measures how long a request would wait that arrives at a random time within {@code interval}. A
+   * heartbeat starts only while the process runs, so its round trip omits that wait.
+   */
+  void sampleTimerLag(Duration interval) {
+    long delayNanos = scope.getRandom().nextLong(interval.toNanos());
+    long dueNanos = scope.readNanos() + delayNanos;
+    scope.schedule(Duration.ofNanos(delayNanos), () -> timerLags.add(Math.max(0, scope.readNanos() - dueNanos)));
+  }
+
+  /** Records a heartbeat's round trip, and the statistic that its target reported for its own. */
+  void recordHeartbeat(long elapsedNanos, long peerRoundTripNanos) {
     ownSamples.add(Math.max(0, elapsedNanos));
-    peerMedians.add(peerMedianNanos);
-    roundTripNanos = (long) Quantiles.median().compute(ownSamples);
-    long typicalNanos = (long) Quantiles.median().compute(peerMedians);
-    laggingSampleCount =
-        exceedsTypical(elapsedNanos, typicalNanos, LAGGING_RATIO, LAGGING_DIFFERENCE)
-            ? laggingSampleCount + 1
-            : 0;
+    peerRoundTrips.add(peerRoundTripNanos);
+    roundTripNanos = (long) Quantiles.median().compute(ownSamples) + computeMeanLagNanos();
+    long typicalNanos = (long) Quantiles.median().compute(peerRoundTrips);
     if (!slow
         && scope.hasElapsed(startNanos, MIN_AGE)
-        && exceedsTypical(roundTripNanos, typicalNanos, MAX_RATIO, MIN_DIFFERENCE)) {
+        && typicalNanos > 0
+        && roundTripNanos > MAX_RATIO * typicalNanos
+        && roundTripNanos - typicalNanos > MIN_DIFFERENCE.toNanos()) {
       logger.info(
-          "Declining to be a log writer or witness: round trips take {} us, and those of peers {} us",
+          "Reducing the capacity weight: round trips take {} us, and those of peers {} us",
           roundTripNanos / 1_000,
           typicalNanos / 1_000);
       setSlow(true);
-      scope.schedule(scope.addJitter(VERDICT_LIFETIME), () -> setSlow(false));
+      scope.schedule(scope.addJitter(HOLD_DOWN_DURATION), () -> setSlow(false));
     }
   }
 
-  private static boolean exceedsTypical(
-      long nanos, long typicalNanos, double ratio, Duration difference) {
-    return typicalNanos > 0
-        && nanos > ratio * typicalNanos
-        && nanos - typicalNanos > difference.toNanos();
+  private long computeMeanLagNanos() {
+    return (long)
+        timerLags.stream()
+            .mapToLong(Long::longValue)
+            .sorted()
+            .limit(Math.max(1, timerLags.size() - OUTLIER_COUNT))
+            .average()
+            .orElse(0);
   }
 
   private void setSlow(boolean value) {

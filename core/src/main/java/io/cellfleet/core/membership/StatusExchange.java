@@ -80,11 +80,6 @@ public final class StatusExchange {
     return slowness.isSlow();
   }
 
-  /** Returns whether this node's latest round trips took several times as long as its peers'. */
-  public boolean isLagging() {
-    return slowness.isLagging();
-  }
-
   /** Tells all peers of a claim at once, because their requests are waiting for it. */
   public void announceClaim(Route route) {
     claimedRoutes.addRoutes(route);
@@ -176,6 +171,7 @@ public final class StatusExchange {
     }
     if (!heartbeatTargets.isEmpty()) {
       Member target = heartbeatTargets.removeLast();
+      slowness.sampleTimerLag(HEARTBEAT_INTERVAL);
       long startNanos = scope.readNanos();
       scope.spawn(
           exchangeWith(target)

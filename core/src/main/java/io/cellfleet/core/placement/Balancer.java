@@ -8,6 +8,8 @@ import io.cellfleet.core.memory.MemoryBudget;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.Shard;
 import io.cellfleet.core.proto.HandoffOffer;
+import io.cellfleet.core.placement.PlacementPolicy.PlannedMove;
+import java.util.Objects;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -20,24 +22,17 @@ import java.util.function.Predicate;
 /**
  * Evens out the nodes' shares of the hash space, for example after a node has joined.
  *
- * <p>A shard's share never changes, unlike its load or its resident bytes, and each move strictly
- * reduces the imbalance. Balancing therefore terminates, and ownership cannot oscillate. It also
- * waits until the imbalance has lasted, skips shards that have just moved, and pauses during a
- * deploy.
+ * <p>{@link PlacementPolicy} chooses the moves, and this class their time: it waits until the imbalance has lasted, skips shards that have just moved, and pauses during a deploy.
  */
 public final class Balancer {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
   private static final Duration MIN_IMBALANCE_DURATION = Duration.ofSeconds(5);
   private static final Duration SHARD_COOLDOWN = Duration.ofSeconds(10);
   private static final Duration DRAIN_COOLDOWN = Duration.ofSeconds(12);
-  private static final Duration MIXED_VERSION_COOLDOWN = Duration.ofMinutes(2);
   private static final Duration STATE_TRANSFER_TIMEOUT = Duration.ofSeconds(20);
-  private static final double TOLERANCE = 0.1;
 
   /** Above this multiple of the mean, as when a fleet first forms, a node sheds without waiting. */
   private static final double SEVERE_RATIO = 2;
-
-  private static final int MAX_SEVERE_MOVES = 6;
 
   /**
    * When deploys never pause, a node that they skip would otherwise collect more and more shards.
@@ -57,7 +52,7 @@ public final class Balancer {
   private final BooleanSupplier enabled;
 
   /** The targets that were found to have no room for a shard. */
-  private final Set<Member> fullTargets = new HashSet<>();
+  private final Set<String> fullTargets = new HashSet<>();
 
   private long balancedNanos;
 
@@ -78,101 +73,76 @@ public final class Balancer {
 
   public void startBalancing() {
     balancedNanos = scope.readNanos();
-    membership.addListener(
-        incarnation -> fullTargets.removeIf(target -> target.getIncarnation().equals(incarnation)));
+    membership.addListener(fullTargets::remove);
     scope.repeat(CHECK_INTERVAL, this::startMoves);
   }
 
   private void startMoves() {
-    double meanShare = mover.getMeanShare();
-    double ownShare =
-        shards.getShare()
-            - mover.getShardsInFlight().stream()
-                .mapToDouble(shard -> shard.getId().getShare())
-                .sum();
-    double underloadedShare =
-        (ownShare > (1 + TOLERANCE) * meanShare ? 1 : 1 - TOLERANCE) * meanShare;
-    Predicate<Member> isUnderloaded = target -> mover.getProjectedShare(target) < underloadedShare;
-    if (ownShare <= meanShare
-        || !enabled.getAsBoolean()
-        || membership.listMembers(Member::isAcceptingShards).stream().noneMatch(isUnderloaded)) {
+    if (!enabled.getAsBoolean()) {
       balancedNanos = scope.readNanos();
       return;
     }
-    boolean severe = ownShare > SEVERE_RATIO * meanShare;
-    boolean overdue =
-        ownShare > OVERDUE_RATIO * meanShare && scope.hasElapsed(balancedNanos, MAX_DEPLOY_DELAY);
+    NodeLoad source = mover.describeSource();
+    List<NodeLoad> peers = mover.describePeers();
+    planBalance(source, peers)
+        .or(() -> planCanary(source, peers))
+        .ifPresent(move -> {
+          scope.spawn(mover.moveShard(move, scope.readNanos() + STATE_TRANSFER_TIMEOUT.toNanos()));
+          startMoves();
+        });
+  }
+
+  private Optional<PlannedMove> planCanary(NodeLoad source, List<NodeLoad> peers) {
+    if (!mover.getShardsInFlight().isEmpty() || !membership.hasOtherAppVersion(appVersion)) {
+      return Optional.empty();
+    }
+    return mover.getPolicy().planCanary(source, listMovableShards(/* ignoreCooldown= */ true), peers)
+        .filter(move -> mover.isAvailable(move.target()));
+  }
+
+  private Optional<PlannedMove> planBalance(NodeLoad source, List<NodeLoad> peers) {
+    double meanShare = PlacementPolicy.computeMeanShare(peers.size());
+    double underloadedShare = PlacementPolicy.computeUnderloadedShare(source.share(), meanShare);
+    List<NodeLoad> underloaded = peers.stream().filter(peer -> peer.share() < underloadedShare).toList();
+    if (underloaded.isEmpty()) {
+      balancedNanos = scope.readNanos();
+      return Optional.empty();
+    }
+    boolean severe = source.share() > SEVERE_RATIO * meanShare;
+    boolean overdue = source.share() > OVERDUE_RATIO * meanShare && scope.hasElapsed(balancedNanos, MAX_DEPLOY_DELAY);
     if ((isDeployInProgress() && !overdue)
-        || mover.getShardsInFlight().size() >= (severe ? MAX_SEVERE_MOVES : 1)
+        || mover.getShardsInFlight().size() >= (severe ? PlacementPolicy.MAX_CONCURRENT_MOVES : 1)
         || !(severe || scope.hasElapsed(balancedNanos, MIN_IMBALANCE_DURATION))) {
-      return;
+      return Optional.empty();
     }
-    List<Shard> movableShards =
-        shards.listShards().stream()
-            .filter(shard ->
-                !shard.isBusy() && (severe || !mover.hasMovedWithin(shard, SHARD_COOLDOWN)))
-            .toList();
-    if (movableShards.isEmpty()) {
-      return;
-    }
-    for (Member target :
-        mover.listTargetsByShare(isUnderloaded.and(member -> !mover.hasJustRefused(member)))) {
-      Optional<Shard> shard = chooseShard(movableShards, target, ownShare);
-      markTargetIfFull(target, movableShards);
-      if (shard.isPresent()) {
-        scope.spawn(
-            mover.moveShard(
-                shard.get(),
-                target,
-                // Other sources see the same routes, so the target checks that it is still
-                // underloaded.
-                HandoffOffer.newBuilder()
-                    .setReason("balance")
-                    .setSourceShare(ownShare)
-                    .setMaxTargetShare(underloadedShare + shard.get().getId().getShare()),
-                scope.readNanos() + STATE_TRANSFER_TIMEOUT.toNanos()));
-        startMoves();
-        return;
+    List<ShardLoad> movableShards = listMovableShards(severe);
+    List<NodeLoad> targets = underloaded.stream().filter(mover::isAvailable).map(this::applyMemoryHysteresis).toList();
+    for (NodeLoad target : targets) {
+      if (movableShards.stream().anyMatch(shard -> shard.heapBytes() > target.spareBytes())) {
+        fullTargets.add(target.incarnation());
       }
     }
+    return mover.getPolicy().planBalance(source, movableShards, targets, meanShare);
   }
 
-  /**
-   * Returns the widest shard that moves at most half of the difference in shares, and fits the
-   * target.
-   */
-  private Optional<Shard> chooseShard(List<Shard> movableShards, Member target, double ownShare) {
-    double targetShare = mover.getProjectedShare(target);
-    long spareBytes = computeSpareBytes(target);
-
-    return movableShards.stream()
-        .filter(shard -> shard.getId().getShare() <= (ownShare - targetShare) / 2)
-        .filter(shard ->
-            shard.getHeapBytes() <= spareBytes
-                || HandoffReceiver.justifiesEviction(
-                    targetShare + shard.getId().getShare(), ownShare))
-        .filter(shard -> !mover.wouldReturn(shard, target))
-        .min(
-            Comparator.comparingInt((Shard shard) -> shard.getId().getDepth())
-                .thenComparingLong(Shard::getHeapBytes));
+  private List<ShardLoad> listMovableShards(boolean ignoreCooldown) {
+    return shards.listShards().stream()
+        .filter(shard -> !shard.isBusy() && (ignoreCooldown || !mover.hasMovedWithin(shard, SHARD_COOLDOWN)))
+        .map(mover::describeShard)
+        .toList();
   }
 
-  private void markTargetIfFull(Member target, List<Shard> movableShards) {
-    long spareBytes = computeSpareBytes(target);
-    if (movableShards.stream().anyMatch(shard -> shard.getHeapBytes() > spareBytes)) {
-      fullTargets.add(target);
+  private NodeLoad applyMemoryHysteresis(NodeLoad target) {
+    if (!fullTargets.contains(target.incarnation())) {
+      return target;
     }
-  }
-
-  private long computeSpareBytes(Member target) {
-    double margin = fullTargets.contains(target) ? MEMORY_HYSTERESIS : 0;
-    return MemoryBudget.computeSpareBytes(target.getStatus())
-        - (long) (margin * target.getStatus().getMemoryLimitBytes());
+    Member member = Objects.requireNonNull(membership.findMember(target.incarnation()));
+    return target.subtractSpareBytes((long) (MEMORY_HYSTERESIS * member.getStatus().getMemoryLimitBytes()));
   }
 
   private boolean isDeployInProgress() {
     boolean mixedVersions = membership.hasOtherAppVersion(appVersion);
     return !scope.hasElapsed(
-        membership.getLastDrainNanos(), mixedVersions ? MIXED_VERSION_COOLDOWN : DRAIN_COOLDOWN);
+        membership.getLastDrainNanos(), mixedVersions ? PlacementPolicy.DEPLOY_STEP_TIMEOUT : DRAIN_COOLDOWN);
   }
 }

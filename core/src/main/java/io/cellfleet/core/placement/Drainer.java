@@ -8,6 +8,10 @@ import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.Shard;
 import io.cellfleet.core.proto.HandoffOffer;
+import io.cellfleet.core.placement.PlacementPolicy.PlannedMove;
+import io.cellfleet.core.placement.PlacementPolicy.Successor;
+import io.cellfleet.core.routing.RouteTable;
+import java.util.List;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Optional;
@@ -19,7 +23,7 @@ import java.util.function.BooleanSupplier;
  *
  * <p>Moves are paced by shards and bytes in flight, and slow down while the store throttles. As
  * time runs short, shards move without their resident state, and finally are released without a
- * target. Targets that run a newer version come first, so that a deploy moves each cell about once.
+ * target.
  */
 public final class Drainer {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
@@ -32,20 +36,16 @@ public final class Drainer {
    */
   private static final Duration PREFERRED_TARGET_TIMEOUT = Duration.ofMillis(800);
 
-  /** After this drain duration, an unsaturated target takes precedence over a lower share. */
-  private static final Duration COLD_TARGET_DEADLINE = Duration.ofMillis(1_500);
+  /** After this drain duration, shards no longer wait for the best target's transfer capacity. */
+  private static final Duration TRANSFER_WAIT_TIMEOUT = Duration.ofMillis(1_500);
 
-  private static final int MAX_MOVES = 6;
   private static final int MAX_THROTTLED_MOVES = 3;
   private static final int MAX_RELEASES = 32;
   private static final long MAX_MOVING_BYTES = 128 << 20;
 
-  /** A target is filled up to this multiple of the mean share before shards overflow to others. */
-  private static final double OVERFLOW_RATIO = 1.3;
-
   private final TaskScope scope;
   private final Bucket bucket;
-  private final LeaseKeeper lease;
+  private final RouteTable routes;
   private final Membership membership;
   private final OwnedShards shards;
   private final ShardMover mover;
@@ -54,19 +54,20 @@ public final class Drainer {
   private long progressNanos;
   private int releaseCount;
   private boolean drained;
+  private Optional<Successor> successor = Optional.empty();
 
   /** Creates a drainer that runs whenever {@code enabled} is true. */
   public Drainer(
       TaskScope scope,
       Bucket bucket,
-      LeaseKeeper lease,
+      RouteTable routes,
       Membership membership,
       OwnedShards shards,
       ShardMover mover,
       BooleanSupplier enabled) {
     this.scope = scope;
     this.bucket = bucket;
-    this.lease = lease;
+    this.routes = routes;
     this.membership = membership;
     this.shards = shards;
     this.mover = mover;
@@ -85,6 +86,7 @@ public final class Drainer {
     if (!enabled.getAsBoolean()) {
       startNanos = scope.readNanos();
       progressNanos = startNanos;
+      successor = Optional.empty();
       return;
     }
     boolean releasing =
@@ -118,52 +120,35 @@ public final class Drainer {
   private boolean startMove(Shard shard) {
     boolean withState = !scope.hasElapsed(startNanos, STATE_TRANSFER_DEADLINE);
     Set<Shard> moving = mover.getShardsInFlight();
-    if (moving.size() >= (withState && bucket.isThrottled() ? MAX_THROTTLED_MOVES : MAX_MOVES)
+    if (moving.size() >= (withState && bucket.isThrottled() ? MAX_THROTTLED_MOVES : PlacementPolicy.MAX_CONCURRENT_MOVES)
         || (withState
             && moving.stream().mapToLong(Shard::getHeapBytes).sum() >= MAX_MOVING_BYTES)) {
       return false;
     }
-    Optional<Member> target = chooseTarget(shard);
-    target.ifPresent(member ->
-        scope.spawn(
-            mover
-                .moveShard(
-                    shard,
-                    member,
-                    buildTerms(shard, member),
-                    startNanos + STATE_TRANSFER_DEADLINE.toNanos())
-                .thenRun(this::startMoves)));
-    return target.isPresent();
+    Optional<PlannedMove> plan = planMove(shard);
+    plan.ifPresent(move ->
+        scope.spawn(mover.moveShard(move, startNanos + STATE_TRANSFER_DEADLINE.toNanos()).thenRun(this::startMoves)));
+    return plan.isPresent();
   }
 
-  /**
-   * Nodes that drain together choose the same targets, so a target that seems to have room checks
-   * that itself.
-   */
-  private HandoffOffer.Builder buildTerms(Shard shard, Member target) {
-    double maxShare = OVERFLOW_RATIO * mover.getMeanShare();
-    return HandoffOffer.newBuilder()
-        .setReason("drain")
-        .setMaxTargetShare(wouldExceed(shard, target, maxShare) ? 0 : maxShare);
-  }
-
-  private boolean wouldExceed(Shard shard, Member target, double maxShare) {
-    return mover.getProjectedShare(target) + shard.getId().getShare() > maxShare;
-  }
-
-  private Optional<Member> chooseTarget(Shard shard) {
-    double maxShare = OVERFLOW_RATIO * mover.getMeanShare();
+  private Optional<PlannedMove> planMove(Shard shard) {
+    List<NodeLoad> peers = mover.describePeers();
+    if (successor.isEmpty()) {
+      successor = PlacementPolicy.chooseSuccessor(shards.getShare(), peers, computeDrainIndex());
+    }
     boolean retryPreferred = !scope.hasElapsed(progressNanos, PREFERRED_TARGET_TIMEOUT);
-    boolean avoidSaturated = scope.hasElapsed(startNanos, COLD_TARGET_DEADLINE);
-    return mover.listTargets().stream()
-        .filter(target -> retryPreferred || !mover.hasJustRefused(target))
-        .min(
-            Comparator.comparing((Member target) -> mover.wouldReturn(shard, target))
-                .thenComparing(target -> wouldExceed(shard, target, maxShare))
-                .thenComparing(target -> mover.wouldOverload(shard, target))
-                .thenComparing(target -> !target.runsNewerVersionThan(lease.getPublishedLease()))
-                .thenComparing(target -> avoidSaturated && mover.isSaturated(target))
-                .thenComparingDouble(mover::getProjectedShare))
-        .filter(target -> !mover.hasJustRefused(target) && !mover.isSaturated(target));
+    return mover
+        .getPolicy()
+        .planDrain(
+            mover.describeShard(shard),
+            retryPreferred ? peers : peers.stream().filter(mover::isAvailable).toList(),
+            PlacementPolicy.computeMeanShare(peers.size()),
+            successor,
+            scope.hasElapsed(startNanos, TRANSFER_WAIT_TIMEOUT))
+        .filter(move -> mover.isAvailable(move.target()));
+  }
+
+  private int computeDrainIndex() {
+    return membership.computeRank(/* key= */ 0, peer -> peer.getStatus().getDraining() && routes.getShare(peer.getIncarnation()) > 0);
   }
 }

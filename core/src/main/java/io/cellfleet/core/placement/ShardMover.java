@@ -9,6 +9,14 @@ import io.cellfleet.core.proto.HandoffOffer;
 import io.cellfleet.core.proto.Move;
 import io.cellfleet.core.routing.RouteTable;
 import io.cellfleet.core.time.StoreClock;
+import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.lease.LeaseKeeper;
+import io.cellfleet.core.membership.CapacityWeight;
+import io.cellfleet.core.membership.StatusExchange;
+import io.cellfleet.core.memory.MemoryBudget;
+import io.cellfleet.core.ownership.OwnedShards;
+import io.cellfleet.core.placement.PlacementPolicy.PlannedMove;
+import java.util.Objects;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,23 +30,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Starts handoffs, and accounts for those in flight, for both the drainer and the balancer. */
+/** Builds the inputs of {@link PlacementPolicy}, and executes and tracks the moves that it plans. */
 public final class ShardMover {
   /** A shard is not given back to an incarnation that it left less than this long ago. */
   private static final Duration RETURN_INTERVAL = Duration.ofMinutes(6);
 
   private static final Duration REFUSAL_BACKOFF = Duration.ofMillis(500);
 
-  private static final Duration REPORTED_SHARE_LIFETIME = Duration.ofSeconds(3);
-  private static final Duration MATURE_AGE = Duration.ofSeconds(90);
-  private static final long MAX_COLD_SHARD_RATE = 150;
-  private static final int MAX_MOVES_TO_COLD_TARGET = 3;
+  private static final Duration REPORTED_SHARE_TTL = Duration.ofSeconds(3);
 
   private final TaskScope scope;
   private final StoreClock clock;
   private final Membership membership;
   private final RouteTable routes;
   private final HandoffSender sender;
+  private final LeaseKeeper lease;
+  private final StatusExchange statuses;
+  private final OwnedShards shards;
+  private final PlacementPolicy policy;
   private final Map<Shard, Member> targetsInFlight = new LinkedHashMap<>();
   private final Set<String> refusingTargets = new HashSet<>();
 
@@ -50,99 +59,99 @@ public final class ShardMover {
       StoreClock clock,
       Membership membership,
       RouteTable routes,
-      HandoffSender sender) {
+      HandoffSender sender, LeaseKeeper lease, StatusExchange statuses, OwnedShards shards, Tuning tuning) {
     this.scope = scope;
     this.clock = clock;
     this.membership = membership;
     this.routes = routes;
     this.sender = sender;
+    this.lease = lease;
+    this.statuses = statuses;
+    this.shards = shards;
+    this.policy = new PlacementPolicy(tuning.hotShardRequestRate());
   }
 
-  /** Returns the peers that accept shards, in random order. */
-  List<Member> listTargets() {
-    List<Member> targets = new ArrayList<>(membership.listMembers(Member::isAcceptingShards));
-    Collections.shuffle(targets, scope.getRandom());
-    return targets;
+  PlacementPolicy getPolicy() {
+    return policy;
   }
 
-  /** Returns the targets that pass {@code filter}, in ascending order of projected share. */
-  List<Member> listTargetsByShare(Predicate<Member> filter) {
-    return listTargets().stream()
-        .filter(filter)
-        .map(target -> Map.entry(target, getProjectedShare(target)))
-        .sorted(Map.Entry.comparingByValue())
-        .map(Map.Entry::getKey)
-        .toList();
+  /** Describes this node without the shards that are leaving it. */
+  NodeLoad describeSource() {
+    List<Shard> remaining = shards.listShards().stream().filter(shard -> !targetsInFlight.containsKey(shard)).toList();
+    long ageSeconds = Member.computeAgeSeconds(lease.getPublishedLease(), clock);
+    return new NodeLoad(
+        lease.getIncarnation(),
+        ageSeconds,
+        CapacityWeight.computeWeight(ageSeconds, statuses.isSlow()),
+        sumShares(remaining),
+        sumRequestRates(remaining),
+        /* spareBytes= */ 0,
+        /* newerVersion= */ false,
+        /* inboundMoveCount= */ 0);
   }
 
-  /**
-   * Returns each node's share of all hashes in a balanced fleet of this node and the accepting
-   * peers.
-   */
-  double getMeanShare() {
-    return 1.0 / (1 + membership.listMembers(Member::isAcceptingShards).size());
+  /** Describes the peers that accept shards, in random order. */
+  List<NodeLoad> describePeers() {
+    List<Member> peers = new ArrayList<>(membership.listMembers(Member::isAcceptingShards));
+    Collections.shuffle(peers, scope.getRandom());
+    return peers.stream().map(this::describePeer).toList();
   }
 
-  /** Returns the share that {@code target} has once this node's moves in flight are complete. */
-  double getProjectedShare(Member target) {
-    double knownShare = routes.getShare(target.getIncarnation());
-    for (Map.Entry<Shard, Member> move : targetsInFlight.entrySet()) {
-      if (move.getValue().equals(target)) {
-        knownShare += move.getKey().getId().getShare();
-      }
-    }
-    return Math.max(knownShare, reportedShares.getOrDefault(target, 0.0));
+  private NodeLoad describePeer(Member peer) {
+    List<Shard> inbound = targetsInFlight.keySet().stream().filter(shard -> peer.equals(targetsInFlight.get(shard))).toList();
+    return new NodeLoad(
+        peer.getIncarnation(),
+        Member.computeAgeSeconds(peer.getLease(), clock),
+        peer.computeWeight(clock),
+        Math.max(routes.getShare(peer.getIncarnation()) + sumShares(inbound), reportedShares.getOrDefault(peer, 0.0)),
+        peer.getStatus().getRequestsPerSecond() + sumRequestRates(inbound),
+        MemoryBudget.computeSpareBytes(peer.getStatus()),
+        peer.runsNewerVersionThan(lease.getPublishedLease()),
+        inbound.size());
   }
 
-  boolean hasJustRefused(Member target) {
-    return refusingTargets.contains(target.getIncarnation());
+  ShardLoad describeShard(Shard shard) {
+    return new ShardLoad(
+        shard.getId(),
+        shard.getRequestRate().getLatestRate(),
+        shard.getHeapBytes(),
+        listMovesWithin(shard, RETURN_INTERVAL).filter(move -> !precedesIsolation(move)).map(Move::getSourceIncarnation).toList());
+  }
+
+  /** A node that was isolated has given up all its shards, and counts as a new one. */
+  private boolean precedesIsolation(Move move) {
+    Member source = membership.findMember(move.getSourceIncarnation());
+    return source != null && move.getDateSeconds() <= source.getStatus().getIsolationDateSeconds();
+  }
+
+  private static double sumShares(List<Shard> shards) {
+    return shards.stream().mapToDouble(shard -> shard.getId().getShare()).sum();
+  }
+
+  private static long sumRequestRates(List<Shard> shards) {
+    return shards.stream().mapToLong(shard -> shard.getRequestRate().getLatestRate()).sum();
+  }
+
+  /** Returns false during the backoff after a refusal by {@code target}. */
+  boolean isAvailable(NodeLoad target) {
+    return !refusingTargets.contains(target.incarnation());
   }
 
   Set<Shard> getShardsInFlight() {
     return targetsInFlight.keySet();
   }
 
-  /** A node that was isolated has given up all its shards, and starts afresh like a new one. */
-  boolean wouldReturn(Shard shard, Member target) {
-    return listMovesWithin(shard, RETURN_INTERVAL)
-        .anyMatch(move ->
-            move.getSourceIncarnation().equals(target.getIncarnation())
-                && move.getDateSeconds() > target.getStatus().getIsolationDateSeconds());
-  }
-
-  /** A node that is slow, or is still compiling its code, serves far fewer requests per second. */
-  boolean wouldOverload(Shard shard, Member target) {
-    return shard.getRequestRate().getLatestRate() > MAX_COLD_SHARD_RATE
-        && (Member.isCold(target.getLease(), clock) || target.getStatus().getSlow());
-  }
-
-  /** A node's capacity keeps growing for about a minute after it has stopped being cold. */
-  boolean isYoung(Member target) {
-    return Member.computeAgeSeconds(target.getLease(), clock) < MATURE_AGE.toSeconds();
-  }
-
-  /**
-   * Parallel transfers saturate a node that has just started, and its first requests wait behind
-   * them.
-   */
-  boolean isSaturated(Member target) {
-    return Member.isCold(target.getLease(), clock)
-        && Collections.frequency(targetsInFlight.values(), target) >= MAX_MOVES_TO_COLD_TARGET;
-  }
-
-  long countRecentMoves(Shard shard) {
-    return listMovesWithin(shard, RETURN_INTERVAL).count();
-  }
-
   boolean hasMovedWithin(Shard shard, Duration duration) {
     return listMovesWithin(shard, duration).findAny().isPresent();
   }
 
-  CompletableFuture<Void> moveShard(
-      Shard shard, Member target, HandoffOffer.Builder terms, long stateDeadlineNanos) {
+  /** Executes {@code move}, which must have been planned in the current task of the event loop. */
+  CompletableFuture<Void> moveShard(PlannedMove move, long stateDeadlineNanos) {
+    Shard shard = Objects.requireNonNull(shards.findShard(move.shard().id().getStartHash()));
+    Member target = Objects.requireNonNull(membership.findMember(move.target().incarnation()));
     targetsInFlight.put(shard, target);
     return sender
-        .moveShard(shard, target, terms, stateDeadlineNanos)
+        .moveShard(shard, target, move.terms(), stateDeadlineNanos)
         .thenAccept(outcome -> {
           targetsInFlight.remove(shard);
           if (outcome instanceof HandoffSender.Outcome.Refused(double targetShare)) {
@@ -153,7 +162,7 @@ public final class ShardMover {
 
   private void recordRefusal(Member target, double targetShare) {
     reportedShares.put(target, targetShare);
-    scope.schedule(REPORTED_SHARE_LIFETIME, () -> reportedShares.remove(target, targetShare));
+    scope.schedule(REPORTED_SHARE_TTL, () -> reportedShares.remove(target, targetShare));
     if (refusingTargets.add(target.getIncarnation())) {
       scope.schedule(
           scope.addJitter(REFUSAL_BACKOFF), () -> refusingTargets.remove(target.getIncarnation()));

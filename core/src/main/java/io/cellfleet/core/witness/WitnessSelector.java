@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.lease.LeaseKeeper;
+import io.cellfleet.core.membership.CapacityWeight;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.membership.PeerClient;
@@ -66,19 +67,18 @@ public final class WitnessSelector {
 
   private CompletableFuture<Void> updateSelection() {
     boolean hasWitness = requiredWitnesses.stream().anyMatch(this::isEligible);
-    if (hasWitness && !isSlow(requiredWitnesses.getFirst())) {
+    if (hasWitness && isQualified(requiredWitnesses.getFirst())) {
       return completedFuture(null);
     }
     Comparator<Member> preference =
-        Comparator.comparing(Member::getLease, Member.preferWarm(clock))
-            .thenComparing(WitnessSelector::isSlow)
+        CapacityWeight.compareForRoles((Member member) -> member.computeWeight(clock))
             .thenComparingLong(member ->
                 Membership.computeScore(
                     lease.getIncarnation().hashCode(), member.getIncarnation()));
     return membership.getMembers().stream()
         .filter(this::isEligible)
         .min(preference)
-        .filter(best -> !hasWitness || !isSlow(best))
+        .filter(best -> !hasWitness || isQualified(best))
         .map(this::changeWitness)
         .orElseGet(() -> completedFuture(null));
   }
@@ -99,8 +99,8 @@ public final class WitnessSelector {
         .thenRun(() -> requiredWitnesses = List.of(witness));
   }
 
-  private static boolean isSlow(Member member) {
-    return member.getStatus().getSlow();
+  private boolean isQualified(Member member) {
+    return CapacityWeight.qualifiesForRoles(member.computeWeight(clock));
   }
 
   /**
