@@ -332,8 +332,11 @@ final class Components {
     var sender =
         new HandoffSender(
             scope, config.tuning(), clock, shards, checkpointer, transfers, memory, peers, moves);
-    mover = new ShardMover(scope, clock, membership, routes, sender, lease, statuses, shards, config.tuning());
-    drainer = new Drainer(scope, bucket, routes, membership, shards, mover, this::isReleasingShards);
+    mover =
+        new ShardMover(
+            scope, clock, membership, routes, sender, lease, statuses, shards, config.tuning());
+    drainer =
+        new Drainer(scope, bucket, routes, membership, shards, mover, this::isReleasingShards);
     backlogCheck = new BacklogCheck(scope, config, shards, loader, commitLog);
     var versions = new VersionCheck(initialLease, clock, membership, peers, activity.getMethods());
     gate = new RolloutGate(config.nodeId(), membership, statuses, orphans, versions);
@@ -354,9 +357,7 @@ final class Components {
             mover,
             () -> isReady() && orphans.countOrphans() == 0)
         .startBalancing();
-    new HotShardOffloader(scope, shards, mover,
-            this::isReady)
-        .startOffloading();
+    new HotShardOffloader(scope, shards, mover, this::isReady).startOffloading();
     new LayerSweeper(bucket, shards, deletions).startSweeping(scope, membership);
     new WakeupScheduler(
             scope,

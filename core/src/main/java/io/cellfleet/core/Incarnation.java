@@ -231,7 +231,8 @@ final class Incarnation implements Components.Lifecycle {
             .setLeaseWriteId(components.lease.getPublishedLease().getWriteId())
             .setReachablePeerCount(components.lease.getPublishedLease().getReachablePeerCount())
             .addAllShards(components.shards.listAnnouncedRoutes())
-            .setRequestsPerSecond(components.shards.sumOverShards(shard -> shard.getRequestRate().getLatestRate()))
+            .setRequestsPerSecond(
+                components.shards.sumOverShards(shard -> shard.getRequestRate().getLatestRate()))
             .setResidentBytes(components.memory.getResidentBytes())
             .setMemoryLimitBytes(config.memoryLimitBytes())
             .setWorkingSetBytes(components.evictor.getWorkingSetBytes());

@@ -98,7 +98,8 @@ public final class HandoffSender {
   public CompletableFuture<Outcome> moveShard(
       Shard shard, Member target, HandoffTerms terms, long stateDeadlineNanos) {
     HandoffOffer offer =
-        terms.toOffer()
+        terms
+            .toOffer()
             .setHandoffId(scope.getRandom().nextLong())
             .setShard(shard.getId().bits())
             .setResidentBytes(scope.readNanos() < stateDeadlineNanos ? shard.getHeapBytes() : 0)

@@ -105,6 +105,8 @@ public final class WriterElection {
 
   private double computeWeight(Lease candidate) {
     Member member = membership.findMember(candidate.getIncarnation());
-    return member == null ? CapacityWeight.computeWeight(candidate, statuses.isSlow(), clock) : member.computeWeight(clock);
+    return member == null
+        ? CapacityWeight.computeWeight(candidate, statuses.isSlow(), clock)
+        : member.computeWeight(clock);
   }
 }

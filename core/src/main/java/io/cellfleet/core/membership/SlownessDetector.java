@@ -13,8 +13,9 @@ import org.slf4j.LoggerFactory;
  * is slow, busy or often paused. That reduces its {@link CapacityWeight}.
  *
  * <p>The statistic is the median round trip, which one slow peer does not raise, plus a trimmed
- * mean of timer lag, which ignores an isolated pause and reacts the sooner the longer the lag is. Losing load and roles may be what makes the node fast again, so the result
- * holds for {@code HOLD_DOWN_DURATION}.
+ * mean of timer lag, which ignores an isolated pause and reacts the sooner the longer the lag is.
+ * Losing load and roles may be what makes the node fast again, so the result holds for {@code
+ * HOLD_DOWN_DURATION}.
  */
 final class SlownessDetector {
   private static final Logger logger = LoggerFactory.getLogger(SlownessDetector.class);
@@ -58,7 +59,12 @@ final class SlownessDetector {
   void sampleTimerLag(Duration interval) {
     long delayNanos = scope.getRandom().nextLong(interval.toNanos());
     long dueNanos = scope.readNanos() + delayNanos;
-    scope.schedule(Duration.ofNanos(delayNanos), () -> timerLags.add(Math.max(0, scope.readNanos() - dueNanos)));
+    scope.schedule(
+        Duration.ofNanos(delayNanos), () -> recordTimerLag(scope.readNanos() - dueNanos));
+  }
+
+  void recordTimerLag(long lagNanos) {
+    timerLags.add(Math.max(0, lagNanos));
   }
 
   /** Records a heartbeat's round trip, and the statistic that its target reported for its own. */

@@ -1,28 +1,23 @@
 package io.cellfleet.core.placement;
 
 import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.handoff.HandoffReceiver;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
-import io.cellfleet.core.memory.MemoryBudget;
 import io.cellfleet.core.ownership.OwnedShards;
-import io.cellfleet.core.ownership.Shard;
-import io.cellfleet.core.proto.HandoffOffer;
 import io.cellfleet.core.placement.PlacementPolicy.PlannedMove;
-import java.util.Objects;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 
 /**
  * Evens out the nodes' shares of the hash space, for example after a node has joined.
  *
- * <p>{@link PlacementPolicy} chooses the moves, and this class their time: it waits until the imbalance has lasted, skips shards that have just moved, and pauses during a deploy.
+ * <p>{@link PlacementPolicy} chooses the moves, and this class their time: it waits until the
+ * imbalance has lasted, skips shards that have just moved, and pauses during a deploy.
  */
 public final class Balancer {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
@@ -96,27 +91,33 @@ public final class Balancer {
     if (!mover.getShardsInFlight().isEmpty() || !membership.hasOtherAppVersion(appVersion)) {
       return Optional.empty();
     }
-    return mover.getPolicy().planCanary(source, listMovableShards(/* ignoreCooldown= */ true), peers)
+    return mover
+        .getPolicy()
+        .planCanary(source, listMovableShards(/* ignoreCooldown= */ true), peers)
         .filter(move -> mover.isAvailable(move.target()));
   }
 
   private Optional<PlannedMove> planBalance(NodeLoad source, List<NodeLoad> peers) {
     double meanShare = PlacementPolicy.computeMeanShare(peers.size());
     double underloadedShare = PlacementPolicy.computeUnderloadedShare(source.share(), meanShare);
-    List<NodeLoad> underloaded = peers.stream().filter(peer -> peer.share() < underloadedShare).toList();
+    List<NodeLoad> underloaded =
+        peers.stream().filter(peer -> peer.share() < underloadedShare).toList();
     if (underloaded.isEmpty()) {
       balancedNanos = scope.readNanos();
       return Optional.empty();
     }
     boolean severe = source.share() > SEVERE_RATIO * meanShare;
-    boolean overdue = source.share() > OVERDUE_RATIO * meanShare && scope.hasElapsed(balancedNanos, MAX_DEPLOY_DELAY);
+    boolean overdue =
+        source.share() > OVERDUE_RATIO * meanShare
+            && scope.hasElapsed(balancedNanos, MAX_DEPLOY_DELAY);
     if ((isDeployInProgress() && !overdue)
         || mover.getShardsInFlight().size() >= (severe ? PlacementPolicy.MAX_CONCURRENT_MOVES : 1)
         || !(severe || scope.hasElapsed(balancedNanos, MIN_IMBALANCE_DURATION))) {
       return Optional.empty();
     }
     List<ShardLoad> movableShards = listMovableShards(severe);
-    List<NodeLoad> targets = underloaded.stream().filter(mover::isAvailable).map(this::applyMemoryHysteresis).toList();
+    List<NodeLoad> targets =
+        underloaded.stream().filter(mover::isAvailable).map(this::applyMemoryHysteresis).toList();
     for (NodeLoad target : targets) {
       if (movableShards.stream().anyMatch(shard -> shard.heapBytes() > target.spareBytes())) {
         fullTargets.add(target.incarnation());
@@ -127,7 +128,8 @@ public final class Balancer {
 
   private List<ShardLoad> listMovableShards(boolean ignoreCooldown) {
     return shards.listShards().stream()
-        .filter(shard -> !shard.isBusy() && (ignoreCooldown || !mover.hasMovedWithin(shard, SHARD_COOLDOWN)))
+        .filter(shard ->
+            !shard.isBusy() && (ignoreCooldown || !mover.hasMovedWithin(shard, SHARD_COOLDOWN)))
         .map(mover::describeShard)
         .toList();
   }
@@ -137,12 +139,14 @@ public final class Balancer {
       return target;
     }
     Member member = Objects.requireNonNull(membership.findMember(target.incarnation()));
-    return target.subtractSpareBytes((long) (MEMORY_HYSTERESIS * member.getStatus().getMemoryLimitBytes()));
+    return target.subtractSpareBytes(
+        (long) (MEMORY_HYSTERESIS * member.getStatus().getMemoryLimitBytes()));
   }
 
   private boolean isDeployInProgress() {
     boolean mixedVersions = membership.hasOtherAppVersion(appVersion);
     return !scope.hasElapsed(
-        membership.getLastDrainNanos(), mixedVersions ? PlacementPolicy.DEPLOY_STEP_TIMEOUT : DRAIN_COOLDOWN);
+        membership.getLastDrainNanos(),
+        mixedVersions ? PlacementPolicy.DEPLOY_STEP_TIMEOUT : DRAIN_COOLDOWN);
   }
 }

@@ -2,18 +2,15 @@ package io.cellfleet.core.placement;
 
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Bucket;
-import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.Shard;
-import io.cellfleet.core.proto.HandoffOffer;
 import io.cellfleet.core.placement.PlacementPolicy.PlannedMove;
 import io.cellfleet.core.placement.PlacementPolicy.Successor;
 import io.cellfleet.core.routing.RouteTable;
-import java.util.List;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -120,14 +117,20 @@ public final class Drainer {
   private boolean startMove(Shard shard) {
     boolean withState = !scope.hasElapsed(startNanos, STATE_TRANSFER_DEADLINE);
     Set<Shard> moving = mover.getShardsInFlight();
-    if (moving.size() >= (withState && bucket.isThrottled() ? MAX_THROTTLED_MOVES : PlacementPolicy.MAX_CONCURRENT_MOVES)
+    if (moving.size()
+            >= (withState && bucket.isThrottled()
+                ? MAX_THROTTLED_MOVES
+                : PlacementPolicy.MAX_CONCURRENT_MOVES)
         || (withState
             && moving.stream().mapToLong(Shard::getHeapBytes).sum() >= MAX_MOVING_BYTES)) {
       return false;
     }
     Optional<PlannedMove> plan = planMove(shard);
     plan.ifPresent(move ->
-        scope.spawn(mover.moveShard(move, startNanos + STATE_TRANSFER_DEADLINE.toNanos()).thenRun(this::startMoves)));
+        scope.spawn(
+            mover
+                .moveShard(move, startNanos + STATE_TRANSFER_DEADLINE.toNanos())
+                .thenRun(this::startMoves)));
     return plan.isPresent();
   }
 
@@ -149,6 +152,8 @@ public final class Drainer {
   }
 
   private int computeDrainIndex() {
-    return membership.computeRank(/* key= */ 0, peer -> peer.getStatus().getDraining() && routes.getShare(peer.getIncarnation()) > 0);
+    return membership.computeRank(
+        /* key= */ 0,
+        peer -> peer.getStatus().getDraining() && routes.getShare(peer.getIncarnation()) > 0);
   }
 }

@@ -1,16 +1,9 @@
 package io.cellfleet.core.placement;
 
 import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.config.Tuning;
-import io.cellfleet.core.membership.Member;
-import io.cellfleet.core.membership.StatusExchange;
-import io.cellfleet.core.memory.MemoryBudget;
 import io.cellfleet.core.ownership.OwnedShards;
-import io.cellfleet.core.ownership.Shard;
-import io.cellfleet.core.proto.HandoffOffer;
-import java.util.List;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** Runs {@link PlacementPolicy#planOffload} often enough to move a shard before its queue fills. */
@@ -26,7 +19,8 @@ public final class HotShardOffloader {
   private final ShardMover mover;
   private final BooleanSupplier enabled;
 
-  public HotShardOffloader(TaskScope scope, OwnedShards shards, ShardMover mover, BooleanSupplier enabled) {
+  public HotShardOffloader(
+      TaskScope scope, OwnedShards shards, ShardMover mover, BooleanSupplier enabled) {
     this.scope = scope;
     this.shards = shards;
     this.mover = mover;
@@ -41,15 +35,23 @@ public final class HotShardOffloader {
     PlacementPolicy policy = mover.getPolicy();
     List<ShardLoad> hotShards =
         shards.listShards().stream()
-            .filter(shard -> !shard.isBusy() && shard.getRequestRate().getLatestRate() >= policy.hotRequestRate())
+            .filter(shard ->
+                !shard.isBusy()
+                    && shard.getRequestRate().getLatestRate() >= policy.hotRequestRate())
             .map(mover::describeShard)
             .toList();
     if (hotShards.isEmpty() || !enabled.getAsBoolean()) {
       return;
     }
-    List<NodeLoad> targets = mover.describePeers().stream().filter(mover::isAvailable).limit(TARGET_SAMPLE_COUNT).toList();
+    List<NodeLoad> targets =
+        mover.describePeers().stream()
+            .filter(mover::isAvailable)
+            .limit(TARGET_SAMPLE_COUNT)
+            .toList();
     policy
         .planOffload(mover.describeSource(), hotShards, targets)
-        .ifPresent(move -> scope.spawn(mover.moveShard(move, scope.readNanos() + STATE_TRANSFER_TIMEOUT.toNanos())));
+        .ifPresent(move ->
+            scope.spawn(
+                mover.moveShard(move, scope.readNanos() + STATE_TRANSFER_TIMEOUT.toNanos())));
   }
 }

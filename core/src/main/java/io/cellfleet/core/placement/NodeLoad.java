@@ -25,6 +25,14 @@ record NodeLoad(
   }
 
   NodeLoad subtractSpareBytes(long bytes) {
-    return new NodeLoad(incarnation, ageSeconds, weight, share, requestRate, spareBytes - bytes, newerVersion, inboundMoveCount);
+    return new NodeLoad(
+        incarnation,
+        ageSeconds,
+        weight,
+        share,
+        requestRate,
+        spareBytes - bytes,
+        newerVersion,
+        inboundMoveCount);
   }
 }

@@ -60,7 +60,8 @@ record PlacementPolicy(long hotRequestRate) {
    *
    * @param drainIndex the source's index among the nodes that drain at the same time
    */
-  static Optional<Successor> chooseSuccessor(double sourceShare, List<NodeLoad> peers, int drainIndex) {
+  static Optional<Successor> chooseSuccessor(
+      double sourceShare, List<NodeLoad> peers, int drainIndex) {
     return peers.stream()
         .filter(peer -> peer.newerVersion() && peer.share() <= computeCanaryShare(peers))
         .sorted(comparingLong(NodeLoad::ageSeconds).reversed().thenComparing(NodeLoad::incarnation))
@@ -77,40 +78,58 @@ record PlacementPolicy(long hotRequestRate) {
    * @return nothing if the shard should wait for the best target's transfer capacity
    */
   Optional<PlannedMove> planDrain(
-      ShardLoad shard, List<NodeLoad> targets, double meanShare, Optional<Successor> successor, boolean urgent) {
+      ShardLoad shard,
+      List<NodeLoad> targets,
+      double meanShare,
+      Optional<Successor> successor,
+      boolean urgent) {
     Predicate<NodeLoad> isSuccessor =
-        target -> successor.filter(node -> node.incarnation().equals(target.incarnation())).isPresent();
+        target ->
+            successor.filter(node -> node.incarnation().equals(target.incarnation())).isPresent();
     ToDoubleFunction<NodeLoad> inheritedShare =
         target -> isSuccessor.test(target) ? successor.orElseThrow().share() : 0;
     ToDoubleFunction<NodeLoad> maxShare =
         target -> Math.max(OVERFLOW_RATIO * meanShare, inheritedShare.applyAsDouble(target));
-    Predicate<NodeLoad> overflows = target -> shard.computeNewShare(target) > maxShare.applyAsDouble(target);
+    Predicate<NodeLoad> overflows =
+        target -> shard.computeNewShare(target) > maxShare.applyAsDouble(target);
     return targets.stream()
         .min(
             comparing(shard::wouldReturnTo)
-                .thenComparingDouble(target -> isHot(shard, target) ? target.computeUtilization(shard.requestRate()) : 0)
+                .thenComparingDouble(target ->
+                    isHot(shard, target) ? target.computeUtilization(shard.requestRate()) : 0)
                 .thenComparing(overflows::test)
                 .thenComparing(target -> !target.newerVersion())
                 .thenComparing(target -> urgent && !hasTransferCapacity(target))
-                .thenComparing(target -> shard.computeNewShare(target) > inheritedShare.applyAsDouble(target))
+                .thenComparing(
+                    target -> shard.computeNewShare(target) > inheritedShare.applyAsDouble(target))
                 .thenComparingDouble(NodeLoad::share))
         .filter(PlacementPolicy::hasTransferCapacity)
         // Nodes that drain together choose the same targets, so the target checks the limit too.
-        .map(target -> new PlannedMove(shard, target,
-            new HandoffTerms.Drain(overflows.test(target) ? HandoffTerms.UNLIMITED_SHARE : maxShare.applyAsDouble(target))));
+        .map(target ->
+            new PlannedMove(
+                shard,
+                target,
+                new HandoffTerms.Drain(
+                    overflows.test(target)
+                        ? HandoffTerms.UNLIMITED_SHARE
+                        : maxShare.applyAsDouble(target))));
   }
 
   /** Moves the hottest shard for which one of {@code targets} has much more capacity. */
-  Optional<PlannedMove> planOffload(NodeLoad source, List<ShardLoad> shards, List<NodeLoad> targets) {
+  Optional<PlannedMove> planOffload(
+      NodeLoad source, List<ShardLoad> shards, List<NodeLoad> targets) {
     double maxUtilization = MAX_UTILIZATION_RATIO * source.computeUtilization(0);
     return shards.stream()
-        .filter(shard -> shard.requestRate() >= hotRequestRate && shard.recentOwners().size() < MAX_RECENT_OWNERS)
+        .filter(shard ->
+            shard.requestRate() >= hotRequestRate
+                && shard.recentOwners().size() < MAX_RECENT_OWNERS)
         .sorted(comparingLong(ShardLoad::requestRate).reversed())
         .flatMap(shard ->
             targets.stream()
-                .filter(target -> !shard.wouldReturnTo(target)
-                    && shard.heapBytes() <= target.spareBytes()
-                    && target.computeUtilization(shard.requestRate()) <= maxUtilization)
+                .filter(target ->
+                    !shard.wouldReturnTo(target)
+                        && shard.heapBytes() <= target.spareBytes()
+                        && target.computeUtilization(shard.requestRate()) <= maxUtilization)
                 .min(comparingDouble(target -> target.computeUtilization(shard.requestRate())))
                 .map(target -> new PlannedMove(shard, target, new HandoffTerms.Offload()))
                 .stream())
@@ -125,43 +144,65 @@ record PlacementPolicy(long hotRequestRate) {
     }
     NodeLoad canary = upgraded.getFirst();
     var terms = new HandoffTerms.Balance(source.share(), computeCanaryShare(peers));
-    return chooseShard(source, shards.stream().filter(shard -> terms.allowsShare(shard.computeNewShare(canary))).toList(), canary)
+    return chooseShard(
+            source,
+            shards.stream()
+                .filter(shard -> terms.allowsShare(shard.computeNewShare(canary)))
+                .toList(),
+            canary)
         .map(shard -> new PlannedMove(shard, canary, terms));
   }
 
-  /** Returns the share below which a peer should receive shards from a node of {@code sourceShare}. */
+  /**
+   * Returns the share below which a peer should receive shards from a node of {@code sourceShare}.
+   */
   static double computeUnderloadedShare(double sourceShare, double meanShare) {
     if (sourceShare <= meanShare) {
       return 0;
     }
-    return sourceShare > (1 + SHARE_TOLERANCE) * meanShare ? meanShare : (1 - SHARE_TOLERANCE) * meanShare;
+    return sourceShare > (1 + SHARE_TOLERANCE) * meanShare
+        ? meanShare
+        : (1 - SHARE_TOLERANCE) * meanShare;
   }
 
   /** Reduces the imbalance of shares. A new node of a newer version is left for a drain to fill. */
-  Optional<PlannedMove> planBalance(NodeLoad source, List<ShardLoad> shards, List<NodeLoad> targets, double meanShare) {
+  Optional<PlannedMove> planBalance(
+      NodeLoad source, List<ShardLoad> shards, List<NodeLoad> targets, double meanShare) {
     double underloadedShare = computeUnderloadedShare(source.share(), meanShare);
     return targets.stream()
         .filter(target -> target.share() < underloadedShare)
-        .filter(target -> !target.newerVersion() || target.ageSeconds() >= DEPLOY_STEP_TIMEOUT.toSeconds())
+        .filter(target ->
+            !target.newerVersion() || target.ageSeconds() >= DEPLOY_STEP_TIMEOUT.toSeconds())
         .sorted(comparingDouble(NodeLoad::share))
         .flatMap(target ->
             chooseShard(source, shards, target)
-                // Other sources see the same routes, so the target checks that it is still underloaded.
-                .map(shard -> new PlannedMove(shard, target,
-                    new HandoffTerms.Balance(source.share(), underloadedShare + shard.id().getShare())))
+                // Other sources see the same routes, so the target checks that it is still
+                // underloaded.
+                .map(shard ->
+                    new PlannedMove(
+                        shard,
+                        target,
+                        new HandoffTerms.Balance(
+                            source.share(), underloadedShare + shard.id().getShare())))
                 .stream())
         .findFirst();
   }
 
   /** Returns the widest shard that moves at most half of the difference in shares, and fits. */
-  private Optional<ShardLoad> chooseShard(NodeLoad source, List<ShardLoad> shards, NodeLoad target) {
+  private Optional<ShardLoad> chooseShard(
+      NodeLoad source, List<ShardLoad> shards, NodeLoad target) {
     return shards.stream()
         .filter(shard -> shard.id().getShare() <= (source.share() - target.share()) / 2)
-        .filter(shard -> shard.heapBytes() <= target.spareBytes()
-            || HandoffReceiver.justifiesEviction(shard.computeNewShare(target), source.share()))
-        .filter(shard -> !isHot(shard, target) || target.computeUtilization(shard.requestRate()) <= source.computeUtilization(0))
+        .filter(shard ->
+            shard.heapBytes() <= target.spareBytes()
+                || HandoffReceiver.justifiesEviction(shard.computeNewShare(target), source.share()))
+        .filter(shard ->
+            !isHot(shard, target)
+                || target.computeUtilization(shard.requestRate()) <= source.computeUtilization(0))
         .filter(shard -> !shard.wouldReturnTo(target))
-        .min(comparingInt((ShardLoad shard) -> shard.id().getDepth()).thenComparingLong(ShardLoad::heapBytes));
+        .min(
+            comparingInt((ShardLoad shard) -> shard.id().getDepth())
+                .thenComparingLong(ShardLoad::heapBytes));
   }
 
   private static double computeCanaryShare(List<NodeLoad> peers) {

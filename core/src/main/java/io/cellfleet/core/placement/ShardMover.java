@@ -1,22 +1,20 @@
 package io.cellfleet.core.placement;
 
 import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.handoff.HandoffSender;
-import io.cellfleet.core.membership.Member;
-import io.cellfleet.core.membership.Membership;
-import io.cellfleet.core.ownership.Shard;
-import io.cellfleet.core.proto.HandoffOffer;
-import io.cellfleet.core.proto.Move;
-import io.cellfleet.core.routing.RouteTable;
-import io.cellfleet.core.time.StoreClock;
 import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.handoff.HandoffSender;
 import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.membership.CapacityWeight;
+import io.cellfleet.core.membership.Member;
+import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.membership.StatusExchange;
 import io.cellfleet.core.memory.MemoryBudget;
 import io.cellfleet.core.ownership.OwnedShards;
+import io.cellfleet.core.ownership.Shard;
 import io.cellfleet.core.placement.PlacementPolicy.PlannedMove;
-import java.util.Objects;
+import io.cellfleet.core.proto.Move;
+import io.cellfleet.core.routing.RouteTable;
+import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,12 +23,14 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Builds the inputs of {@link PlacementPolicy}, and executes and tracks the moves that it plans. */
+/**
+ * Builds the inputs of {@link PlacementPolicy}, and executes and tracks the moves that it plans.
+ */
 public final class ShardMover {
   /** A shard is not given back to an incarnation that it left less than this long ago. */
   private static final Duration RETURN_INTERVAL = Duration.ofMinutes(6);
@@ -59,7 +59,11 @@ public final class ShardMover {
       StoreClock clock,
       Membership membership,
       RouteTable routes,
-      HandoffSender sender, LeaseKeeper lease, StatusExchange statuses, OwnedShards shards, Tuning tuning) {
+      HandoffSender sender,
+      LeaseKeeper lease,
+      StatusExchange statuses,
+      OwnedShards shards,
+      Tuning tuning) {
     this.scope = scope;
     this.clock = clock;
     this.membership = membership;
@@ -77,7 +81,8 @@ public final class ShardMover {
 
   /** Describes this node without the shards that are leaving it. */
   NodeLoad describeSource() {
-    List<Shard> remaining = shards.listShards().stream().filter(shard -> !targetsInFlight.containsKey(shard)).toList();
+    List<Shard> remaining =
+        shards.listShards().stream().filter(shard -> !targetsInFlight.containsKey(shard)).toList();
     long ageSeconds = Member.computeAgeSeconds(lease.getPublishedLease(), clock);
     return new NodeLoad(
         lease.getIncarnation(),
@@ -98,12 +103,17 @@ public final class ShardMover {
   }
 
   private NodeLoad describePeer(Member peer) {
-    List<Shard> inbound = targetsInFlight.keySet().stream().filter(shard -> peer.equals(targetsInFlight.get(shard))).toList();
+    List<Shard> inbound =
+        targetsInFlight.keySet().stream()
+            .filter(shard -> peer.equals(targetsInFlight.get(shard)))
+            .toList();
     return new NodeLoad(
         peer.getIncarnation(),
         Member.computeAgeSeconds(peer.getLease(), clock),
         peer.computeWeight(clock),
-        Math.max(routes.getShare(peer.getIncarnation()) + sumShares(inbound), reportedShares.getOrDefault(peer, 0.0)),
+        Math.max(
+            routes.getShare(peer.getIncarnation()) + sumShares(inbound),
+            reportedShares.getOrDefault(peer, 0.0)),
         peer.getStatus().getRequestsPerSecond() + sumRequestRates(inbound),
         MemoryBudget.computeSpareBytes(peer.getStatus()),
         peer.runsNewerVersionThan(lease.getPublishedLease()),
@@ -115,7 +125,10 @@ public final class ShardMover {
         shard.getId(),
         shard.getRequestRate().getLatestRate(),
         shard.getHeapBytes(),
-        listMovesWithin(shard, RETURN_INTERVAL).filter(move -> !precedesIsolation(move)).map(Move::getSourceIncarnation).toList());
+        listMovesWithin(shard, RETURN_INTERVAL)
+            .filter(move -> !precedesIsolation(move))
+            .map(Move::getSourceIncarnation)
+            .toList());
   }
 
   /** A node that was isolated has given up all its shards, and counts as a new one. */

@@ -29,15 +29,22 @@ class SlownessDetectorTest {
     assertThat(detector.isSlow()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"3,500,false", "4,60,true", "20,1,false"})
+  void detectsRepeatedPausesThatRoundTripsOmit(int pauseCount, long lagMillis, boolean expected) {
+    recordHeartbeats(30, 1_000, 1_000);
+    for (int index = 0; index < 20; index++) {
+      detector.recordTimerLag(index < pauseCount ? 1_000_000 * lagMillis : 0);
+    }
+    recordHeartbeats(1, 1_000, 1_000);
+    assertThat(detector.isSlow()).isEqualTo(expected);
+  }
+
   @Test
-  void lagsOnlyWhileConsecutiveRoundTripsAreLong() {
+  void ignoresOneLongRoundTrip() {
     recordHeartbeats(30, 3_000, 3_000);
     detector.recordHeartbeat(500_000_000, 3_000_000);
-    assertThat(detector.isLagging()).isFalse();
-    recordHeartbeats(1, 20_000, 3_000);
-    assertThat(detector.isLagging()).isTrue();
-    recordHeartbeats(1, 9_000, 3_000);
-    assertThat(detector.isLagging()).isFalse();
+    assertThat(detector.isSlow()).isFalse();
   }
 
   private void recordHeartbeats(int seconds, long ownMicros, long peerMicros) {
