@@ -2,10 +2,17 @@
 -- popularity follows Zipf's law. Its arguments are the number of carts and a seed.
 local cell_count, seed
 local command_count = 0
+local thread_count = 0
+
+-- Each thread needs its own seed, or its commands would only repeat another's idempotency keys.
+function setup(thread)
+  thread:set("thread_index", thread_count)
+  thread_count = thread_count + 1
+end
 
 function init(arguments)
-  cell_count, seed = tonumber(arguments[1]), arguments[2]
-  math.randomseed(tonumber(seed))
+  cell_count, seed = tonumber(arguments[1]), tonumber(arguments[2]) + thread_index
+  math.randomseed(seed)
 end
 
 function request()

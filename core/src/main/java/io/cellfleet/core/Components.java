@@ -5,7 +5,6 @@ import io.cellfleet.core.activity.ActivityMonitor;
 import io.cellfleet.core.activity.MoveHistory;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.EventLoopMonitor;
-import io.cellfleet.core.async.LoadShedder;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.DeletionQueue;
@@ -143,6 +142,7 @@ final class Components {
   final AdmissionControl admission;
   final CellRunner runner;
   final Router router;
+  final EventLoopMonitor eventLoop;
   final HandoffReceiver receiver;
   final Drainer drainer;
   final BacklogCheck backlogCheck;
@@ -200,7 +200,7 @@ final class Components {
     isolation = new IsolationDetector(scope, clock, membership, lease);
 
     // Health.
-    var eventLoop = new EventLoopMonitor(scope);
+    eventLoop = new EventLoopMonitor(scope);
     observer = new PeerObserver(scope, membership, peers, eventLoop, storeMonitor, lease);
     rejoinCheck = new RejoinCheck(scope, membership, observer, address);
 
@@ -291,9 +291,7 @@ final class Components {
         new CellAccess(
             scope, clock, horizon, lease, shards, loader, responseGate, orphans::findRedirect);
     // A refusal by the owner has already cost a forward, so its limit exceeds any router's.
-    admission =
-        new AdmissionControl(
-            config, backlog, new LoadShedder(scope, eventLoop, /* extraPeriods= */ 2), activity);
+    admission = new AdmissionControl(config, backlog, activity);
     runner =
         new CellRunner(
             scope,
@@ -309,16 +307,7 @@ final class Components {
             membership::hasOlderRevision);
     evictor = new CellEvictor(scope, shards, memory, horizon, runner::isBusy, counters);
     router =
-        new Router(
-            scope,
-            clock,
-            routes,
-            membership,
-            peers,
-            runner,
-            orphans,
-            new LoadShedder(scope, eventLoop, /* extraPeriods= */ 0),
-            this::isFleetDrained);
+        new Router(scope, clock, routes, membership, peers, runner, orphans, this::isFleetDrained);
 
     // Handoffs, drains and the rollout gate.
     receiver =

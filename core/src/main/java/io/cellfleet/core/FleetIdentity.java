@@ -9,10 +9,10 @@ import java.util.HexFormat;
  * <p>Invariant: once set, the id only decreases, so nodes that started together agree after one
  * exchange. An id starts with its creation date, so a later node does not change a running fleet's.
  *
- * <p>Not thread-safe. The node's event loop owns it, across all incarnations of the process.
+ * <p>The node's event loop owns it, across all incarnations. Any thread may call {@link #getId}.
  */
 final class FleetIdentity {
-  private String id = "";
+  private volatile String id = "";
 
   /** Returns the id, which is empty until the node has heard of one or has joined. */
   String getId() {

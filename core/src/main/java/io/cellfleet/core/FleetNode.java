@@ -99,17 +99,18 @@ public final class FleetNode implements Node {
   }
 
   @Override
-  public CompletableFuture<CellResponse> handleClientRequest(CellRequest request) {
+  public CompletableFuture<CellResponse> handleClientRequest(
+      CellRequest request, long waitedNanos) {
     return incarnation == null || !incarnation.isAcceptingRequests()
         ? completedFuture(NOT_JOINED)
-        : incarnation.components.router.routeRequest(request);
+        : incarnation.components.router.routeClientRequest(request, waitedNanos);
   }
 
   @Override
-  public boolean isSheddingLoad() {
-    return incarnation != null
-        && incarnation.isAcceptingRequests()
-        && incarnation.components.router.isSheddingLoad();
+  public void recordQueueingDelay(long delayNanos) {
+    if (incarnation != null) {
+      incarnation.components.eventLoop.recordDelay(delayNanos);
+    }
   }
 
   @Override

@@ -24,10 +24,15 @@ public interface Node {
   CompletableFuture<Void> start();
 
   /** Serves a client's request for any cell. Completes normally within 10 seconds, in any state. */
-  CompletableFuture<CellResponse> handleClientRequest(CellRequest request);
+  default CompletableFuture<CellResponse> handleClientRequest(CellRequest request) {
+    return handleClientRequest(request, 0);
+  }
 
-  /** Returns whether {@link #handleClientRequest} would now refuse any request as overloaded. */
-  boolean isSheddingLoad();
+  /** Serves a client's request that has already used {@code waitedNanos} of its deadline. */
+  CompletableFuture<CellResponse> handleClientRequest(CellRequest request, long waitedNanos);
+
+  /** Notes that a request has waited {@code delayNanos} for the event loop. */
+  void recordQueueingDelay(long delayNanos);
 
   /** Serves an authenticated peer's request. Always completes normally. */
   CompletableFuture<ByteString> handlePeerRequest(ByteString request);
@@ -44,7 +49,10 @@ public interface Node {
   /** Returns whether a live peer runs another version of the application. */
   boolean hasMixedAppVersions();
 
-  /** Returns the id that tells this fleet from others, or an empty string before the first join. */
+  /**
+   * Returns the id that tells this fleet from others, or an empty string before the first join.
+   * Thread-safe.
+   */
   String getFleetId();
 
   /** Returns false only if this node knows that no peer has an older protocol revision. */

@@ -4,6 +4,7 @@ import io.cellfleet.core.FleetNode;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.spi.NodeEnvironment;
+import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.PeerTransport;
 import io.cellfleet.executor.Application;
 import io.cellfleet.executor.ApplicationExecutor;
@@ -13,6 +14,7 @@ import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.s3.S3ObjectStore;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,14 +39,14 @@ public record FleetNodeFactory(
       PeerTransport transport,
       ResultBudget resultBudget,
       BoundPorts ports) {
-    S3ObjectStore store = storeFactory.apply(loop.getNettyLoop());
+    S3ObjectStore store = storeFactory.apply(loop.getStoreLoop());
     var executor = new ApplicationExecutor(application, loop.getNettyLoop(), resultBudget);
     var environment =
         new NodeEnvironment(
             clock,
             loop,
             new SecureRandom(),
-            store,
+            bindToEventLoop(store, loop),
             transport,
             executor,
             violation -> {
@@ -58,5 +60,16 @@ public record FleetNodeFactory(
           executor.close();
           store.close();
         });
+  }
+
+  /** Returns a view for the event loop of {@code store}, which the store loop owns. */
+  private static ObjectStore bindToEventLoop(ObjectStore store, NodeEventLoop loop) {
+    if (loop.getStoreLoop().equals(loop.getNettyLoop())) {
+      return store;
+    }
+    return (request, pool, timeout) ->
+        CompletableFuture.completedFuture(request)
+            .thenComposeAsync(_ -> store.send(request, pool, timeout), loop.getStoreLoop())
+            .whenCompleteAsync((_, _) -> {}, loop);
   }
 }

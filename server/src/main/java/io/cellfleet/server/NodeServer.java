@@ -8,6 +8,7 @@ import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.spi.PeerTransport;
 import io.cellfleet.executor.Application;
 import io.cellfleet.executor.ResultBudget;
+import io.cellfleet.server.eventloop.AdmissionQueue;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.http.AdminApi;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -76,7 +78,7 @@ public final class NodeServer implements AutoCloseable {
   public static NodeServer bind(ServerConfig config, NodeFactory nodeFactory) throws IOException {
     // Loading Micrometer is slow, so it overlaps with the rest.
     CompletableFuture<NodeMetrics> metrics = CompletableFuture.supplyAsync(NodeMetrics::new);
-    var loop = new NodeEventLoop();
+    var loop = NodeEventLoop.createForCores(Runtime.getRuntime().availableProcessors());
     try {
       return new NodeServer(config, nodeFactory, loop, metrics);
     } catch (IOException | RuntimeException e) {
@@ -98,6 +100,11 @@ public final class NodeServer implements AutoCloseable {
         new PauseDetector(loop, config.pauseThreshold(), System::nanoTime, InstantSource.system());
     ResultBudget resultBudget = ResultBudget.createForHeap();
     var nodeFuture = new CompletableFuture<Node>();
+    var admissionQueue =
+        new AdmissionQueue(
+            loop,
+            System::nanoTime,
+            delayNanos -> nodeFuture.resultNow().recordQueueingDelay(delayNanos));
     var adminApi =
         new AdminApi(
             nodeFuture,
@@ -108,7 +115,9 @@ public final class NodeServer implements AutoCloseable {
     adminServer =
         new HttpServer(
             loop,
+            List.of(loop.getNettyLoop()),
             detector,
+            admissionQueue,
             config.adminAddress(),
             config.certificate(),
             adminApi,
@@ -116,7 +125,9 @@ public final class NodeServer implements AutoCloseable {
             resultBudget,
             (_, _, _) -> {});
     int peerPort =
-        PeerServer.listen(loop, detector, config.peerAddress(), nodeFuture, resultBudget).getPort();
+        PeerServer.listen(
+                loop, detector, admissionQueue, config.peerAddress(), nodeFuture, resultBudget)
+            .getPort();
     var cellApi = new CompletableFuture<HttpApi>();
     refusalLog =
         new RefusalLog(
@@ -129,7 +140,9 @@ public final class NodeServer implements AutoCloseable {
     cellServer =
         new HttpServer(
             loop,
+            loop.getIoLoops(),
             detector,
+            admissionQueue,
             config.cellAddress(),
             config.certificate(),
             new DeferredApi(cellApi),

@@ -31,13 +31,14 @@ class ForwardingNode implements Node {
   }
 
   @Override
-  public CompletableFuture<CellResponse> handleClientRequest(CellRequest request) {
-    return delegate.handleClientRequest(request);
+  public CompletableFuture<CellResponse> handleClientRequest(
+      CellRequest request, long waitedNanos) {
+    return delegate.handleClientRequest(request, waitedNanos);
   }
 
   @Override
-  public boolean isSheddingLoad() {
-    return delegate.isSheddingLoad();
+  public void recordQueueingDelay(long delayNanos) {
+    delegate.recordQueueingDelay(delayNanos);
   }
 
   @Override

@@ -2,10 +2,10 @@ package io.cellfleet.core.async;
 
 import java.time.Duration;
 
-/** Detects that the node is out of CPU, from timers that keep running late. */
+/** Detects that the node is out of CPU, from the queueing delay of requests and of a timer. */
 public final class EventLoopMonitor {
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(40);
-  private static final Duration MAX_PROBE_DELAY = PROBE_INTERVAL.plusMillis(20);
+  private static final Duration MAX_DELAY = Duration.ofMillis(20);
 
   /** One late probe may be only a pause. */
   private static final int MAX_LATE_PROBES = 3;
@@ -14,8 +14,10 @@ public final class EventLoopMonitor {
 
   private final TaskScope scope;
   private long overloadNanos;
-  private long probeStartNanos;
-  private long lastDelayNanos;
+
+  /** The longest delay since the last probe. */
+  private long longestDelayNanos;
+
   private int lateProbeCount;
 
   public EventLoopMonitor(TaskScope scope) {
@@ -27,28 +29,19 @@ public final class EventLoopMonitor {
     return !scope.hasElapsed(overloadNanos, OVERLOAD_LIFETIME);
   }
 
-  /** Returns whether the last probe was late, or the pending one already is. */
-  boolean hasLateProbe() {
-    return lateProbeCount > 0 || scope.hasElapsed(probeStartNanos, MAX_PROBE_DELAY);
-  }
-
-  /** Returns how late the last probe ran, or how late the pending one is, if that is more. */
-  long getProbeDelayNanos() {
-    return Math.max(lastDelayNanos, measurePendingDelayNanos());
-  }
-
-  private long measurePendingDelayNanos() {
-    return scope.readNanos() - probeStartNanos - PROBE_INTERVAL.toNanos();
+  /** Notes that a task has waited {@code delayNanos} for the event loop. */
+  public void recordDelay(long delayNanos) {
+    longestDelayNanos = Math.max(longestDelayNanos, delayNanos);
   }
 
   private void scheduleProbe() {
-    probeStartNanos = scope.readNanos();
+    long dueNanos = scope.readNanos() + PROBE_INTERVAL.toNanos();
     scope.schedule(
         PROBE_INTERVAL,
         () -> {
-          lastDelayNanos = measurePendingDelayNanos();
-          lateProbeCount =
-              scope.hasElapsed(probeStartNanos, MAX_PROBE_DELAY) ? lateProbeCount + 1 : 0;
+          recordDelay(scope.readNanos() - dueNanos);
+          lateProbeCount = longestDelayNanos >= MAX_DELAY.toNanos() ? lateProbeCount + 1 : 0;
+          longestDelayNanos = 0;
           if (lateProbeCount >= MAX_LATE_PROBES) {
             overloadNanos = scope.readNanos();
           }

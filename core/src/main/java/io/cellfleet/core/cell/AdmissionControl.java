@@ -1,7 +1,6 @@
 package io.cellfleet.core.cell;
 
 import io.cellfleet.core.activity.ActivityMonitor;
-import io.cellfleet.core.async.LoadShedder;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
@@ -9,22 +8,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Bounds the work that an owner has accepted, so that overload gets a quick refusal. */
+/** Bounds the memory and the log backlog of the work that an owner has accepted. */
 public final class AdmissionControl {
   private static final int MAX_INVOCATIONS = 20_000;
 
   private final BacklogBudget backlog;
-  private final LoadShedder shedder;
+
   private final ActivityMonitor activity;
   private final long maxArgumentBytes;
   private int invocationCount;
   private long argumentBytes;
 
-  public AdmissionControl(
-      NodeConfig config, BacklogBudget backlog, LoadShedder shedder, ActivityMonitor activity) {
+  public AdmissionControl(NodeConfig config, BacklogBudget backlog, ActivityMonitor activity) {
     this.activity = activity;
     this.backlog = backlog;
-    this.shedder = shedder;
+
     this.maxArgumentBytes = config.getMaxUncheckpointedBytes() / 2;
   }
 
@@ -43,7 +41,7 @@ public final class AdmissionControl {
     }
     int bytes = invocation.request().getArgument().size();
     invocationCount++;
-    shedder.startRequest(invocation.arrivalNanos());
+
     argumentBytes += bytes;
     var _ =
         invocation
@@ -51,7 +49,7 @@ public final class AdmissionControl {
             .thenAccept(answer -> {
               activity.countResponse(answer.getResponse());
               invocationCount--;
-              shedder.finishRequest(invocation.arrivalNanos());
+
               activity.recordRequest(
                   invocation.cellId(),
                   invocation.request().getCommand(),
@@ -84,7 +82,7 @@ public final class AdmissionControl {
 
   private @Nullable String findExhaustedResource(CellRequest request, boolean queueFull) {
 
-    if (invocationCount >= MAX_INVOCATIONS || shedder.isOverLimit()) {
+    if (invocationCount >= MAX_INVOCATIONS) {
       return "requests in progress";
     } else if (!request.getCommand()) {
       return null;

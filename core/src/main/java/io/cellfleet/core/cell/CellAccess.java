@@ -14,11 +14,11 @@ import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.ForwardRequest;
 import io.cellfleet.core.proto.ForwardResponse;
 import io.cellfleet.core.proto.Route;
+import io.cellfleet.core.routing.RequestDeadline;
 import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.time.ExpiryHorizon;
 import io.cellfleet.core.time.StoreClock;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -28,10 +28,6 @@ import java.util.function.Function;
  * shard is not frozen, the request has not expired, the lease is live, and the cell is resident.
  */
 public final class CellAccess {
-  /**
-   * How long a request may wait. It leaves slack within the 10 seconds in which each is answered.
-   */
-  public static final Duration REQUEST_TIMEOUT = Duration.ofMillis(7_500);
 
   /** A step that runs on a cell, in the same event loop task as the check. */
   interface Step {
@@ -106,7 +102,7 @@ public final class CellAccess {
       return completedFuture(null);
     }
     // While the lease has lapsed, this node's store date is too old to judge the deadline.
-    if (scope.hasElapsed(invocation.arrivalNanos(), REQUEST_TIMEOUT)
+    if (scope.hasElapsed(invocation.arrivalNanos(), RequestDeadline.ROUTING_TIMEOUT)
         || (lease.isLive() && horizon.isDeadlineInvalid(attempt.getDeadlineDateSeconds()))) {
       invocation.refuse(
           CellErrors.buildResponse(

@@ -7,7 +7,6 @@ import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.ForwardRequest;
 import io.cellfleet.core.proto.ForwardResponse;
-import io.cellfleet.core.proto.PeerResponse;
 import io.cellfleet.core.proto.Route;
 import io.cellfleet.core.state.CellId;
 import java.util.concurrent.CompletableFuture;
@@ -21,12 +20,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class PendingRequest {
   private static final ByteString QUERY_OVERLOAD_RESPONSE =
-      encodeAnswer(CellErrors.QUERY_RESULT_DISCARDED);
+      ForwardMessages.encodeAnswer(CellErrors.QUERY_RESULT_DISCARDED);
   private static final ByteString COMMAND_OVERLOAD_RESPONSE =
-      encodeAnswer(CellErrors.COMMAND_RESULT_DISCARDED);
+      ForwardMessages.encodeAnswer(CellErrors.COMMAND_RESULT_DISCARDED);
 
   final CompletableFuture<CellResponse> response = new CompletableFuture<>();
   final long arrivalNanos;
+
+  /** The time from the socket to {@link #arrivalNanos}. */
+  final long waitedNanos;
+
   private final ForwardRequest.Builder template;
 
   /** Whether the client chose the idempotency key, and so may send attempts through other nodes. */
@@ -43,9 +46,14 @@ final class PendingRequest {
   private boolean metHandoff;
 
   PendingRequest(
-      CellRequest request, boolean hasClientKey, long arrivalNanos, long deadlineDateSeconds) {
+      CellRequest request,
+      boolean hasClientKey,
+      long arrivalNanos,
+      long waitedNanos,
+      long deadlineDateSeconds) {
     this.hasClientKey = hasClientKey;
     this.arrivalNanos = arrivalNanos;
+    this.waitedNanos = waitedNanos;
     this.template =
         ForwardRequest.newBuilder()
             .setRequest(request)
@@ -122,12 +130,5 @@ final class PendingRequest {
                 "outcome_unknown",
                 "The command may have been applied; retry it with the same Idempotency-Key");
     response.complete(metHandoff ? outcome.toBuilder().setMetHandoff(true).build() : outcome);
-  }
-
-  private static ByteString encodeAnswer(CellResponse response) {
-    return PeerResponse.newBuilder()
-        .setForward(ForwardResponse.newBuilder().setResponse(response))
-        .build()
-        .toByteString();
   }
 }

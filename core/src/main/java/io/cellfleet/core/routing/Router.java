@@ -1,11 +1,7 @@
 package io.cellfleet.core.routing;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.cellfleet.core.async.CoalescingTask;
-import io.cellfleet.core.async.LoadShedder;
 import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.cell.CellAccess;
 import io.cellfleet.core.cell.CellErrors;
 import io.cellfleet.core.cell.CellRunner;
 import io.cellfleet.core.membership.Member;
@@ -30,24 +26,11 @@ import java.util.function.BooleanSupplier;
  * and recoveries. One periodic sweep applies the deadlines, so a request needs no timer of its own.
  */
 public final class Router {
-  /**
-   * On a node that is out of CPU, requests also spend seconds in sockets, where no timer sees them.
-   */
-  private static final Duration OVERLOAD_TIMEOUT = Duration.ofSeconds(5);
-
-  /** The request timeout, plus the age and the resolution of the entry node's store date. */
-  private static final long DEADLINE_DATE_SECONDS = 15;
 
   /** An owner that has not answered within this time is probed. */
   private static final Duration SLOW_REQUEST_AGE = Duration.ofMillis(400);
 
   private static final Duration SWEEP_INTERVAL = Duration.ofMillis(100);
-
-  private static final CellResponse OVERLOADED =
-      CellErrors.buildResponse(
-          ErrorKind.OVERLOADED,
-          "overloaded",
-          "This node has more requests in progress than it can finish soon");
 
   private static final CellResponse FLEET_DRAINED =
       CellErrors.buildResponse(
@@ -60,7 +43,6 @@ public final class Router {
   private final PeerClient peers;
   private final CellRunner localRunner;
   private final RouteRepair repair;
-  private final LoadShedder shedder;
 
   /** If true, no shard will get an owner, and waiting for one would only delay the restart. */
   private final BooleanSupplier fleetDrained;
@@ -76,7 +58,6 @@ public final class Router {
       PeerClient peers,
       CellRunner localRunner,
       RouteRepair repair,
-      LoadShedder shedder,
       BooleanSupplier fleetDrained) {
     this.scope = scope;
     this.clock = clock;
@@ -85,7 +66,7 @@ public final class Router {
     this.peers = peers;
     this.localRunner = localRunner;
     this.repair = repair;
-    this.shedder = shedder;
+
     this.fleetDrained = fleetDrained;
     var sweepTask = new CoalescingTask(scope, Duration.ofMillis(10), this::sweepRequests);
     routes.addListener(sweepTask::requestRun);
@@ -95,7 +76,7 @@ public final class Router {
 
   /** Returns the deadline of a request that starts now. */
   public long computeDeadline() {
-    return clock.getDateSeconds() + DEADLINE_DATE_SECONDS;
+    return clock.getDateSeconds() + RequestDeadline.STORE_DATE_TIMEOUT.toSeconds();
   }
 
   public CompletableFuture<CellResponse> routeRequest(CellRequest request) {
@@ -105,23 +86,26 @@ public final class Router {
   /** Routes a request that no owner may run after {@code deadlineDateSeconds}. */
   public CompletableFuture<CellResponse> routeRequest(
       CellRequest request, long deadlineDateSeconds) {
-    if (isSheddingLoad()) {
-      return completedFuture(OVERLOADED);
-    }
+    return startRequest(request, 0, deadlineDateSeconds);
+  }
+
+  /** Routes a request that reached this node's socket {@code waitedNanos} ago. */
+  public CompletableFuture<CellResponse> routeClientRequest(CellRequest request, long waitedNanos) {
+    return startRequest(request, waitedNanos, computeDeadline());
+  }
+
+  private CompletableFuture<CellResponse> startRequest(
+      CellRequest request, long waitedNanos, long deadlineDateSeconds) {
     var pending =
         new PendingRequest(
             prepareRequest(request),
             !request.getIdempotencyKey().isEmpty(),
             scope.readNanos(),
+            waitedNanos,
             deadlineDateSeconds);
-    shedder.startRequest(pending.arrivalNanos);
     pendingRequests.add(pending);
     scope.runGuarded(() -> startAttempt(pending));
     return pending.response;
-  }
-
-  public boolean isSheddingLoad() {
-    return shedder.isOverLimit();
   }
 
   public int getPendingRequestCount() {
@@ -157,7 +141,7 @@ public final class Router {
               .sendRequest(
                   owner,
                   PeerRequest.newBuilder().setForward(pending.startAttempt(route)),
-                  CellAccess.REQUEST_TIMEOUT,
+                  RequestDeadline.ROUTING_TIMEOUT,
                   pending.getOverloadResponse())
               .thenAccept(reply -> {
                 if (reply.response().hasForward()) {
@@ -180,7 +164,7 @@ public final class Router {
       return;
     }
     if (!answer.hasRedirect()) {
-      removeRequest(pending);
+      pendingRequests.remove(pending);
       pending.completeWithAnswer(answer);
       return;
     }
@@ -196,14 +180,14 @@ public final class Router {
 
   private void sweepRequests() {
     long nowNanos = scope.readNanos();
-    Duration timeout = shedder.isOverloaded() ? OVERLOAD_TIMEOUT : CellAccess.REQUEST_TIMEOUT;
+    Duration timeout = RequestDeadline.ROUTING_TIMEOUT;
     for (PendingRequest pending : List.copyOf(pendingRequests)) {
       long ageNanos = nowNanos - pending.arrivalNanos;
       Route attemptRoute = pending.getAttemptRoute();
       if (pending.response.isDone()) {
         continue;
       }
-      if (ageNanos >= timeout.toNanos()) {
+      if (ageNanos + pending.waitedNanos >= timeout.toNanos()) {
         failRequest(
             pending,
             CellErrors.buildResponse(
@@ -230,14 +214,8 @@ public final class Router {
             corruption -> failRequest(pending, CellErrors.buildCorruptionResponse(corruption)));
   }
 
-  private void removeRequest(PendingRequest pending) {
-    if (pendingRequests.remove(pending)) {
-      shedder.finishRequest(pending.arrivalNanos);
-    }
-  }
-
   private void failRequest(PendingRequest pending, CellResponse error) {
-    removeRequest(pending);
+    pendingRequests.remove(pending);
     pending.completeWithResponse(error);
   }
 }

@@ -20,10 +20,10 @@ final class FairIoEventLoop extends SingleThreadIoEventLoop {
 
   private long backlogWaitNanos;
 
-  FairIoEventLoop() {
+  FairIoEventLoop(String threadName) {
     super(
         /* parent= */ null,
-        new DefaultThreadFactory("event-loop", /* daemon= */ true),
+        new DefaultThreadFactory(threadName, /* daemon= */ true),
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),

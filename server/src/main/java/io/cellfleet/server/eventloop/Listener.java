@@ -1,12 +1,16 @@
 package io.cellfleet.server.eventloop;
 
+import com.google.common.collect.Iterators;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
@@ -20,6 +24,7 @@ import java.net.InetSocketAddress;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -34,14 +39,13 @@ import org.slf4j.LoggerFactory;
  * before, whether or not it had been accepted. The socket itself stays open, because peers take a
  * refused connection for a dead process.
  *
- * <p>Constructed off the event loop, which then owns it.
+ * <p>Constructed off the event loop, which then owns it and accepts. Each connection then runs on
+ * one of the given loops.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed close needs no handling.
 public final class Listener {
   /** A connection's handler that can answer the requests that it must not run. */
-  public interface RequestRefuser {
-    void refuseLaterRequests();
-  }
+  public interface RequestRefuser {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
 
@@ -59,6 +63,7 @@ public final class Listener {
   private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(20);
 
   private final NodeEventLoop loop;
+  private final Iterator<EventLoop> connectionLoops;
   private final Set<Channel> connections = new HashSet<>();
   private final ServerChannel serverChannel =
       Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioListenerChannel();
@@ -68,14 +73,33 @@ public final class Listener {
   /** While positive, the backlog may still hold connections from before a clock step. */
   private int remainingBacklogTicks;
 
-  /** Binds {@code bindAddress}. {@code initializer} sets up each new connection's pipeline. */
+  /** Binds {@code bindAddress}, for connections that run on the event loop. */
   public Listener(
       NodeEventLoop loop,
       PauseDetector pauseDetector,
       InetSocketAddress bindAddress,
       Consumer<Channel> initializer)
       throws IOException {
+    this(loop, List.of(loop.getNettyLoop()), pauseDetector, bindAddress, initializer);
+  }
+
+  /** Binds {@code bindAddress}. {@code initializer} sets up each connection, on its loop. */
+  public Listener(
+      NodeEventLoop loop,
+      List<EventLoop> connectionLoops,
+      PauseDetector pauseDetector,
+      InetSocketAddress bindAddress,
+      Consumer<Channel> initializer)
+      throws IOException {
     this.loop = loop;
+    this.connectionLoops = Iterators.cycle(connectionLoops);
+    ChannelHandler pipelineInitializer =
+        new ChannelInitializer<>() {
+          @Override
+          protected void initChannel(Channel connection) {
+            initializer.accept(connection);
+          }
+        };
     ChannelFactory<ServerChannel> channelFactory = () -> serverChannel;
     ChannelFuture bound =
         new ServerBootstrap()
@@ -88,11 +112,12 @@ public final class Listener {
                 new ServerChannelRecvByteBufAllocator()
                     .respectMaybeMoreData(false)
                     .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION))
-            .childHandler(
-                new ChannelInitializer<>() {
+            .childHandler(pipelineInitializer)
+            .handler(
+                new ChannelInboundHandlerAdapter() {
                   @Override
-                  protected void initChannel(Channel connection) {
-                    addConnection(connection, initializer);
+                  public void channelRead(ChannelHandlerContext context, Object connection) {
+                    addConnection((Channel) connection, pipelineInitializer);
                   }
                 })
             .bind(bindAddress)
@@ -106,8 +131,9 @@ public final class Listener {
     address = (InetSocketAddress) serverChannel.localAddress();
     loop.scheduleRepeating(TICK_INTERVAL, this::countBacklogTick);
     pauseDetector.addPauseHandler(() -> {
+      connections.forEach(PauseDetector::revokeConnection);
       if (pauseDetector.isClockStep()) {
-        List.copyOf(connections).forEach(Listener::refuseRequests);
+        List.copyOf(connections).forEach(Listener::closeUnlessRefuser);
         remainingBacklogTicks = BACKLOG_TICKS;
       } else {
         List.copyOf(connections).forEach(Channel::close);
@@ -160,27 +186,34 @@ public final class Listener {
         });
   }
 
-  private void addConnection(Channel connection, Consumer<Channel> initializer) {
+  private void addConnection(Channel connection, ChannelHandler pipelineInitializer) {
     if (backlogIsStale) {
-      connection.close();
+      loop.getNettyLoop().register(connection).addListener(_ -> connection.close());
       // In a later task, because Netty may have accepted more connections along with this one.
-      connection.eventLoop().execute(this::discardBacklog);
+      loop.execute(this::discardBacklog);
       return;
     }
     connections.add(connection);
-    connection.closeFuture().addListener(_ -> connections.remove(connection));
-    initializer.accept(connection);
+    connection.pipeline().addLast(pipelineInitializer);
+    connectionLoops.next().register(connection);
+    connection
+        .closeFuture()
+        .addListener(_ ->
+            NodeEventLoop.runOnLoop(loop.getNettyLoop(), () -> connections.remove(connection)));
     if (remainingBacklogTicks > 0) {
-      refuseRequests(connection);
+      PauseDetector.revokeConnection(connection);
+      closeUnlessRefuser(connection);
     }
   }
 
-  private static void refuseRequests(Channel connection) {
-    if (connection.pipeline().last() instanceof RequestRefuser refuser) {
-      refuser.refuseLaterRequests();
-    } else {
-      connection.close();
-    }
+  private static void closeUnlessRefuser(Channel connection) {
+    NodeEventLoop.runOnLoop(
+        connection.eventLoop(),
+        () -> {
+          if (!(connection.pipeline().last() instanceof RequestRefuser)) {
+            connection.close();
+          }
+        });
   }
 
   /**

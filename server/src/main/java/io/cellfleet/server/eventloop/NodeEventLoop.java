@@ -5,36 +5,88 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellfleet.core.spi.Scheduler;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The one thread that runs a node's core and all of its sockets, and a small pool for CPU-bound
- * work. Tasks without a delay run in submission order. No task may block.
+ * A node's threads. The event loop runs the core and the peer sockets. I/O loops run the clients'
+ * sockets, and a store loop the bucket's, so that no lease renewal waits behind a client. A small
+ * pool runs CPU-bound work. Tasks without a delay run in submission order. No task may block.
  *
  * <p>Thread-safe, except that a {@link Timer} is cancelled on the event loop.
  */
 public final class NodeEventLoop implements Scheduler, Executor, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeEventLoop.class);
 
-  private final SingleThreadIoEventLoop nettyLoop = new FairIoEventLoop();
+  /** Any positive delay lets the event loop poll its sockets first. */
+  public static final Duration AFTER_NEXT_POLL = Duration.ofNanos(1);
+
+  /** With fewer cores, a further thread adds only wakeups; see {@code journal/threads.md}. */
+  private static final int MIN_CORES_FOR_IO_THREADS = 4;
+
+  /** These many saturate the event loop, with TLS too. */
+  private static final int MAX_IO_THREADS = 6;
+
+  private final SingleThreadIoEventLoop nettyLoop = new FairIoEventLoop("event-loop");
+  private final List<EventLoop> ioLoops;
+  private final EventLoop storeLoop;
 
   private final ExecutorService computePool =
       Executors.newFixedThreadPool(
           Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4),
           new DefaultThreadFactory("compute", /* daemon= */ true));
+
+  /** Creates an event loop that is its own I/O loop and store loop. */
+  public NodeEventLoop() {
+    this(0);
+  }
+
+  public NodeEventLoop(int ioThreadCount) {
+    ioLoops =
+        ioThreadCount == 0
+            ? List.of(nettyLoop)
+            : Stream.<EventLoop>generate(() -> new FairIoEventLoop("io-loop"))
+                .limit(ioThreadCount)
+                .toList();
+    storeLoop = ioThreadCount == 0 ? nettyLoop : new FairIoEventLoop("store-loop");
+  }
+
+  public static NodeEventLoop createForCores(int coreCount) {
+    return new NodeEventLoop(
+        coreCount < MIN_CORES_FOR_IO_THREADS ? 0 : Math.min(coreCount / 2, MAX_IO_THREADS));
+  }
+
+  /** Runs {@code task} now if the caller is on {@code target}, and otherwise submits it. */
+  public static void runOnLoop(EventLoop target, Runnable task) {
+    if (target.inEventLoop()) {
+      task.run();
+    } else if (!target.isShuttingDown()) {
+      target.execute(task);
+    }
+  }
+
+  public List<EventLoop> getIoLoops() {
+    return ioLoops;
+  }
+
+  public EventLoop getStoreLoop() {
+    return storeLoop;
+  }
 
   public SingleThreadIoEventLoop getNettyLoop() {
     return nettyLoop;
@@ -69,9 +121,14 @@ public final class NodeEventLoop implements Scheduler, Executor, AutoCloseable {
 
   /** Runs {@code task} repeatedly. Runs that a pause prevented are skipped, not made up. */
   public Timer scheduleRepeating(Duration interval, Runnable task) {
+    return scheduleRepeating(nettyLoop, interval, task);
+  }
+
+  /** Runs {@code task} repeatedly on {@code target}. */
+  public static Timer scheduleRepeating(EventLoop target, Duration interval, Runnable task) {
     long nanos = interval.toNanos();
     Future<?> scheduled =
-        nettyLoop.scheduleWithFixedDelay(new CancellableTask(task), nanos, nanos, NANOSECONDS);
+        target.scheduleWithFixedDelay(new CancellableTask(task), nanos, nanos, NANOSECONDS);
     return () -> scheduled.cancel(false);
   }
 
@@ -95,7 +152,12 @@ public final class NodeEventLoop implements Scheduler, Executor, AutoCloseable {
   /** Closes every socket and ends the threads. Waits at most 500 ms; not for the event loop. */
   @Override
   public void close() {
-    nettyLoop.shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly(500);
+    long deadlineNanos = System.nanoTime() + Duration.ofMillis(500).toNanos();
+    Stream.concat(Stream.of(nettyLoop, storeLoop), ioLoops.stream())
+        .map(loop -> loop.shutdownGracefully(0, 0, SECONDS))
+        .toList()
+        .forEach(
+            ended -> ended.awaitUninterruptibly(deadlineNanos - System.nanoTime(), NANOSECONDS));
     computePool.shutdownNow();
   }
 
@@ -114,16 +176,19 @@ public final class NodeEventLoop implements Scheduler, Executor, AutoCloseable {
 
     @Override
     public void run() {
-      if (cancelled) {
-        return;
+      if (!cancelled) {
+        runGuarded(task);
       }
-      try {
-        task.run();
-      } catch (Throwable failure) {
-        FatalErrors.escalateIfFatal(failure);
-        // Netty would store the exception in a future that nothing reads.
-        LOG.error("A scheduled task failed", failure);
-      }
+    }
+  }
+
+  /** Runs {@code task} and logs its failure, which a future or a batch would otherwise hide. */
+  static void runGuarded(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable failure) {
+      FatalErrors.escalateIfFatal(failure);
+      LOG.error("A scheduled task failed", failure);
     }
   }
 }

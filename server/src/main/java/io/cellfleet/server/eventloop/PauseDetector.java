@@ -2,15 +2,18 @@ package io.cellfleet.server.eventloop;
 
 import io.cellfleet.core.spi.Clock;
 import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Detects that the event loop did not run for a long time, and serves as the core's clock.
+ * Detects that the event loop or an I/O loop did not run for a long time, and serves as the core's
+ * clock.
  *
  * <p>A request that waited in a socket during such a pause may be older than its idempotency
  * record, so running it could apply a command twice. The wall clock is consulted too, because the
@@ -28,6 +31,9 @@ public final class PauseDetector implements Clock {
   private static final Logger LOG = LoggerFactory.getLogger(PauseDetector.class);
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
 
+  private static final AttributeKey<Boolean> PREDATES_PAUSE = AttributeKey.valueOf("predatesPause");
+
+  private final NodeEventLoop loop;
   private final List<Runnable> pauseHandlers = new CopyOnWriteArrayList<>();
   private final long thresholdMillis;
   private final Clock monotonicClock;
@@ -35,17 +41,21 @@ public final class PauseDetector implements Clock {
   private long heartbeatNanos;
   private long heartbeatWallMillis;
   private long checkedNanos;
+  private long checkedWallMillis;
+  private int pauseCount;
+  private boolean heartbeatPending;
   private boolean dispatching;
   private boolean clockStep;
 
   public PauseDetector(
       NodeEventLoop loop, Duration threshold, Clock monotonicClock, InstantSource wallClock) {
+    this.loop = loop;
     this.thresholdMillis = threshold.toMillis();
     this.monotonicClock = monotonicClock;
     this.wallClock = wallClock;
     heartbeatNanos = monotonicClock.readNanos();
     heartbeatWallMillis = wallClock.millis();
-    loop.scheduleRepeating(HEARTBEAT_INTERVAL, () -> checkForPause(/* isHeartbeat= */ true));
+    loop.scheduleRepeating(HEARTBEAT_INTERVAL, this::sendHeartbeat);
   }
 
   /** Registers a {@code handler} that stops the input of its connections before it returns. */
@@ -54,24 +64,32 @@ public final class PauseDetector implements Clock {
   }
 
   /**
-   * Checks for a pause, and then runs {@code dispatch} if {@code source} is still open.
+   * Checks for a pause, and then runs {@code dispatch} if {@code source} is open and not revoked.
+   * Returns whether it ran.
    *
    * <p>During {@code dispatch}, {@link #readNanos} returns the time of the check. Otherwise a pause
    * between the check and the core's first clock reading would give an old request a new deadline.
    */
-  public void dispatchUnlessPaused(Channel source, Runnable dispatch) {
+  public boolean dispatchUnlessPaused(Channel source, Runnable dispatch) {
     boolean nested = dispatching;
     if (!nested) {
-      checkForPause(/* isHeartbeat= */ false);
+      checkForPause();
     }
-    if (source.isOpen()) {
-      dispatching = true;
-      try {
-        dispatch.run();
-      } finally {
-        dispatching = nested;
-      }
+    if (!source.isOpen() || source.hasAttr(PREDATES_PAUSE)) {
+      return false;
     }
+    dispatching = true;
+    try {
+      dispatch.run();
+    } finally {
+      dispatching = nested;
+    }
+    return true;
+  }
+
+  /** Prevents every later dispatch from {@code connection}, without waiting for its I/O loop. */
+  static void revokeConnection(Channel connection) {
+    connection.attr(PREDATES_PAUSE).set(true);
   }
 
   /**
@@ -92,18 +110,46 @@ public final class PauseDetector implements Clock {
     return wallClock.millis();
   }
 
-  private void checkForPause(boolean isHeartbeat) {
-    checkedNanos = monotonicClock.readNanos();
-    long wallMillis = wallClock.millis();
-    long monotonicElapsedMillis = (checkedNanos - heartbeatNanos) / 1_000_000;
-    long wallElapsedMillis = wallMillis - heartbeatWallMillis;
-    boolean paused = Math.max(monotonicElapsedMillis, wallElapsedMillis) > thresholdMillis;
-    // A dispatch is no heartbeat, so several short pauses within one loop iteration add up.
-    if (paused || isHeartbeat) {
-      heartbeatNanos = checkedNanos;
-      heartbeatWallMillis = wallMillis;
+  /**
+   * A heartbeat counts once every I/O loop has run. A dispatch is no heartbeat, so several short
+   * pauses within one loop iteration add up.
+   */
+  private void sendHeartbeat() {
+    checkForPause();
+    if (heartbeatPending) {
+      return;
     }
-    if (paused) {
+    heartbeatPending = true;
+    long sentNanos = checkedNanos;
+    long sentWallMillis = checkedWallMillis;
+    int sentPauseCount = pauseCount;
+    CompletableFuture<?>[] answers =
+        loop.getIoLoops().stream()
+            .map(ioLoop ->
+                CompletableFuture.runAsync(() -> {}, task -> NodeEventLoop.runOnLoop(ioLoop, task)))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ =
+        CompletableFuture.allOf(answers)
+            .thenRunAsync(
+                () -> {
+                  heartbeatPending = false;
+                  if (pauseCount == sentPauseCount) {
+                    heartbeatNanos = sentNanos;
+                    heartbeatWallMillis = sentWallMillis;
+                  }
+                },
+                loop);
+  }
+
+  private void checkForPause() {
+    checkedNanos = monotonicClock.readNanos();
+    checkedWallMillis = wallClock.millis();
+    long monotonicElapsedMillis = (checkedNanos - heartbeatNanos) / 1_000_000;
+    long wallElapsedMillis = checkedWallMillis - heartbeatWallMillis;
+    if (Math.max(monotonicElapsedMillis, wallElapsedMillis) > thresholdMillis) {
+      pauseCount++;
+      heartbeatNanos = checkedNanos;
+      heartbeatWallMillis = checkedWallMillis;
       clockStep = monotonicElapsedMillis <= thresholdMillis;
       pauseHandlers.forEach(Runnable::run);
       LOG.warn(

@@ -65,13 +65,6 @@ public final class CellApi implements HttpApi {
           "wrong_fleet",
           "The Cell-Fleet header names another fleet, or this fleet before a restart of all its nodes");
 
-  private final ProblemResponse overloadResponse =
-      new Problem(
-              HttpResponseStatus.TOO_MANY_REQUESTS,
-              "overloaded",
-              "This node has too little CPU time for further requests")
-          .toResponse();
-
   private final Node node;
   private final Application application;
   private final Supplier<byte[]> openApiJson;
@@ -88,15 +81,7 @@ public final class CellApi implements HttpApi {
 
   @Override
   public Route findRoute(HttpRequest request) {
-    return chooseRoute(request, node.isSheddingLoad());
-  }
 
-  @Override
-  public Route findRouteDuringOverload(HttpRequest request) {
-    return chooseRoute(request, /* overloaded= */ true);
-  }
-
-  private Route chooseRoute(HttpRequest request, boolean overloaded) {
     // Before the token: another fleet's client has another token, and must retry elsewhere.
     String expectedFleetId = request.headers().get(CELL_FLEET);
     if (expectedFleetId != null && !expectedFleetId.equals(node.getFleetId())) {
@@ -105,10 +90,7 @@ public final class CellApi implements HttpApi {
     if (!token.isAuthorized(request)) {
       return BearerToken.UNAUTHORIZED;
     }
-    // Before the path is parsed, because every refusal takes CPU time from the admitted requests.
-    if (overloaded && request.uri().startsWith(PATH_PREFIX)) {
-      return overloadResponse;
-    }
+
     var target = RequestTarget.parse(request.uri());
     if (target.path().equals("/v1/routes")) {
       return routeGet(request, target, _ -> listRoutes());
@@ -179,7 +161,11 @@ public final class CellApi implements HttpApi {
     String method = cellRequest.getMethod();
     Optional<MethodKind> kind = application.findMethod(type, method).map(CellMethod::getKind);
     if (kind.isEmpty() || kind.get() == MethodKind.HANDLER) {
-      return describeUnknownMethod(type, method, kind.isEmpty() && node.hasMixedAppVersions());
+      return (Route.Endpoint)
+          _ ->
+              CompletableFuture.completedFuture(
+                  describeUnknownMethod(type, method, kind.isEmpty() && node.hasMixedAppVersions())
+                      .toResponse());
     }
     boolean isCommand = kind.get() == MethodKind.COMMAND;
     HttpMethod allowed = isCommand ? HttpMethod.POST : HttpMethod.GET;
@@ -189,11 +175,15 @@ public final class CellApi implements HttpApi {
     if (isCommand) {
       return query.isEmpty() ? routeCommand(request, cellRequest) : COMMAND_WITH_QUERY_STRING;
     }
-    return (Route.Endpoint)
+    return (Route.Handler)
         body ->
             body.isEmpty()
-                ? callCell(cellRequest, ByteString.copyFrom(query, ISO_8859_1))
-                : CompletableFuture.completedFuture(QUERY_WITH_BODY.toResponse());
+                ? prepareCellCall(cellRequest, ByteString.copyFrom(query, ISO_8859_1))
+                : new Call(
+                    /* needsAdmission= */ false,
+                    _ ->
+                        CompletableFuture.completedFuture(
+                            new Call.Result(0, QUERY_WITH_BODY::toResponse)));
   }
 
   private Problem describeUnknownMethod(String type, String method, boolean retryable) {
@@ -219,13 +209,18 @@ public final class CellApi implements HttpApi {
       }
       cellRequest.setIdempotencyKey(key);
     }
-    return (Route.Endpoint) body -> callCell(cellRequest.setCommand(true), body);
+    return (Route.Handler) body -> prepareCellCall(cellRequest.setCommand(true), body);
   }
 
-  private CompletableFuture<FullHttpResponse> callCell(
-      CellRequest.Builder cellRequest, ByteString argument) {
-    return node.handleClientRequest(cellRequest.setArgument(argument).build())
-        .thenApply(CellApi::encodeResponse);
+  private Call prepareCellCall(CellRequest.Builder cellRequest, ByteString argument) {
+    CellRequest request = cellRequest.setArgument(argument).build();
+    return new Call(
+        /* needsAdmission= */ true,
+        waitedNanos ->
+            node.handleClientRequest(request, waitedNanos)
+                .thenApply(response ->
+                    new Call.Result(
+                        response.getReply().getBody().size(), () -> encodeResponse(response))));
   }
 
   private static FullHttpResponse encodeResponse(CellResponse cellResponse) {

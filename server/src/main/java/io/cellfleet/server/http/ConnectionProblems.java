@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.GATEWAY_TIMEOUT;
 import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_TIMEOUT;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
+import static io.netty.handler.codec.http.HttpResponseStatus.TOO_MANY_REQUESTS;
 
 import io.netty.handler.codec.http.HttpObject;
 import java.time.Duration;
@@ -16,6 +17,11 @@ final class ConnectionProblems {
   static final Problem INCOMPLETE_BODY =
       new Problem(BAD_REQUEST, "malformed_request", "The body is incomplete");
 
+  static final Problem OVERLOADED =
+      new Problem(
+          TOO_MANY_REQUESTS,
+          "overloaded",
+          "This node has too little CPU time for further requests");
   static final Problem CLOCK_STEP =
       new Problem(
           SERVICE_UNAVAILABLE,
@@ -55,7 +61,7 @@ final class ConnectionProblems {
     return new Problem(
         SERVICE_UNAVAILABLE,
         "pipeline_timeout",
-        "The request waited %d ms for its connection to be accepted or free"
+        "The request waited %d ms for its connection to be accepted, read or free"
             .formatted(waitedNanos / 1_000_000));
   }
 

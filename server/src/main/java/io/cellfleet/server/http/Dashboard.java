@@ -76,6 +76,7 @@ public final class Dashboard {
               case Problem problem -> _ -> completedFuture(problem.toResponse());
               case ProblemResponse shared -> _ -> completedFuture(shared.problem.toResponse());
               case Route.Endpoint served -> served;
+              case Route.Handler _ -> throw new IllegalArgumentException("Expected an admin route");
             };
     return (Route.Endpoint)
         body -> endpoint.serve(body).thenApply(response -> addCorsHeaders(response, origin));

@@ -13,9 +13,4 @@ public record DeferredApi(Future<HttpApi> api) implements HttpApi {
   public Route findRoute(HttpRequest request) {
     return api.isDone() ? api.resultNow().findRoute(request) : STARTING;
   }
-
-  @Override
-  public Route findRouteDuringOverload(HttpRequest request) {
-    return api.isDone() ? api.resultNow().findRouteDuringOverload(request) : STARTING;
-  }
 }

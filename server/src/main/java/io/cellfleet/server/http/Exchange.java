@@ -16,7 +16,7 @@ import io.netty.handler.codec.http.HttpVersion;
  * <p>Invariant: every body byte that it holds is counted in the {@link RequestBudget}. A refused
  * request holds nothing, and the rest of its body is discarded.
  *
- * <p>Not thread-safe. The event loop owns each instance.
+ * <p>Not thread-safe. The connection's I/O loop owns each instance.
  */
 final class Exchange {
   final long startNanos = System.nanoTime();
@@ -44,7 +44,7 @@ final class Exchange {
     this.route = route;
     this.limits = limits;
     this.budget = budget;
-    if (route instanceof Route.Endpoint) {
+    if (route instanceof Route.Handler) {
       reserveBudget(HttpUtil.getContentLength(request, 0L));
     }
   }
@@ -59,7 +59,7 @@ final class Exchange {
 
   void appendBody(ByteBuf chunk) {
     if (chunk.isReadable()
-        && route instanceof Route.Endpoint
+        && route instanceof Route.Handler
         && reserveBudget((long) body.size() + chunk.readableBytes())) {
       body = body.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
     }

@@ -19,7 +19,6 @@ import io.netty.util.AsciiString;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +31,7 @@ import org.slf4j.event.Level;
  * after a response with {@code Connection: close}. The socket is always read, so that a request
  * waits only here, where its age is known.
  *
- * <p>Not thread-safe. The event loop owns each instance.
+ * <p>Not thread-safe. The channel's I/O loop owns each instance.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
@@ -54,6 +53,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private static final AsciiString CELL_MONITORS_IDLE = AsciiString.cached("Cell-Monitors-Idle");
 
   private final HttpServer server;
+  private final ConnectionGroup group;
   private final DuplexChannel channel;
   private final ResponseWriter writer;
   private final Queue<Exchange> unanswered = new ArrayDeque<>(2);
@@ -62,14 +62,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private @Nullable Exchange receiving;
 
   private boolean acceptsRequests = true;
-  private boolean predatesClockStep;
+  private boolean isFirstRead = true;
   private boolean clientMonitorsIdle;
   private boolean refusesNextRequest;
   private Duration lingerTimeout = LINGER_TIMEOUT;
 
-  HttpConnection(HttpServer server, DuplexChannel channel) {
+  HttpConnection(HttpServer server, ConnectionGroup group, DuplexChannel channel) {
     super(HttpObject.class);
     this.server = server;
+    this.group = group;
     this.channel = channel;
     this.writer = new ResponseWriter(server, channel);
   }
@@ -84,11 +85,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     if (server.isStopping()) {
       lingerTimeout = HttpServer.ROUND_TRIP_TIMEOUT;
     }
-  }
-
-  @Override
-  public void refuseLaterRequests() {
-    predatesClockStep = true;
   }
 
   /** Returns whether the connection only waits for its next request. */
@@ -154,8 +150,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     if (message instanceof HttpContent chunk && receiving != null) {
       receiving.appendBody(chunk.content());
       if (chunk instanceof LastHttpContent) {
-        if (receiving.getRoute() instanceof Route.Endpoint) {
-          receiving.receivedNanos = server.sweepLag.estimateArrivalNanos(channel);
+        if (receiving.getRoute() instanceof Route.Handler) {
+          receiving.receivedNanos = group.estimateArrivalNanos(channel, isFirstRead);
         }
         receiving.awaitsContinue = false;
         receiving = null;
@@ -166,8 +162,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    isFirstRead = false;
     if (!isIdle()) {
-      server.trackBusyConnection(this);
+      group.trackBusyConnection(this);
     }
   }
 
@@ -227,13 +224,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       Exchange exchange = unanswered.element();
       switch (exchange.getRoute()) {
         case Problem problem -> sendResponse(exchange, problem.toResponse());
+
         case ProblemResponse response -> sendResponse(exchange, response.retain());
-        case Route.Endpoint _ when exchange.equals(receiving) -> {
+        case Route.Handler _ when exchange.equals(receiving) -> {
           sendContinueIfAwaited(exchange);
           return;
         }
-        case Route.Endpoint endpoint ->
-            server.pauseDetector.dispatchUnlessPaused(channel, () -> dispatch(exchange, endpoint));
+        case Route.Handler handler -> dispatchRequest(exchange, handler);
       }
     }
   }
@@ -245,52 +242,56 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     }
   }
 
-  private void dispatch(Exchange exchange, Route.Endpoint endpoint) {
-    if (predatesClockStep) {
-      acceptsRequests = false;
-      exchange.refuse(ConnectionProblems.CLOCK_STEP);
-      return;
-    }
-    // Positive only if the request arrived before the accept, or before an earlier response left.
-    long waitedNanos = writer.getLastProgressNanos() - exchange.receivedNanos;
+  private void dispatchRequest(Exchange exchange, Route.Handler handler) {
+    long waitedNanos = System.nanoTime() - exchange.receivedNanos;
     if (waitedNanos > server.limits.pipelineTimeout().toNanos()) {
       exchange.refuse(ConnectionProblems.describePipelineTimeout(waitedNanos));
       return;
     }
+    Call call = handler.prepareCall(exchange.getBody());
     exchange.dispatched = true;
-    CompletableFuture.completedFuture(exchange.getBody())
-        .thenCompose(endpoint::serve)
-        .exceptionally(HttpConnection::reportInternalError)
-        .thenAccept(response -> {
-          if (!exchange.equals(unanswered.peek())) {
-            response.release(); // The request has expired.
-            return;
-          }
-          sendResponse(exchange, response);
-          if (!unanswered.isEmpty()) {
-            // In a later task, because the core is not reentrant.
-            channel.eventLoop().execute(this::advancePipeline);
-          }
-        });
+    new DispatchedCall(
+            server,
+            channel,
+            call,
+            exchange.receivedNanos,
+            group.responseExecutor,
+            response -> finishRequest(exchange, response))
+        .submitToEventLoop();
   }
 
-  /** The node's own deadline starts at the dispatch, so it omits every earlier wait. */
+  private void finishRequest(Exchange exchange, FullHttpResponse response) {
+    if (!exchange.equals(unanswered.peek())) {
+      response.release(); // The request has expired.
+      return;
+    }
+    if (response instanceof ProblemResponse refusal
+        && refusal.problem.equals(ConnectionProblems.CLOCK_STEP)) {
+      acceptsRequests = false;
+      if (!channel.isOpen()) {
+        // The request was dropped with its connection, so no refusal is counted.
+        unanswered.remove().releaseBudget();
+        return;
+      }
+    }
+    sendResponse(exchange, response);
+    if (!unanswered.isEmpty()) {
+      // In a later task, because the core is not reentrant.
+      channel.eventLoop().execute(this::advancePipeline);
+    }
+  }
+
+  /** Keeps the deadline even if the event loop is too busy to apply the core's timeout. */
   private void expireRunningRequest(long nowNanos) {
     Exchange running = unanswered.peek();
     if (running == null || !running.dispatched) {
       return;
     }
     long ageNanos = nowNanos - running.receivedNanos;
-    if (ageNanos + server.sweepLag.predictLagNanos() > server.limits.responseTimeout().toNanos()) {
+    if (ageNanos > server.limits.responseTimeout().toNanos()) {
       sendResponse(running, ConnectionProblems.describeResponseTimeout(ageNanos).toResponse());
       advancePipeline();
     }
-  }
-
-  private static FullHttpResponse reportInternalError(Throwable failure) {
-    FatalErrors.escalateIfFatal(failure);
-    LOG.error("A request handler failed", failure);
-    return ConnectionProblems.INTERNAL_ERROR.toResponse();
   }
 
   private void sendResponse(Exchange exchange, FullHttpResponse response) {

@@ -1,5 +1,6 @@
 package io.cellfleet.server.http;
 
+import io.cellfleet.core.routing.RequestDeadline;
 import java.time.Duration;
 
 /**
@@ -8,7 +9,7 @@ import java.time.Duration;
  * @param maxRequestsInProgress further requests get 429
  * @param maxBytesInProgress the same, for the bytes of requests and of small unsent responses
  * @param transferTimeout the time in which a client must send a body, or read a response
- * @param pipelineTimeout how long a request may wait behind earlier ones on its connection
+ * @param pipelineTimeout how long a request may wait in its socket and behind earlier ones
  * @param responseTimeout the time from the arrival of a request to a 504, if it is still running
  * @param idleTimeout the time in which the next request's headers must be complete
  */
@@ -22,16 +23,16 @@ public record HttpLimits(
     Duration idleTimeout) {
   /**
    * The idle timeout exceeds the 60 s that is usual in load balancers, so that they close first.
-   * The three timeouts and the core's 10 s add up to less than the deduplication window.
+   * The transfer timeout and the request's deadline add up to less than the deduplication window.
    */
   public static final HttpLimits DEFAULT =
       new HttpLimits(
           2 << 20,
-          8192,
+          Math.clamp(2048L * Runtime.getRuntime().availableProcessors(), 8192, 16_384),
           Math.clamp(Runtime.getRuntime().maxMemory() / 16, 8L << 20, 256L << 20),
           Duration.ofSeconds(20),
-          Duration.ofSeconds(8),
-          Duration.ofSeconds(9),
+          RequestDeadline.SOCKET_TIMEOUT,
+          RequestDeadline.RESPONSE_TIMEOUT,
           Duration.ofSeconds(75));
 
   /** A drain request is answered only when the drain ends, however long that takes. */

@@ -1,6 +1,10 @@
 package io.cellfleet.server.http;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import io.cellfleet.executor.ResultBudget;
+import io.cellfleet.server.eventloop.AdmissionQueue;
 import io.cellfleet.server.eventloop.Listener;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
@@ -8,6 +12,7 @@ import io.cellfleet.server.eventloop.TlsChannels;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMethod;
@@ -17,15 +22,13 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves one {@link HttpApi}. Periodic sweeps enforce the timeouts. The frequent one skips idle
- * connections, of which an overload leaves thousands.
+ * Serves one {@link HttpApi}. Its connections are divided among the given I/O loops.
  *
  * <p>Constructed off the event loop, which then owns it.
  */
@@ -38,10 +41,6 @@ public final class HttpServer {
     /** Told, in addition, of each retryable error: 429, 503 or 504. */
     default void recordRefusal(int status, String code, String detail) {}
   }
-
-  private static final Duration SWEEP_INTERVAL = Duration.ofMillis(250);
-
-  private static final int SWEEPS_PER_IDLE_TIMEOUT = 25;
 
   /** How long a stop waits for a client that is in a handshake, or has packets in transit. */
   static final Duration ROUND_TRIP_TIMEOUT = Duration.ofSeconds(5);
@@ -59,21 +58,24 @@ public final class HttpServer {
   final RequestBudget budget;
   final ResultBudget resultBudget;
   final Observer observer;
-  final SweepLag sweepLag = new SweepLag(SWEEP_INTERVAL);
+  final NodeEventLoop loop;
+  final AdmissionQueue admissionQueue;
 
   private final HttpApi api;
-  private final NodeEventLoop loop;
+
   private final @Nullable ApiCertificate certificate;
   private final Listener listener;
-  private final Set<HttpConnection> busyConnections = new LinkedHashSet<>();
-  private boolean stopping;
+  private final Map<EventLoop, ConnectionGroup> groups;
+  private volatile boolean stopping;
 
   /**
    * Binds {@code address} and starts to serve: HTTPS with a {@code certificate}, otherwise HTTP.
    */
   public HttpServer(
       NodeEventLoop loop,
+      List<EventLoop> ioLoops,
       PauseDetector pauseDetector,
+      AdmissionQueue admissionQueue,
       InetSocketAddress address,
       @Nullable ApiCertificate certificate,
       HttpApi api,
@@ -89,10 +91,10 @@ public final class HttpServer {
     this.budget = new RequestBudget(limits);
     this.resultBudget = resultBudget;
     this.observer = observer;
-    this.listener = new Listener(loop, pauseDetector, address, this::installHandlers);
-    loop.scheduleRepeating(SWEEP_INTERVAL, this::sweepBusyConnections);
-    loop.scheduleRepeating(
-        limits.idleTimeout().dividedBy(SWEEPS_PER_IDLE_TIMEOUT), this::sweepAllConnections);
+    this.admissionQueue = admissionQueue;
+    this.groups =
+        Maps.toMap(ioLoops, ioLoop -> new ConnectionGroup(loop, ioLoop, limits.idleTimeout()));
+    this.listener = new Listener(loop, ioLoops, pauseDetector, address, this::installHandlers);
   }
 
   /** Returns the bound address. Thread-safe. */
@@ -124,24 +126,19 @@ public final class HttpServer {
   }
 
   Route findRoute(HttpRequest request) {
-    sweepLag.recordInput(System.nanoTime());
-    return sweepLag.isSweepStarved()
-        ? api.findRouteDuringOverload(request)
-        : api.findRoute(request);
-  }
-
-  /** Includes {@code connection} in the frequent sweep, until that finds it idle or closed. */
-  void trackBusyConnection(HttpConnection connection) {
-    busyConnections.add(connection);
+    return api.findRoute(request);
   }
 
   private void sweepUntilDisconnected(
       CompletableFuture<Void> listenerClosed,
       long reuseDeadlineNanos,
       CompletableFuture<Void> stopped) {
-    long nowNanos = System.nanoTime();
-    listener.forEachHandler(
-        HttpConnection.class, connection -> connection.advanceStop(nowNanos, reuseDeadlineNanos));
+    groups.forEach((ioLoop, group) ->
+        NodeEventLoop.runOnLoop(
+            ioLoop,
+            () ->
+                group.sweepConnections((connection, nowNanos) ->
+                    connection.advanceStop(nowNanos, reuseDeadlineNanos))));
     if (listenerClosed.isDone() && listener.getConnectionCount() == 0) {
       stopped.complete(null);
     } else {
@@ -151,22 +148,11 @@ public final class HttpServer {
     }
   }
 
-  private void sweepBusyConnections() {
-    long nowNanos = System.nanoTime();
-    sweepLag.recordSweep(nowNanos);
-    busyConnections.removeIf(connection -> connection.isIdle() || connection.isClosed());
-    List.copyOf(busyConnections).forEach(connection -> connection.checkTimeouts(nowNanos));
-  }
-
-  private void sweepAllConnections() {
-    long nowNanos = System.nanoTime();
-    listener.forEachHandler(HttpConnection.class, connection -> connection.checkTimeouts(nowNanos));
-  }
-
   private void installHandlers(Channel channel) {
-    sweepLag.recordInput(System.nanoTime());
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-    var connection = new HttpConnection(this, (DuplexChannel) channel);
+    ConnectionGroup group = requireNonNull(groups.get(channel.eventLoop()));
+    var connection = new HttpConnection(this, group, (DuplexChannel) channel);
+    group.addConnection(connection, channel);
     var decoder =
         new HttpRequestDecoder(DECODER_CONFIG) {
           @Override

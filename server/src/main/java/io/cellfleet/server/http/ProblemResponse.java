@@ -6,7 +6,7 @@ import io.netty.handler.codec.http.HttpVersion;
 
 /**
  * A response that keeps its {@link Problem}, so that the reason is known without parsing the body.
- * As a {@link Route}, one instance refuses any number of requests.
+ * One instance can refuse any number of requests.
  */
 final class ProblemResponse extends DefaultFullHttpResponse implements Route {
   final Problem problem;

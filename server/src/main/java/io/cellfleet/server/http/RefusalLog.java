@@ -17,7 +17,7 @@ import org.slf4j.spi.LoggingEventBuilder;
  * <p>Invariant: each refusal is counted in exactly one line, and an interval has at most {@code
  * MAX_REASONS + 1} lines.
  *
- * <p>Not thread-safe. The event loop owns each instance.
+ * <p>Thread-safe.
  */
 public final class RefusalLog implements HttpServer.Observer {
   private static final Logger LOG = LoggerFactory.getLogger(RefusalLog.class);
@@ -43,7 +43,7 @@ public final class RefusalLog implements HttpServer.Observer {
   }
 
   @Override
-  public void recordRefusal(int status, String code, String detail) {
+  public synchronized void recordRefusal(int status, String code, String detail) {
     if (counts.isEmpty()) {
       scheduler.schedule(INTERVAL, this::flushCounts);
     }
@@ -57,7 +57,7 @@ public final class RefusalLog implements HttpServer.Observer {
   }
 
   /** Logs the refusals since the last call. */
-  public void flushCounts() {
+  public synchronized void flushCounts() {
     firstDetails.forEach((reason, detail) ->
         startEvent(reason.code(), counts.count(reason))
             .addKeyValue("status", reason.status())

@@ -2,7 +2,7 @@ package io.cellfleet.server.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 
-/** Counts one listener's requests and bytes in progress. The event loop owns each instance. */
+/** Counts one listener's requests and bytes in progress. Thread-safe. */
 final class RequestBudget {
   private final HttpLimits limits;
   private int requestCount;
@@ -12,7 +12,7 @@ final class RequestBudget {
     this.limits = limits;
   }
 
-  boolean tryAcquire(int requests, long bytes) {
+  synchronized boolean tryAcquire(int requests, long bytes) {
     if (requestCount + requests > limits.maxRequestsInProgress()
         || byteCount + bytes > limits.maxBytesInProgress()) {
       return false;
@@ -23,16 +23,16 @@ final class RequestBudget {
   }
 
   /** Counts {@code bytes} that are already allocated, even above the limit. */
-  void forceAcquire(long bytes) {
+  synchronized void forceAcquire(long bytes) {
     byteCount += bytes;
   }
 
-  void release(int requests, long bytes) {
+  synchronized void release(int requests, long bytes) {
     requestCount -= requests;
     byteCount -= bytes;
   }
 
-  Problem describeOverload() {
+  synchronized Problem describeOverload() {
     return new Problem(
         HttpResponseStatus.TOO_MANY_REQUESTS,
         "overloaded",

@@ -19,7 +19,7 @@ import java.time.Duration;
  * ResultBudget}, where it stops only further large results, and a small one in the {@link
  * RequestBudget}.
  *
- * <p>Not thread-safe. The event loop owns each instance.
+ * <p>Not thread-safe. The connection's I/O loop owns each instance.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class ResponseWriter {

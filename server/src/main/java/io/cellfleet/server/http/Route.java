@@ -4,11 +4,26 @@ import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.concurrent.CompletableFuture;
 
-/** What to do with a request: refuse it with a {@link Problem}, or read its body and serve it. */
-public sealed interface Route permits Problem, ProblemResponse, Route.Endpoint {
-  /** Serves one request. It is called, and its future completes, on the event loop. */
-  @FunctionalInterface
-  non-sealed interface Endpoint extends Route {
+/** What answers a request: a {@link Problem}, which needs no body, or a {@link Handler}. */
+public sealed interface Route permits Problem, ProblemResponse, Route.Handler {
+  /** A route that needs the request's body and the event loop. */
+  non-sealed interface Handler extends Route {
+    /** Called on the connection's I/O loop. */
+    Call prepareCall(ByteString body);
+  }
+
+  /** A handler that runs wholly on the event loop, and is served during an overload too. */
+  interface Endpoint extends Handler {
     CompletableFuture<FullHttpResponse> serve(ByteString body);
+
+    @Override
+    default Call prepareCall(ByteString body) {
+      return new Call(
+          /* needsAdmission= */ false,
+          _ ->
+              serve(body)
+                  .thenApply(response ->
+                      new Call.Result(response.content().readableBytes(), () -> response)));
+    }
   }
 }

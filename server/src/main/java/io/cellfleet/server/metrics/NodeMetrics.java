@@ -20,13 +20,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /**
  * The node's meters.
  *
- * <p>{@link #recordResponse} is called on the event loop; {@link #scrape} is thread-safe.
+ * <p>Thread-safe.
  */
 public final class NodeMetrics implements AutoCloseable {
   private static final Duration[] LATENCY_BUCKETS =
@@ -44,7 +45,7 @@ public final class NodeMetrics implements AutoCloseable {
       MultiGauge.builder(PREFIX + "node_state")
           .description("Always 1; the labels identify the node and its state")
           .register(registry);
-  private final Map<RequestLabels, Timer> requestTimers = new HashMap<>();
+  private final Map<RequestLabels, Timer> requestTimers = new ConcurrentHashMap<>();
   private final Map<String, Long> gaugeValues = new HashMap<>();
   private final Map<String, Long> counterValues = new HashMap<>();
 

@@ -36,9 +36,6 @@ abstract class FramedConnection extends SimpleChannelInboundHandler<Frame> {
   /** A read is up to 64 KiB. With Netty's 16, a shard transfer delays every other connection. */
   private static final int MAX_READS_PER_ITERATION = 1;
 
-  /** Any positive delay lets the event loop poll its sockets first. */
-  private static final Duration AFTER_NEXT_POLL = Duration.ofNanos(1);
-
   final NodeEventLoop loop;
   final Channel channel;
 
@@ -118,7 +115,7 @@ abstract class FramedConnection extends SimpleChannelInboundHandler<Frame> {
   @Override
   public final void channelWritabilityChanged(ChannelHandlerContext context) {
     if (channel.isWritable() && queuedBytes > 0) {
-      loop.schedule(AFTER_NEXT_POLL, this::flushSendQueue);
+      loop.schedule(NodeEventLoop.AFTER_NEXT_POLL, this::flushSendQueue);
     }
   }
 

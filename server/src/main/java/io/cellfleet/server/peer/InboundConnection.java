@@ -2,8 +2,10 @@ package io.cellfleet.server.peer;
 
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.Node;
+import io.cellfleet.core.routing.ForwardMessages;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.executor.ResultBudget;
+import io.cellfleet.server.eventloop.AdmissionQueue;
 import io.cellfleet.server.eventloop.FatalErrors;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
@@ -39,6 +41,7 @@ final class InboundConnection extends FramedConnection {
   private record QueuedResponse(long endOffset, ResultBudget.Reservation reservation) {}
 
   private final PauseDetector pauseDetector;
+  private final AdmissionQueue admissionQueue;
   private final Node node;
   private final ByteString localCertificate;
   private final ResultBudget resultBudget;
@@ -51,11 +54,13 @@ final class InboundConnection extends FramedConnection {
       NodeEventLoop loop,
       Channel channel,
       PauseDetector pauseDetector,
+      AdmissionQueue admissionQueue,
       Node node,
       ByteString localCertificate,
       ResultBudget resultBudget) {
     super(loop, channel);
     this.pauseDetector = pauseDetector;
+    this.admissionQueue = admissionQueue;
     this.node = node;
     this.localCertificate = localCertificate;
     this.resultBudget = resultBudget;
@@ -94,8 +99,12 @@ final class InboundConnection extends FramedConnection {
       sendFrame(new Frame(Frame.Type.PONG));
     } else {
       requireType(frame, Frame.Type.REQUEST);
-      String incarnation = handshake.target().incarnation();
-      pauseDetector.dispatchUnlessPaused(channel, () -> deliverRequest(frame, incarnation));
+      var request = new InboundRequest(frame, handshake.target().incarnation());
+      if (ForwardMessages.isForwardRequest(frame.payload())) {
+        admissionQueue.submitRequest(AdmissionQueue.Source.PEER, request);
+      } else {
+        request.start();
+      }
     }
   }
 
@@ -171,6 +180,28 @@ final class InboundConnection extends FramedConnection {
   private void releaseResponses(long offset) {
     while (!queuedResponses.isEmpty() && queuedResponses.element().endOffset() <= offset) {
       queuedResponses.remove().reservation().release();
+    }
+  }
+
+  private final class InboundRequest implements AdmissionQueue.Request {
+    private final Frame frame;
+    private final String incarnation;
+
+    InboundRequest(Frame frame, String incarnation) {
+      this.frame = frame;
+      this.incarnation = incarnation;
+    }
+
+    @Override
+    public void start() {
+      pauseDetector.dispatchUnlessPaused(channel, () -> deliverRequest(frame, incarnation));
+    }
+
+    @Override
+    public void refuse() {
+      if (channel.isOpen()) {
+        sendResponse(frame.callId(), ForwardMessages.OVERLOAD_RESPONSE);
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.cellfleet.server.peer;
 
 import io.cellfleet.core.Node;
 import io.cellfleet.executor.ResultBudget;
+import io.cellfleet.server.eventloop.AdmissionQueue;
 import io.cellfleet.server.eventloop.Listener;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
@@ -22,6 +23,7 @@ public final class PeerServer {
   public static InetSocketAddress listen(
       NodeEventLoop loop,
       PauseDetector pauseDetector,
+      AdmissionQueue admissionQueue,
       InetSocketAddress address,
       Future<Node> node,
       ResultBudget resultBudget)
@@ -38,6 +40,7 @@ public final class PeerServer {
                         loop,
                         channel,
                         pauseDetector,
+                        admissionQueue,
                         node.resultNow(),
                         tls.getLocalCertificate(),
                         resultBudget)

@@ -17,6 +17,7 @@ import io.cellfleet.server.peer.PeerServer;
 import io.cellfleet.server.peer.TcpPeerTransport;
 import io.cellfleet.server.testing.FakeNode;
 import io.cellfleet.server.testing.RawHttpClient;
+import io.cellfleet.server.testing.TestConfigs;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -52,7 +53,9 @@ final class EventLoopStallTest {
     var server =
         new HttpServer(
             loop,
+            loop.getIoLoops(),
             detector,
+            TestConfigs.createAdmissionQueue(loop),
             ANY_PORT,
             null,
             api,
@@ -87,7 +90,9 @@ final class EventLoopStallTest {
     var server =
         new HttpServer(
             loop,
+            loop.getIoLoops(),
             detector,
+            TestConfigs.createAdmissionQueue(loop),
             ANY_PORT,
             null,
             api,
@@ -114,7 +119,12 @@ final class EventLoopStallTest {
     node.peerHandler = this::pauseAndReturn;
     int port =
         PeerServer.listen(
-                loop, detector, ANY_PORT, completedFuture(node), ResultBudget.createForHeap())
+                loop,
+                detector,
+                TestConfigs.createAdmissionQueue(loop),
+                ANY_PORT,
+                completedFuture(node),
+                ResultBudget.createForHeap())
             .getPort();
     var target = new PeerAddress("i1", "127.0.0.1", port, ByteString.copyFromUtf8("secret"));
     node.peerAddress = target;

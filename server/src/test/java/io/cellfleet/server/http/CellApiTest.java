@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -139,15 +140,12 @@ final class CellApiTest extends HttpServerFixture {
   }
 
   @Test
-  void checksTokenBeforeRefusingDuringOverload() {
-    var api = new CellApi(node, FakeNode.APPLICATION, loop, new BearerToken("secret"));
-    var request =
-        new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/cells/cart/c1/add");
-    assertThat(api.findRouteDuringOverload(request)).isEqualTo(BearerToken.UNAUTHORIZED);
+  void checksTokenBeforeRefusingDuringOverload() throws IOException {
+    startServer(HttpLimits.DEFAULT, new BearerToken("secret"));
+    queueingDelay = Duration.ofMinutes(1);
 
-    request.headers().set("Authorization", "Bearer secret");
-    var refusal = (ProblemResponse) api.findRouteDuringOverload(request);
-    assertThat(refusal.problem.code()).isEqualTo("overloaded");
+    assertThat(fetchResponse(COMMAND, "").status()).isEqualTo(401);
+    assertProblem(fetchResponse(COMMAND, "", "Authorization: Bearer secret"), 429, "overloaded");
   }
 
   @Test

@@ -61,7 +61,9 @@ final class DashboardTest {
       address =
           new HttpServer(
                   loop,
+                  loop.getIoLoops(),
                   TestConfigs.createPauseDetector(loop),
+                  TestConfigs.createAdmissionQueue(loop),
                   address,
                   null,
                   api,

@@ -166,7 +166,7 @@ final class HttpConnectionTest extends HttpServerFixture {
 
   @Test
   void refusesOnlyCellRequestsWhileNodeShedsLoad() throws IOException {
-    node.sheddingLoad = true;
+    queueingDelay = LONG;
     var closing = fetchResponse(COMMAND, "{}", "Connection: close");
     RawHttpClient client = openConnection();
     var persistent = client.sendRequest(COMMAND, "{}").readResponse();
@@ -178,7 +178,7 @@ final class HttpConnectionTest extends HttpServerFixture {
     assertThat(node.clientRequests).isEmpty();
     assertThat(fetchResponse("GET /v1/routes", "").status()).isEqualTo(200);
 
-    node.sheddingLoad = false;
+    queueingDelay = Duration.ZERO;
     assertThat(client.sendRequest(COMMAND, "next").readResponse().body()).isEqualTo("next");
   }
 

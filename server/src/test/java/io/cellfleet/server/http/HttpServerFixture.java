@@ -3,6 +3,7 @@ package io.cellfleet.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellfleet.executor.ResultBudget;
+import io.cellfleet.server.eventloop.AdmissionQueue;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.testing.FakeNode;
 import io.cellfleet.server.testing.RawHttpClient;
@@ -14,16 +15,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 
 /** The cell API in front of a {@link FakeNode}. */
 abstract class HttpServerFixture {
   static final String COMMAND = "POST /v1/cells/cart/c1/add";
 
-  final NodeEventLoop loop = new NodeEventLoop();
+  final NodeEventLoop loop = new NodeEventLoop(/* ioThreadCount= */ 2);
   final FakeNode node = new FakeNode();
   final ResultBudget resultBudget = new ResultBudget(128 << 20);
   private final List<RawHttpClient> clients = new ArrayList<>();
+  private final AtomicLong queueClockNanos = new AtomicLong();
+  volatile Duration queueingDelay = Duration.ZERO;
   HttpServer server;
   ApiCertificate certificate;
 
@@ -39,7 +43,10 @@ abstract class HttpServerFixture {
     server =
         new HttpServer(
             loop,
+            loop.getIoLoops(),
             TestConfigs.createPauseDetector(loop),
+            new AdmissionQueue(
+                loop, () -> queueClockNanos.addAndGet(queueingDelay.toNanos()), _ -> {}),
             RawHttpClient.ANY_PORT,
             certificate,
             new CellApi(node, FakeNode.APPLICATION, loop, token),

@@ -49,7 +49,12 @@ final class PeerTransportBenchmark {
     for (int index = 0; index < LISTENER_COUNT; index++) {
       int port =
           PeerServer.listen(
-                  loop, detector, ANY_PORT, completedFuture(node), ResultBudget.createForHeap())
+                  loop,
+                  detector,
+                  TestConfigs.createAdmissionQueue(loop),
+                  ANY_PORT,
+                  completedFuture(node),
+                  ResultBudget.createForHeap())
               .getPort();
       targets.add(new PeerAddress("i1", "127.0.0.1", port, node.peerAddress.secret()));
     }

@@ -61,7 +61,13 @@ final class TcpPeerTransportTest {
   void startTarget() throws IOException {
     var detector = TestConfigs.createPauseDetector(targetLoop);
     int port =
-        PeerServer.listen(targetLoop, detector, ANY_PORT, completedFuture(node), targetBudget)
+        PeerServer.listen(
+                targetLoop,
+                detector,
+                TestConfigs.createAdmissionQueue(targetLoop),
+                ANY_PORT,
+                completedFuture(node),
+                targetBudget)
             .getPort();
     proxy = new PartitionProxy(port);
     direct = new PeerAddress("i1", "127.0.0.1", port, SECRET);

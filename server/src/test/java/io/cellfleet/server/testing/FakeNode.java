@@ -43,7 +43,7 @@ public final class FakeNode implements Node {
   public volatile PeerAddress peerAddress;
   public volatile boolean mixedAppVersions;
   public volatile String fleetId = "fleet1";
-  public volatile boolean sheddingLoad;
+  public volatile long latestWaitedNanos;
   public volatile String state = "ready";
   public volatile List<String> gateReasons = List.of();
   public volatile List<NodeDescription> fleet = List.of();
@@ -79,16 +79,16 @@ public final class FakeNode implements Node {
   }
 
   @Override
-  public CompletableFuture<CellResponse> handleClientRequest(CellRequest request) {
+  public CompletableFuture<CellResponse> handleClientRequest(
+      CellRequest request, long waitedNanos) {
+    latestWaitedNanos = waitedNanos;
     var handler = clientHandler;
     clientRequests.add(request);
     return handler.apply(request);
   }
 
   @Override
-  public boolean isSheddingLoad() {
-    return sheddingLoad;
-  }
+  public void recordQueueingDelay(long delayNanos) {}
 
   @Override
   public CompletableFuture<ByteString> handlePeerRequest(ByteString request) {

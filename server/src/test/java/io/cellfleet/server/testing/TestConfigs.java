@@ -7,6 +7,7 @@ import io.cellfleet.core.config.Tuning;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.server.BoundPorts;
 import io.cellfleet.server.ServerConfig;
+import io.cellfleet.server.eventloop.AdmissionQueue;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.http.BearerToken;
@@ -16,6 +17,11 @@ import java.time.InstantSource;
 /** Settings for servers on free loopback ports. */
 public final class TestConfigs {
   private TestConfigs() {}
+
+  /** Returns a queue whose clock stands still, so that it refuses nothing on a slow machine. */
+  public static AdmissionQueue createAdmissionQueue(NodeEventLoop loop) {
+    return new AdmissionQueue(loop, () -> 0, _ -> {});
+  }
 
   public static ServerConfig createServerConfig(
       BearerToken adminToken, Duration shutdownDelay, Duration pauseThreshold) {

@@ -1,0 +1,132 @@
+package io.cellfleet.server.eventloop;
+
+import io.cellfleet.core.routing.RequestDeadline;
+import io.cellfleet.core.spi.Clock;
+import io.cellfleet.core.spi.Scheduler;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
+
+/**
+ * The one queue in which requests for cells, from clients or forwarded by peers, wait for the event
+ * loop, and the one place that refuses them for lack of CPU time.
+ *
+ * <p>Each iteration of the event loop starts requests for only a short time slice. Heartbeats, log
+ * appends, timers and the requests in progress therefore come first, and all excess load shows as
+ * delay in this queue. A request whose delay exceeds the limit is refused. As in CoDel, the limit
+ * absorbs a burst, and is lower for a standing queue, which adds latency but no throughput.
+ *
+ * <p>Invariant: each request is either started or refused, once, on the event loop.
+ *
+ * <p>{@link #submitRequest} is thread-safe. The event loop owns the other state.
+ */
+public final class AdmissionQueue {
+  /** The two outcomes of a request. */
+  public interface Request {
+    void start();
+
+    void refuse();
+  }
+
+  /** Where a request comes from. */
+  public enum Source {
+    CLIENT(1),
+    /** Refused last, because its entry node has already spent time on it. */
+    PEER(2);
+
+    private final int delayFactor;
+
+    Source(int delayFactor) {
+      this.delayFactor = delayFactor;
+    }
+  }
+
+  /** A queue that has not been empty for this long is a standing queue. */
+  static final Duration BURST_DURATION = Duration.ofSeconds(1);
+
+  static final Duration MAX_STANDING_DELAY = RequestDeadline.QUEUE_TIMEOUT.dividedBy(4);
+
+  private static final long MIN_SLICE_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long MAX_SLICE_NANOS = Duration.ofMillis(4).toNanos();
+
+  /** A slice is this many times shorter than the wait for it, so other work cannot starve it. */
+  private static final int WAIT_PER_SLICE = 8;
+
+  private record Entry(Request request, Source source, long submitNanos) {}
+
+  private final Scheduler scheduler;
+  private final Clock clock;
+  private final LongConsumer delayObserver;
+  private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean sliceScheduled = new AtomicBoolean();
+  private long backlogStartNanos;
+  private long sliceEndNanos;
+
+  /** {@code delayObserver} gets the delay in nanoseconds of the first request of each slice. */
+  public AdmissionQueue(Scheduler scheduler, Clock clock, LongConsumer delayObserver) {
+    this.scheduler = scheduler;
+    this.clock = clock;
+    this.delayObserver = delayObserver;
+    this.sliceEndNanos = clock.readNanos();
+  }
+
+  public void submitRequest(Source source, Request request) {
+    entries.add(new Entry(request, source, clock.readNanos()));
+    scheduleFirstSlice();
+  }
+
+  private void scheduleFirstSlice() {
+    if (!sliceScheduled.get() && sliceScheduled.compareAndSet(false, true)) {
+      scheduler.schedule(
+          Duration.ZERO,
+          () -> {
+            backlogStartNanos = clock.readNanos();
+            runSlice();
+          });
+    }
+  }
+
+  private void runSlice() {
+    Entry first = entries.peek();
+    if (first != null) {
+      long nowNanos = clock.readNanos();
+      long delayNanos = nowNanos - first.submitNanos();
+      delayObserver.accept(delayNanos);
+      long waitNanos = Math.min(delayNanos, nowNanos - sliceEndNanos);
+      if (processEntries(
+          Math.clamp(waitNanos / WAIT_PER_SLICE, MIN_SLICE_NANOS, MAX_SLICE_NANOS))) {
+        scheduler.schedule(NodeEventLoop.AFTER_NEXT_POLL, this::runSlice);
+        return;
+      }
+    }
+    sliceScheduled.set(false);
+    if (!entries.isEmpty()) {
+      scheduleFirstSlice();
+    }
+  }
+
+  /**
+   * Starts requests for {@code sliceNanos}, and returns whether any are left. Refusals do not count
+   * against the slice, which bounds the queue whatever the arrival rate.
+   */
+  private boolean processEntries(long sliceNanos) {
+    long startNanos = clock.readNanos();
+    boolean isStanding = startNanos - backlogStartNanos > BURST_DURATION.toNanos();
+    long maxDelayNanos =
+        (isStanding ? MAX_STANDING_DELAY : RequestDeadline.QUEUE_TIMEOUT).toNanos();
+    long remainingNanos = sliceNanos;
+    sliceEndNanos = startNanos;
+    Entry entry;
+    while (remainingNanos > 0 && (entry = entries.poll()) != null) {
+      boolean isAdmitted =
+          startNanos - entry.submitNanos() <= maxDelayNanos * entry.source().delayFactor;
+      NodeEventLoop.runGuarded(isAdmitted ? entry.request()::start : entry.request()::refuse);
+      long nowNanos = clock.readNanos();
+      remainingNanos -= isAdmitted ? nowNanos - sliceEndNanos : 0;
+      sliceEndNanos = nowNanos;
+    }
+    return remainingNanos <= 0 && !entries.isEmpty();
+  }
+}

@@ -1,0 +1,83 @@
+package io.cellfleet.server.http;
+
+import io.cellfleet.server.eventloop.BatchingExecutor;
+import io.cellfleet.server.eventloop.NodeEventLoop;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * The connections of one listener on one I/O loop. Periodic sweeps enforce their timeouts. The
+ * frequent one skips idle connections, of which an overload leaves thousands.
+ *
+ * <p>Not thread-safe. The I/O loop owns each instance.
+ */
+final class ConnectionGroup {
+  private static final Duration SWEEP_INTERVAL = Duration.ofMillis(250);
+  private static final int SWEEPS_PER_IDLE_TIMEOUT = 25;
+
+  /** Owned by the event loop, whose responses it passes to this group's loop. */
+  final Executor responseExecutor;
+
+  private final Set<HttpConnection> connections = new HashSet<>();
+  private final Set<HttpConnection> busyConnections = new LinkedHashSet<>();
+  private long lastSweepNanos = System.nanoTime();
+
+  /** The loop has polled every socket since this sweep. */
+  private long previousSweepNanos = lastSweepNanos;
+
+  ConnectionGroup(NodeEventLoop loop, EventLoop ioLoop, Duration idleTimeout) {
+    responseExecutor = new BatchingExecutor(loop.getNettyLoop(), ioLoop);
+    NodeEventLoop.scheduleRepeating(ioLoop, SWEEP_INTERVAL, this::sweepBusyConnections);
+    NodeEventLoop.scheduleRepeating(
+        ioLoop,
+        idleTimeout.dividedBy(SWEEPS_PER_IDLE_TIMEOUT),
+        () -> sweepConnections(HttpConnection::checkTimeouts));
+  }
+
+  void addConnection(HttpConnection connection, Channel channel) {
+    connections.add(connection);
+    var _ = channel.closeFuture().addListener(_ -> connections.remove(connection));
+  }
+
+  /** Includes {@code connection} in the frequent sweep, until that finds it idle or closed. */
+  void trackBusyConnection(HttpConnection connection) {
+    busyConnections.add(connection);
+  }
+
+  /** Passes each connection and the current time to {@code action}, which may close it. */
+  void sweepConnections(ObjLongConsumer<HttpConnection> action) {
+    long nowNanos = System.nanoTime();
+    List.copyOf(connections).forEach(connection -> action.accept(connection, nowNanos));
+  }
+
+  /**
+   * Returns when the input just read from {@code channel} reached this machine. Only Linux reports
+   * that. It is worth a system call if the input may have waited for the accept or for a late poll.
+   */
+  long estimateArrivalNanos(Channel channel, boolean isFirstRead) {
+    long nowNanos = System.nanoTime();
+    boolean isPollLate = nowNanos - previousSweepNanos > SWEEP_INTERVAL.toNanos() * 5 / 2;
+    if ((isFirstRead || isPollLate)
+        && channel instanceof EpollSocketChannel socket
+        && socket.isOpen()) {
+      return nowNanos - TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataRecv());
+    }
+    return nowNanos;
+  }
+
+  private void sweepBusyConnections() {
+    previousSweepNanos = lastSweepNanos;
+    lastSweepNanos = System.nanoTime();
+    busyConnections.removeIf(connection -> connection.isIdle() || connection.isClosed());
+    List.copyOf(busyConnections).forEach(connection -> connection.checkTimeouts(lastSweepNanos));
+  }
+}

@@ -1,0 +1,93 @@
+package io.cellfleet.server.http;
+
+import io.cellfleet.executor.ResultBudget;
+import io.cellfleet.server.eventloop.AdmissionQueue;
+import io.cellfleet.server.eventloop.FatalErrors;
+import io.cellfleet.server.eventloop.NodeEventLoop;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link Call} on its way from an I/O loop to the event loop and back. Immutable.
+ *
+ * @param receivedNanos when the request reached its socket
+ * @param responseExecutor runs tasks of the event loop on the I/O loop
+ * @param responseHandler called once, on the I/O loop
+ */
+record DispatchedCall(
+    HttpServer server,
+    Channel channel,
+    Call call,
+    long receivedNanos,
+    Executor responseExecutor,
+    Consumer<FullHttpResponse> responseHandler)
+    implements AdmissionQueue.Request {
+  private static final Logger LOG = LoggerFactory.getLogger(DispatchedCall.class);
+
+  /** Encoded once, because every refusal takes CPU time from the admitted requests. */
+  private static final FullHttpResponse OVERLOAD_RESPONSE =
+      ConnectionProblems.OVERLOADED.toResponse();
+
+  void submitToEventLoop() {
+    if (call.needsAdmission()) {
+      server.admissionQueue.submitRequest(AdmissionQueue.Source.CLIENT, this);
+    } else {
+      NodeEventLoop.runOnLoop(server.loop.getNettyLoop(), this::start);
+    }
+  }
+
+  @Override
+  public void start() {
+    if (!server.pauseDetector.dispatchUnlessPaused(channel, this::runOperation)) {
+      sendResult(new Call.Result(0, ConnectionProblems.CLOCK_STEP::toResponse));
+    }
+  }
+
+  @Override
+  public void refuse() {
+    sendResult(new Call.Result(0, OVERLOAD_RESPONSE::retain));
+  }
+
+  private void runOperation() {
+    var _ =
+        CompletableFuture.completedFuture(call.operation())
+            .thenCompose(operation -> operation.apply(System.nanoTime() - receivedNanos))
+            .exceptionally(failure -> new Call.Result(0, () -> reportInternalError(failure)))
+            .thenAccept(this::sendResult);
+  }
+
+  private void sendResult(Call.Result result) {
+    ResultBudget.Reservation reservation =
+        server.resultBudget.needsReservation(result.bodyBytes())
+            ? server.resultBudget.forceReserve(result.bodyBytes())
+            : null;
+    responseExecutor.execute(() -> {
+      try {
+        responseHandler.accept(encodeResult(result));
+      } finally {
+        if (reservation != null) {
+          reservation.release();
+        }
+      }
+    });
+  }
+
+  private static FullHttpResponse encodeResult(Call.Result result) {
+    try {
+      return result.encoder().get();
+    } catch (RuntimeException e) {
+      return reportInternalError(e);
+    }
+  }
+
+  private static FullHttpResponse reportInternalError(Throwable failure) {
+    FatalErrors.escalateIfFatal(failure);
+    LOG.error("A request handler failed", failure);
+    return ConnectionProblems.INTERNAL_ERROR.toResponse();
+  }
+}
