@@ -2,10 +2,12 @@ package io.cellfleet.core.state;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +24,10 @@ import java.util.Optional;
 final class SortedRun {
   static final int HEADER_BYTES = 8;
   private static final int DELETION = -1;
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final byte[] RANGE_TOMBSTONE_BOUND = encodeBound(SystemKeys.RANGE_TOMBSTONE);
 
   private SortedRun() {}
@@ -48,20 +54,17 @@ final class SortedRun {
   /** Consumes both cursors. Of two entries with one key, the one in {@code newer} wins. */
   static ByteString merge(Cursor older, Cursor newer, boolean keepDeletions) {
     ByteBuffer merged = ByteBuffer.allocate(older.getRemainingBytes() + newer.getRemainingBytes());
-    while (older.hasEntry() || newer.hasEntry()) {
-      int order =
-          !newer.hasEntry()
-              ? -1
-              : !older.hasEntry() ? 1 : older.compareKey(newer.run, newer.offset);
-      Cursor source = order < 0 ? older : newer;
-      if (keepDeletions || source.getValueLength() >= 0) {
-        merged.put(source.run, source.offset, source.getEntryBytes());
-      }
-      source.advance();
-      if (order == 0) {
+    while (newer.hasEntry()) {
+      older.advanceTo(newer.run, newer.offset).copyEntries(merged, keepDeletions);
+      if (older.hasEntry() && older.compareKey(newer.run, newer.offset) == 0) {
         older.advance();
       }
+      if (keepDeletions || newer.getValueLength() >= 0) {
+        merged.put(newer.run, newer.offset, newer.getEntryBytes());
+      }
+      newer.advance();
     }
+    older.copyEntries(merged, keepDeletions);
     return UnsafeByteOperations.unsafeWrap(merged.array(), 0, merged.position());
   }
 
@@ -97,7 +100,24 @@ final class SortedRun {
   }
 
   private static int readInt(byte[] run, int offset) {
-    return Ints.fromBytes(run[offset], run[offset + 1], run[offset + 2], run[offset + 3]);
+    return (int) INT_VIEW.get(run, offset);
+  }
+
+  /**
+   * Returns the first 8 bytes of the key of the entry at {@code offset}, padded with zeros. If two
+   * prefixes differ, their unsigned order is that of their keys.
+   */
+  static long readKeyPrefix(byte[] run, int offset) {
+    int keyLength = readInt(run, offset);
+    if (keyLength >= Long.BYTES) {
+      return (long) LONG_VIEW.get(run, offset + HEADER_BYTES);
+    }
+    long prefix = 0;
+    for (int index = 0; index < keyLength; index++) {
+      prefix |=
+          (run[offset + HEADER_BYTES + index] & 0xFFL) << (Byte.SIZE * (Long.BYTES - 1 - index));
+    }
+    return prefix;
   }
 
   /** A position in a run. The run is never modified. */
@@ -174,11 +194,38 @@ final class SortedRun {
      * them.
      */
     Cursor advanceTo(byte[] bound) {
+      return advanceTo(bound, 0);
+    }
+
+    private Cursor advanceTo(byte[] boundRun, int boundOffset) {
       int startOffset = offset;
-      while (hasEntry() && compareKey(bound, 0) < 0) {
+      long boundPrefix = readKeyPrefix(boundRun, boundOffset);
+      while (hasEntry()) {
+        int order = Long.compareUnsigned(getKeyPrefix(), boundPrefix);
+        if (order > 0 || (order == 0 && compareKey(boundRun, boundOffset) >= 0)) {
+          break;
+        }
         advance();
       }
       return new Cursor(run, startOffset, offset);
+    }
+
+    /** Consumes this cursor, with one copy for each sequence of entries between two deletions. */
+    private void copyEntries(ByteBuffer output, boolean keepDeletions) {
+      while (hasEntry()) {
+        int startOffset = offset;
+        while (hasEntry() && (keepDeletions || getValueLength() >= 0)) {
+          advance();
+        }
+        output.put(run, startOffset, offset - startOffset);
+        if (hasEntry()) {
+          advance();
+        }
+      }
+    }
+
+    long getKeyPrefix() {
+      return readKeyPrefix(run, offset);
     }
 
     /**

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class Table implements CommandState {
   private static final int MAX_PAGE_BYTES = 4096;
   private static final int MAX_CHILDREN = 32;
-  private static final int NODE_OVERHEAD_BYTES = 56;
+  private static final int NODE_OVERHEAD_BYTES = 64;
   private static final Table[] NO_CHILDREN = {};
 
   static final Table EMPTY = new Table(new byte[0]);
@@ -32,12 +32,16 @@ public final class Table implements CommandState {
   /** A leaf's entries. A branch shares its first leaf's page, which gives it its lowest key. */
   private final byte[] page;
 
+  /** Of the lowest key. It spares a search the cache miss on {@link #page}. */
+  private final long keyPrefix;
+
   private final Table[] children;
   private final long encodedBytes;
   private final int nodeCount;
 
   private Table(byte[] page) {
     this.page = page;
+    this.keyPrefix = page.length == 0 ? 0 : SortedRun.readKeyPrefix(page, 0);
     this.children = NO_CHILDREN;
     this.encodedBytes = page.length;
     this.nodeCount = page.length == 0 ? 0 : 1;
@@ -45,6 +49,7 @@ public final class Table implements CommandState {
 
   private Table(List<Table> children) {
     this.page = children.getFirst().page;
+    this.keyPrefix = children.getFirst().keyPrefix;
     this.children = children.toArray(NO_CHILDREN);
     long byteSum = 0;
     int nodeSum = 1;
@@ -130,11 +135,13 @@ public final class Table implements CommandState {
 
   /** Returns the index of the child whose key range holds the cursor's key. */
   private int findChildIndex(SortedRun.Cursor cursor) {
+    long prefix = cursor.getKeyPrefix();
     int low = 0;
     int high = children.length - 1;
     while (low < high) {
       int middle = (low + high + 1) >>> 1;
-      if (cursor.compareKey(children[middle].page, 0) >= 0) {
+      int order = Long.compareUnsigned(prefix, children[middle].keyPrefix);
+      if (order > 0 || (order == 0 && cursor.compareKey(children[middle].page, 0) >= 0)) {
         low = middle;
       } else {
         high = middle - 1;

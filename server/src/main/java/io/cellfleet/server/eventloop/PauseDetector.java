@@ -75,7 +75,7 @@ public final class PauseDetector implements Clock {
     if (!nested) {
       checkForPause();
     }
-    if (!source.isOpen() || source.hasAttr(PREDATES_PAUSE)) {
+    if (!source.isOpen() || (pauseCount > 0 && source.hasAttr(PREDATES_PAUSE))) {
       return false;
     }
     dispatching = true;
