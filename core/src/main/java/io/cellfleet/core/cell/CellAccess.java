@@ -14,7 +14,6 @@ import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.ForwardRequest;
 import io.cellfleet.core.proto.ForwardResponse;
 import io.cellfleet.core.proto.Route;
-import io.cellfleet.core.routing.RequestDeadline;
 import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.time.ExpiryHorizon;

@@ -4,6 +4,7 @@ import io.cellfleet.core.async.CoalescingTask;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.cell.CellErrors;
 import io.cellfleet.core.cell.CellRunner;
+import io.cellfleet.core.cell.RequestDeadline;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.membership.PeerClient;

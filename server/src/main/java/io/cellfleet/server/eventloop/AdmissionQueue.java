@@ -1,12 +1,13 @@
 package io.cellfleet.server.eventloop;
 
-import io.cellfleet.core.routing.RequestDeadline;
+import io.cellfleet.core.cell.RequestDeadline;
 import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.spi.Scheduler;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 
 /**
@@ -32,21 +33,19 @@ public final class AdmissionQueue {
 
   /** Where a request comes from. */
   public enum Source {
-    CLIENT(1),
+    CLIENT,
     /** Refused last, because its entry node has already spent time on it. */
-    PEER(2);
-
-    private final int delayFactor;
-
-    Source(int delayFactor) {
-      this.delayFactor = delayFactor;
-    }
+    PEER
   }
 
   /** A queue that has not been empty for this long is a standing queue. */
   static final Duration BURST_DURATION = Duration.ofSeconds(1);
 
-  static final Duration MAX_STANDING_DELAY = RequestDeadline.QUEUE_TIMEOUT.dividedBy(4);
+  private static final Duration MAX_BURST_DELAY = Duration.ofMillis(300);
+  static final Duration MAX_STANDING_DELAY = Duration.ofMillis(100);
+
+  /** A delay in a shorter queue comes from a stall or a cold JVM, and refusals would not help. */
+  private static final int MIN_OVERLOAD_LENGTH = 512;
 
   private static final long MIN_SLICE_NANOS = Duration.ofMillis(1).toNanos();
   private static final long MAX_SLICE_NANOS = Duration.ofMillis(4).toNanos();
@@ -60,6 +59,7 @@ public final class AdmissionQueue {
   private final Clock clock;
   private final LongConsumer delayObserver;
   private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger length = new AtomicInteger();
   private final AtomicBoolean sliceScheduled = new AtomicBoolean();
   private long backlogStartNanos;
   private long sliceEndNanos;
@@ -73,6 +73,7 @@ public final class AdmissionQueue {
   }
 
   public void submitRequest(Source source, Request request) {
+    length.incrementAndGet();
     entries.add(new Entry(request, source, clock.readNanos()));
     scheduleFirstSlice();
   }
@@ -113,20 +114,29 @@ public final class AdmissionQueue {
    */
   private boolean processEntries(long sliceNanos) {
     long startNanos = clock.readNanos();
-    boolean isStanding = startNanos - backlogStartNanos > BURST_DURATION.toNanos();
-    long maxDelayNanos =
-        (isStanding ? MAX_STANDING_DELAY : RequestDeadline.QUEUE_TIMEOUT).toNanos();
+
     long remainingNanos = sliceNanos;
     sliceEndNanos = startNanos;
     Entry entry;
     while (remainingNanos > 0 && (entry = entries.poll()) != null) {
       boolean isAdmitted =
-          startNanos - entry.submitNanos() <= maxDelayNanos * entry.source().delayFactor;
+          startNanos - entry.submitNanos()
+              <= computeMaxDelayNanos(entry.source(), length.decrementAndGet(), startNanos);
       NodeEventLoop.runGuarded(isAdmitted ? entry.request()::start : entry.request()::refuse);
       long nowNanos = clock.readNanos();
       remainingNanos -= isAdmitted ? nowNanos - sliceEndNanos : 0;
       sliceEndNanos = nowNanos;
     }
     return remainingNanos <= 0 && !entries.isEmpty();
+  }
+
+  private long computeMaxDelayNanos(Source source, int queueLength, long nowNanos) {
+    boolean isForwarded = source == Source.PEER;
+    if (queueLength < (isForwarded ? 2 : 1) * MIN_OVERLOAD_LENGTH) {
+      return RequestDeadline.QUEUE_TIMEOUT.toNanos();
+    }
+    boolean isStanding = nowNanos - backlogStartNanos > BURST_DURATION.toNanos();
+    return (isStanding ? MAX_STANDING_DELAY : MAX_BURST_DELAY).toNanos()
+        + (isForwarded ? MAX_STANDING_DELAY.toNanos() : 0);
   }
 }

@@ -113,6 +113,7 @@ public final class Listener {
                     .respectMaybeMoreData(false)
                     .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION))
             .childHandler(pipelineInitializer)
+            // Takes the place of Netty's acceptor, which cannot select the loop.
             .handler(
                 new ChannelInboundHandlerAdapter() {
                   @Override

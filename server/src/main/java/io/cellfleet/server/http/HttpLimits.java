@@ -1,6 +1,6 @@
 package io.cellfleet.server.http;
 
-import io.cellfleet.core.routing.RequestDeadline;
+import io.cellfleet.core.cell.RequestDeadline;
 import java.time.Duration;
 
 /**

@@ -44,7 +44,7 @@ final class AdmissionQueueTest {
 
   @Test
   void absorbsBurstAndYieldsToOtherTasks() {
-    for (int index = 0; index < 3000; index++) {
+    for (int index = 0; index < 2500; index++) {
       submitRequest(Source.CLIENT);
     }
 
@@ -52,8 +52,22 @@ final class AdmissionQueueTest {
     assertThat(startDelaysNanos).hasSize(10);
 
     offerLoad(0, 0, 1000);
-    assertThat(startDelaysNanos).hasSize(3000);
-    assertThat(reportedDelayNanos).isEqualTo(299 * MILLISECOND);
+    assertThat(startDelaysNanos).hasSize(2500);
+    assertThat(reportedDelayNanos).isEqualTo(249 * MILLISECOND);
+  }
+
+  @Test
+  void servesShortQueueAfterStallUpToQueueTimeout() {
+    submitRequest(Source.CLIENT);
+    nowNanos += 200 * MILLISECOND;
+    for (int index = 0; index < 400; index++) {
+      submitRequest(Source.CLIENT);
+    }
+    nowNanos += 900 * MILLISECOND;
+
+    offerLoad(0, 0, 1000);
+    assertThat(refusals).hasSize(1);
+    assertThat(startDelaysNanos).hasSize(400);
   }
 
   @ParameterizedTest

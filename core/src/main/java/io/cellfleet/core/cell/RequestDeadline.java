@@ -1,4 +1,4 @@
-package io.cellfleet.core.routing;
+package io.cellfleet.core.cell;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -22,18 +22,18 @@ public final class RequestDeadline {
   public static final Duration ROUTING_TIMEOUT = computePercentage(75);
 
   /** A request that has waited longer in its socket or its pipeline is not started. */
-  public static final Duration SOCKET_TIMEOUT = computePercentage(60);
+  public static final Duration SOCKET_TIMEOUT = computePercentage(50);
 
-  /** The longest wait for the entry node's event loop. At the owner it can be twice as long. */
-  public static final Duration QUEUE_TIMEOUT = computePercentage(4);
+  /** The longest wait for the event loop, at the entry node and again at the owner. */
+  public static final Duration QUEUE_TIMEOUT = computePercentage(10);
 
   /** No owner runs the request later. Allows for the age and the resolution of the store date. */
-  static final Duration STORE_DATE_TIMEOUT = computePercentage(150);
+  public static final Duration STORE_DATE_TIMEOUT = computePercentage(150);
 
   static {
     List<Duration> timeouts =
         List.of(
-            SOCKET_TIMEOUT.plus(QUEUE_TIMEOUT.multipliedBy(3)),
+            SOCKET_TIMEOUT.plus(QUEUE_TIMEOUT.multipliedBy(2)),
             ROUTING_TIMEOUT,
             RESPONSE_TIMEOUT,
             DEADLINE,
