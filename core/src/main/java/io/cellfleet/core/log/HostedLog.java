@@ -44,6 +44,7 @@ final class HostedLog {
   private CompletableFuture<Void> erasure = completedFuture(null);
 
   private long floorSlot;
+  private long retainedBytes;
   private long lastAppendNanos;
   private boolean erased;
   private boolean lastBatchHasRecords;
@@ -65,6 +66,10 @@ final class HostedLog {
     return descriptor;
   }
 
+  long getRetainedBytes() {
+    return retainedBytes;
+  }
+
   LogWriter getWriter() {
     return writer;
   }
@@ -82,6 +87,7 @@ final class HostedLog {
     retainedBatches
         .computeIfAbsent(batch.getIncarnation(), _ -> new ArrayDeque<>())
         .add(new RetainedBatch(index, lastAppendNanos, batch));
+    retainedBytes += batch.getSerializedSize();
     return writer.awaitConfirmation(index);
   }
 
@@ -117,7 +123,7 @@ final class HostedLog {
         (_, batches) -> {
           while (!batches.isEmpty()
               && batches.element().batch().getRecordsList().getLast().getSequence() <= sequence) {
-            batches.remove();
+            retainedBytes -= batches.remove().batch().getSerializedSize();
           }
           return batches.isEmpty() ? null : batches;
         });

@@ -59,6 +59,9 @@ public final class LogHost {
   /** Above this, a shared log refuses records, and their owners spread over other logs. */
   private static final long MAX_UNCONFIRMED_BYTES = 4 << 20;
 
+  /** The same for unreleased records, which the recovery of this node would have to read. */
+  private static final long MAX_RETAINED_BYTES = 64 << 20;
+
   private final TaskScope scope;
   private final Bucket bucket;
   private final LeaseStore leases;
@@ -146,7 +149,8 @@ public final class LogHost {
     lastAppendNanos = scope.readNanos();
     boolean overloaded =
         request.getLogNumber() > 0
-            && log.getWriter().getUnconfirmedBytes() >= MAX_UNCONFIRMED_BYTES;
+            && (log.getWriter().getUnconfirmedBytes() >= MAX_UNCONFIRMED_BYTES
+                || log.getRetainedBytes() >= MAX_RETAINED_BYTES);
     boolean refused = overloaded || fencedClients.contains(batch.getIncarnation());
     return (refused ? completedFuture(false) : appendToLog(log, request))
         .thenApply(durable ->
