@@ -13,6 +13,7 @@ import io.cellfleet.core.proto.Heartbeat;
 import io.cellfleet.core.proto.HeartbeatRequest;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.recovery.LogRecovery;
+import io.cellfleet.core.recovery.RollUpStandby;
 import io.cellfleet.core.recovery.Takeover;
 import java.util.HashMap;
 import java.util.Map;
@@ -48,6 +49,7 @@ public final class HeartbeatMonitor {
   private final PeerObserver observer;
   private final FailureVote vote;
   private final LogRecovery recovery;
+  private final RollUpStandby standby;
   private final Counters counters;
   private Map<Member, Subject> subjects = new HashMap<>();
 
@@ -56,12 +58,14 @@ public final class HeartbeatMonitor {
       Membership membership,
       PeerObserver observer,
       LogRecovery recovery,
+      RollUpStandby standby,
       Counters counters) {
     this.scope = scope;
     this.membership = membership;
     this.observer = observer;
     this.vote = new FailureVote(scope, membership, observer);
     this.recovery = recovery;
+    this.standby = standby;
     this.counters = counters;
   }
 
@@ -116,6 +120,9 @@ public final class HeartbeatMonitor {
     subject.history.recordAnswer(answer, sendNanos, scope.readNanos());
     if (answer.hasLease()) {
       subject.lease = new Versioned<>(answer.getLease(), answer.getLeaseEtag());
+      if (subjects.size() == 1) {
+        standby.followLease(answer.getLease());
+      }
     }
   }
 

@@ -17,6 +17,7 @@ import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.log.LogClient;
 import io.cellfleet.core.log.SealedLogs;
 import io.cellfleet.core.membership.PeerClient;
+import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.LogDescriptor;
@@ -56,7 +57,7 @@ public final class LogRecovery {
   private final String ownIncarnation;
   private final SealedLogs sealedLogs;
   private final LeaseStore leases;
-  private final LayerStore layers;
+  private final RollUpStandby standby;
   private final RecoveryResultWriter results;
   private final PeerClient peers;
   private final LogClient logClient;
@@ -71,7 +72,7 @@ public final class LogRecovery {
       String ownIncarnation,
       SealedLogs sealedLogs,
       LeaseStore leases,
-      LayerStore layers,
+      RollUpStandby standby,
       RecoveryResultWriter results,
       PeerClient peers,
       LogClient logClient,
@@ -81,7 +82,7 @@ public final class LogRecovery {
     this.ownIncarnation = ownIncarnation;
     this.sealedLogs = sealedLogs;
     this.leases = leases;
-    this.layers = layers;
+    this.standby = standby;
     this.results = results;
     this.peers = peers;
     this.logClient = logClient;
@@ -183,17 +184,33 @@ public final class LogRecovery {
 
   private CompletableFuture<Optional<Lease.Builder>> writeIfFenced(
       Takeover takeover, CompletableFuture<CasResult<Lease>> fence) {
+    Lease lease = takeover.getVersion().value();
     CompletableFuture<List<LogRecord>> collected =
-        collectRecords(scope, layers, takeover.getVersion().value(), takeover::stopAndRead);
+        collectRecords(scope, lease, standby::readRollUp, takeover::stopAndRead);
+    // The own log normally adds nothing, so the result is written while that log is being sealed.
+    CompletableFuture<List<LogRecord>> expected =
+        collectRecords(
+            scope,
+            lease,
+            standby::readRollUp,
+            log -> log.getNumber() == 0 ? completedFuture(List.of()) : takeover.stopAndRead(log));
     return fence.thenCompose(result -> {
       if (result instanceof CasResult.Conflict<Lease>) {
         return collected.handle((_, _) -> Optional.empty());
       }
       takeover.shareLogs();
-      return collected
-          .thenCompose(records -> writeResult(result.current().value(), records))
+      return expected
+          .thenCompose(records -> writeExpectedResult(result.current().value(), records, collected))
           .thenApply(Optional::of);
     });
+  }
+
+  /** Both lists are prefixes of one sequence, so they are equal if their sizes are. */
+  private CompletableFuture<Lease.Builder> writeExpectedResult(
+      Lease fenced, List<LogRecord> expected, CompletableFuture<List<LogRecord>> collected) {
+    CompletableFuture<Lease.Builder> written = writeResult(fenced, expected);
+    return collected.thenCompose(
+        records -> records.size() == expected.size() ? written : writeResult(fenced, records));
   }
 
   private CompletableFuture<Void> publishAfterRevocation(
@@ -210,12 +227,11 @@ public final class LogRecovery {
   /** Returns the gapless run of {@code lease}, given how to read its records from a log. */
   static CompletableFuture<List<LogRecord>> collectRecords(
       TaskScope scope,
-      LayerStore layers,
       Lease lease,
+      Function<Layer, CompletableFuture<List<LogRecord>>> readRollUp,
       Function<LogDescriptor, CompletableFuture<List<LogRecord>>> readLog) {
     CompletableFuture<List<LogRecord>> rolledUp =
-        Futures.flatMapAll(
-            lease.getRollUpsList(), rollUp -> layers.readAll(rollUp.getLayer(), Priority.RECOVERY));
+        Futures.flatMapAll(lease.getRollUpsList(), rollUp -> readRollUp.apply(rollUp.getLayer()));
     CompletableFuture<List<LogRecord>> logged = Futures.flatMapAll(lease.getLogsList(), readLog);
     return rolledUp
         .thenCombine(logged, Iterables::concat)
