@@ -70,7 +70,6 @@ import io.cellfleet.core.recovery.OrphanScanner;
 import io.cellfleet.core.recovery.PeerProber;
 import io.cellfleet.core.recovery.RecoveryFailures;
 import io.cellfleet.core.recovery.RecoveryResultWriter;
-import io.cellfleet.core.recovery.RollUpStandby;
 import io.cellfleet.core.recovery.ShardClaimer;
 import io.cellfleet.core.rollout.VersionCheck;
 import io.cellfleet.core.routing.RouteTable;
@@ -157,7 +156,6 @@ final class Components {
   private final Lifecycle lifecycle;
   final Bucket bucket;
   private final LayerStore layers;
-  private final RollUpStandby standby;
   private final OwnershipStore ownership;
   private final ExpiryHorizon horizon;
   private final Checkpointer checkpointer;
@@ -244,7 +242,6 @@ final class Components {
         new TransferBuilder(scope, config.tuning(), layers, horizon, memory, backlog::isFull);
 
     // Failover.
-    standby = new RollUpStandby(layers);
     sealedLogs = new SealedLogs(scope, bucket, leases, membership, peers);
     recovery =
         new LogRecovery(
@@ -252,7 +249,7 @@ final class Components {
             incarnation,
             sealedLogs,
             leases,
-            standby,
+            layers,
             new RecoveryResultWriter(
                 scope, layers, config.getMaxUncheckpointedBytes(), membership::hasOlderRevision),
             peers,
@@ -337,8 +334,7 @@ final class Components {
   /** Starts the work that needs a live lease and a first view of the fleet. */
   void startBackgroundWork() {
     orphans.startScanning();
-    new HeartbeatMonitor(scope, membership, observer, recovery, standby, counters)
-        .startMonitoring();
+    new HeartbeatMonitor(scope, membership, observer, recovery, counters).startMonitoring();
     new CheckpointScheduler(
             scope, config, shards, commitLog, checkpointer, membership, this::isReady)
         .startScheduling();

@@ -13,7 +13,6 @@ import io.cellfleet.core.proto.Heartbeat;
 import io.cellfleet.core.proto.HeartbeatRequest;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.recovery.LogRecovery;
-import io.cellfleet.core.recovery.RollUpStandby;
 import io.cellfleet.core.recovery.Takeover;
 import java.util.HashMap;
 import java.util.Map;
@@ -49,7 +48,6 @@ public final class HeartbeatMonitor {
   private final PeerObserver observer;
   private final FailureVote vote;
   private final LogRecovery recovery;
-  private final RollUpStandby standby;
   private final Counters counters;
   private Map<Member, Subject> subjects = new HashMap<>();
 
@@ -58,14 +56,12 @@ public final class HeartbeatMonitor {
       Membership membership,
       PeerObserver observer,
       LogRecovery recovery,
-      RollUpStandby standby,
       Counters counters) {
     this.scope = scope;
     this.membership = membership;
     this.observer = observer;
     this.vote = new FailureVote(scope, membership, observer);
     this.recovery = recovery;
-    this.standby = standby;
     this.counters = counters;
   }
 
@@ -120,9 +116,6 @@ public final class HeartbeatMonitor {
     subject.history.recordAnswer(answer, sendNanos, scope.readNanos());
     if (answer.hasLease()) {
       subject.lease = new Versioned<>(answer.getLease(), answer.getLeaseEtag());
-      if (subjects.size() == 1) {
-        standby.followLease(answer.getLease());
-      }
     }
   }
 

@@ -134,8 +134,8 @@ public final class BucketReader {
                 ? readFinalRecords(current)
                 : LogRecovery.collectRecords(
                     scope,
+                    layers,
                     current,
-                    rollUp -> layers.readAll(rollUp, PRIORITY),
                     log -> completedFuture(logged.getOrDefault(log, List.of()))))
         .thenCompose(records -> layers.resolveReferences(records, PRIORITY))
         .thenApply(OwnerLog::new);

@@ -17,7 +17,6 @@ import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.log.LogClient;
 import io.cellfleet.core.log.SealedLogs;
 import io.cellfleet.core.membership.PeerClient;
-import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.LogDescriptor;
@@ -57,7 +56,7 @@ public final class LogRecovery {
   private final String ownIncarnation;
   private final SealedLogs sealedLogs;
   private final LeaseStore leases;
-  private final RollUpStandby standby;
+  private final LayerStore layers;
   private final RecoveryResultWriter results;
   private final PeerClient peers;
   private final LogClient logClient;
@@ -72,7 +71,7 @@ public final class LogRecovery {
       String ownIncarnation,
       SealedLogs sealedLogs,
       LeaseStore leases,
-      RollUpStandby standby,
+      LayerStore layers,
       RecoveryResultWriter results,
       PeerClient peers,
       LogClient logClient,
@@ -82,7 +81,7 @@ public final class LogRecovery {
     this.ownIncarnation = ownIncarnation;
     this.sealedLogs = sealedLogs;
     this.leases = leases;
-    this.standby = standby;
+    this.layers = layers;
     this.results = results;
     this.peers = peers;
     this.logClient = logClient;
@@ -184,33 +183,17 @@ public final class LogRecovery {
 
   private CompletableFuture<Optional<Lease.Builder>> writeIfFenced(
       Takeover takeover, CompletableFuture<CasResult<Lease>> fence) {
-    Lease lease = takeover.getVersion().value();
     CompletableFuture<List<LogRecord>> collected =
-        collectRecords(scope, lease, standby::readRollUp, takeover::stopAndRead);
-    // The own log normally adds nothing, so the result is written while that log is being sealed.
-    CompletableFuture<List<LogRecord>> expected =
-        collectRecords(
-            scope,
-            lease,
-            standby::readRollUp,
-            log -> log.getNumber() == 0 ? completedFuture(List.of()) : takeover.stopAndRead(log));
+        collectRecords(scope, layers, takeover.getVersion().value(), takeover::stopAndRead);
     return fence.thenCompose(result -> {
       if (result instanceof CasResult.Conflict<Lease>) {
         return collected.handle((_, _) -> Optional.empty());
       }
       takeover.shareLogs();
-      return expected
-          .thenCompose(records -> writeExpectedResult(result.current().value(), records, collected))
+      return collected
+          .thenCompose(records -> writeResult(result.current().value(), records))
           .thenApply(Optional::of);
     });
-  }
-
-  /** Both lists are prefixes of one sequence, so they are equal if their sizes are. */
-  private CompletableFuture<Lease.Builder> writeExpectedResult(
-      Lease fenced, List<LogRecord> expected, CompletableFuture<List<LogRecord>> collected) {
-    CompletableFuture<Lease.Builder> written = writeResult(fenced, expected);
-    return collected.thenCompose(
-        records -> records.size() == expected.size() ? written : writeResult(fenced, records));
   }
 
   private CompletableFuture<Void> publishAfterRevocation(
@@ -227,11 +210,12 @@ public final class LogRecovery {
   /** Returns the gapless run of {@code lease}, given how to read its records from a log. */
   static CompletableFuture<List<LogRecord>> collectRecords(
       TaskScope scope,
+      LayerStore layers,
       Lease lease,
-      Function<Layer, CompletableFuture<List<LogRecord>>> readRollUp,
       Function<LogDescriptor, CompletableFuture<List<LogRecord>>> readLog) {
     CompletableFuture<List<LogRecord>> rolledUp =
-        Futures.flatMapAll(lease.getRollUpsList(), rollUp -> readRollUp.apply(rollUp.getLayer()));
+        Futures.flatMapAll(
+            lease.getRollUpsList(), rollUp -> layers.readAll(rollUp.getLayer(), Priority.RECOVERY));
     CompletableFuture<List<LogRecord>> logged = Futures.flatMapAll(lease.getLogsList(), readLog);
     return rolledUp
         .thenCombine(logged, Iterables::concat)
