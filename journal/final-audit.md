@@ -1,7 +1,8 @@
 # Final audit
 
 Language models that wrote none of the product checked its promises with real node processes, on one shared machine with the local
-store. Their cell types, client, TCP proxies and checker are not in this repository.
+store. All verdicts are model-labelled. `bin/test-faults promises` repeats the new scenarios of round 12; the cell types, client, TCP
+proxies and checker of the earlier rounds are not in this repository.
 
 Each cell appends every effect to one list, with which the checker compares every response. Each of its 20 rules reported a
 violation that was inserted into the real history, such as a lost write or a stale read, and so did the second round's other rules.
@@ -352,3 +353,43 @@ the required 2 ms above that of its peers. Adding the heartbeat timer's lag to e
 
 The shard moved in all six runs before round 10, and in the last four of them the owner counted as slow after 3-6 s. Placement and the
 detector have not changed since the last of those. The builds were not compared, so an indirect effect of other changes is not excluded.
+
+## Round 12
+
+**20 of 21 runs passed, and none lost a write or gave a wrong answer.** They cover 16 scenarios, of which nine are new, at commits from
+e4edd53 to 0731003, on a shared machine with a load average of up to 100. The passing runs checked 626,102 operations, and 158,244 answers
+and 41,202 reads of the new ledger cell. `LedgerHistoryTest` shows that its checker reports 11 inserted violations.
+
+| Scenarios | Runs | Failed |
+| --- | --- | --- |
+| An upgrade from 9fe86a9 with crashes and pauses; a rollback halfway; its crashed bucket and a full rollback. Each before and after 594984a | 6 | 0 |
+| Short pauses and partitions, with 12 takeovers by vote; large writes | 3 | 0 |
+| A node on a copied bucket; 1,379 gateway pages; a refused schema | 4 | 0 |
+| The existing pauses of 1-12 s, and the suspension of an owner with its log's writer | 6 | 0 |
+| Alarms during a rollback that removes their cell type | 2 | **1** |
+
+The failure was the test's. Its rollback also added a cell type, which the schema check rightly refuses as a rename. It now only
+removes one, with the same assertions.
+
+Reading the changes since 9fe86a9 to the log, takeover, checkpoint, handoff, idempotency, S3 response and client code found no lost
+write. Two findings were not reproduced:
+
+- A node of 9fe86a9 takes a recovery result with references for damaged. It can meet one after a rollback during an unfinished recovery.
+- The Java client reports a proxy's own status 200 as a success at version -1, because it does not require `Cell-Version`.
+
+Not audited: the new time bounds, the exhaustion of result and backlog budgets, damaged objects, and the placement and rollout
+changes after 055ede8. The large writes do not assert that a transfer was spilled. The rest of `promises` was not run.
+
+| Changed test | Verdict |
+| --- | --- |
+| `markAffectedProcesses` | Wider, as majority votes require. Tightened: a process without an incarnation no longer counts towards the larger side |
+| `ExactlyOnce`, `RealTimeOrder` | Stricter, except that a replay counts from its first attempt. Tightened: replays have equal bodies, and a query is never a replay. With all three changes, 400 seeds pass |
+| `DateErrors` | Stricter for a short error: 15 s instead of 300 s. Wider for a process that cannot verify the date, as documented |
+| The purge check | **Weaker, as is the promise**: a replayed acknowledged PUT is exempt. Seeds 3 and 1 detect `delete-only-once` and `keep-late-objects` |
+| `bench`: status 421, abandoned attempts | **Too wide**: 421 was legal for ever after one stop, and any abandoned attempt counted as answered. Now 30 s, and only beside a reply |
+| `PeerRequestFuzzTest` | **Its four cases of extreme shard ids had become vacuous**, because a request without a sender is refused. Fixed |
+| `StoreClockTest`, `RestartTest`, `ExpiryHorizonTest`, `DeletionQueueTest`, `UpgradeTest` | As strict or stricter |
+| `WakeupSchedulerTest` | As strict for the scheduler. Its alarm counts from the earliest time, so it does not bound the delay that cell code sees |
+| `S3ObjectStoreTest` | Stricter, except that no timeout covers endless empty pages with distinct tokens |
+| Safety assertions and deadlines | The limits are unchanged. **CI no longer fails on a deadline or a healthy node's lost lease.** It also ignored a connection that a running node dropped, which fails again |
+| `CellCodeScenarios`, `ZombieScenarios` | As strict for the intended 413 and the faster takeover. No scenario asserts any more that a very short pause keeps the lease |
