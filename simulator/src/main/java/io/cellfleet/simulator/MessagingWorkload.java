@@ -6,6 +6,7 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.state.Alarms;
 import io.cellfleet.core.state.CellState;
+import io.cellfleet.simulator.environment.Choice;
 import io.cellfleet.simulator.environment.DateErrors;
 import io.cellfleet.simulator.environment.EventQueue;
 import io.cellfleet.simulator.environment.Nanos;
@@ -82,7 +83,7 @@ final class MessagingWorkload {
     CellRequest request =
         world.random().nextBoolean(0.2)
             ? ScriptCell.createQuery(cell)
-            : scriptCell.createCommand(cell, generator.drawCommand(cell));
+            : scriptCell.createCommand(cell, world.random().isForced(Choice.CONTENDED_ALARM) ? generator.drawContendedAlarmCommand(cell) : generator.drawCommand(cell));
     Consumer<CellResponse> check = history.startRequest(request);
     process.getLoop().observeFuture(process.getNode().handleClientRequest(request), check);
   }

@@ -1,5 +1,7 @@
 package io.cellfleet.simulator.fault;
 
+import static io.cellfleet.simulator.environment.Choice.REPEATS_ACROSS_HANDOFF;
+import static io.cellfleet.simulator.environment.Choice.EXHAUSTED_LOG_WINDOWS;
 import static io.cellfleet.simulator.environment.Choice.DELAYED_FORWARDS;
 import static io.cellfleet.simulator.environment.Choice.ISOLATION_WITH_WRONG_CLOCK;
 import static io.cellfleet.simulator.environment.Choice.RETURNED_SHARD;
@@ -45,6 +47,8 @@ public record OwnershipRaces(
             RETURNED_SHARD,
             RETURNED_SHARD,
             DELAYED_FORWARDS,
+            REPEATS_ACROSS_HANDOFF,
+            EXHAUSTED_LOG_WINDOWS,
             ISOLATION_WITH_WRONG_CLOCK,
             SUCCESSIVE_DRAINS,
             SUCCESSIVE_DRAINS,
@@ -54,6 +58,8 @@ public record OwnershipRaces(
       case STALLED_RECOVERY -> stallRecovery(target);
       case RETURNED_SHARD -> returnShard();
       case DELAYED_FORWARDS -> delayForwards(target);
+      case REPEATS_ACROSS_HANDOFF -> repeatCommandsAcrossHandoff(target);
+      case EXHAUSTED_LOG_WINDOWS -> exhaustLogWindows(target);
       case ISOLATION_WITH_WRONG_CLOCK -> {
         injector.injectFault(FaultKind.CLOCK_RATE, target, 5 * Nanos.SECOND);
         injector.injectFault(FaultKind.ISOLATION, target, 5 * Nanos.SECOND);
@@ -111,13 +117,14 @@ public record OwnershipRaces(
       new MessageFaults(schedule, Nanos.SECOND / 2, 1)
           .failPeerCalls(owner, FaultKind.PEER_DELAY, "forwards", PeerRequest::hasForward);
       clients.sendOperations(owner, Operation.Kind.CONDITIONAL_WRITE, Nanos.SECOND);
+      clients.sendOperations(owner, Operation.Kind.FALLIBLE_WRITE, Nanos.SECOND);
     }
     world.queue().runFor(Nanos.SECOND);
     if (joiner.isReady()) {
       operator.terminateNode(joiner, 0, /* restart= */ false);
     }
     if (world.random().isForced(Choice.WRITES_AFTER_RETURN)) {
-      // A command that was rejected can now succeed, when its delayed forward arrives.
+      // A command that has failed can now succeed, when its delayed forward arrives.
       clients.sendWriteBurst(owners.getFirst(), 0, 2 * Nanos.SECOND);
       world.queue().runFor(15 * Nanos.SECOND);
     }
@@ -141,6 +148,33 @@ public record OwnershipRaces(
     new MessageFaults(schedule, Nanos.MINUTE, 0.5)
         .failPeerCalls(target, FaultKind.PEER_DELAY, "forwards", PeerRequest::hasForward);
     world.queue().runFor(World.MAX_DELAY_NANOS);
+  }
+
+  /** Commands that write nothing run between a handoff's snapshot and its completion. */
+  private void repeatCommandsAcrossHandoff(NodeProcess source) {
+    if (source.isReady()) {
+      replaceProcess(source);
+      clients.sendRepeatedCommands(Operation.Kind.EMPTY_COMMAND, Nanos.SECOND);
+      world.queue().runFor(10 * Nanos.SECOND);
+    }
+  }
+
+  /** Log writers repeat slots that are already stored, and crash before the next roll-up. */
+  private void exhaustLogWindows(NodeProcess entryNode) {
+    long lossNanos = 3 * Nanos.SECOND;
+    for (NodeProcess process : fleet.getProcesses()) {
+      new MessageFaults(schedule, lossNanos, 1)
+          .failStoreRequests(
+              process,
+              FaultKind.STORE_RESPONSE_LOSS,
+              "segments",
+              request ->
+                  request instanceof StoreRequest.Create write && write.key().startsWith("logs/"));
+    }
+    clients.sendWriteBurst(entryNode, 0, lossNanos);
+    world.queue().runFor(lossNanos + world.random().nextLong(2 * Nanos.SECOND));
+    fleet.getProcesses().forEach(process -> crashProcess(process, Nanos.SECOND));
+    world.queue().runFor(10 * Nanos.SECOND);
   }
 
   /** The target of a handoff drains before it has received the notice of completion. */

@@ -105,6 +105,16 @@ public final class Clients {
     }
   }
 
+  /** Sends commands for {@code durationNanos}, and each of them again that much later. */
+  public void sendRepeatedCommands(Operation.Kind kind, long durationNanos) {
+    for (int index = 0; index < WRITE_BURST_SIZE; index++) {
+      Operation command = generator.createOperation(random.pickElement(generator.getCells()), kind);
+      long delayNanos = random.nextLogUniform(Nanos.MILLISECOND, durationNanos);
+      world.queue().schedule(delayNanos, () -> sendWithRetries(command, 0));
+      world.queue().schedule(delayNanos + durationNanos, () -> sendWithRetries(command, 0));
+    }
+  }
+
   /** Writes through the other nodes, and queries {@code reader} as soon as each write completes. */
   public void sendQueriesAfterWrites(NodeProcess reader, long durationNanos) {
     Consumer<CellName> sendQuery =

@@ -65,7 +65,7 @@ final class OperationGenerator {
     Map<ByteString, Optional<ByteString>> mutations =
         switch (kind) {
           case QUERY, EMPTY_COMMAND, FAILING_COMMAND -> Map.of();
-          case WRITE, CONDITIONAL_WRITE, KEY_REUSE -> drawMutations();
+          case WRITE, CONDITIONAL_WRITE, FALLIBLE_WRITE, KEY_REUSE -> drawMutations();
           case OVERSIZED_WRITE ->
               Map.of(keys.getFirst(), Optional.of(drawBytes((int) maxCellBytes + 1)));
         };

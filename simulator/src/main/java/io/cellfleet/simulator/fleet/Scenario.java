@@ -52,6 +52,8 @@ public record Scenario(
           FaultKind.STORE_DELAY,
           Choice.ONLY_COPIED_BUCKET,
           FaultKind.COPIED_BUCKET,
+          Choice.ONLY_SLOW_CELL,
+          FaultKind.SLOW_CELL,
           Choice.ONLY_ZOMBIE,
           FaultKind.ZOMBIE);
 

@@ -17,7 +17,9 @@ final class ExpectedErrors implements HistoryInvariant {
   public void checkResponse(Attempt attempt, CellResponse response) {
     ErrorKind actual = response.hasReply() ? null : response.getError().getKind();
     ErrorKind expected = EXPECTED_ERRORS.get(attempt.operation().kind());
+    boolean mayFail = attempt.operation().kind() == Operation.Kind.FALLIBLE_WRITE;
     if (actual != expected
+ && !(mayFail && actual == ErrorKind.CELL_FAILED)
         && actual != ErrorKind.DATA_CORRUPT
         && !HistoryChecker.isRetryable(response)) {
       throw new InvariantViolation(

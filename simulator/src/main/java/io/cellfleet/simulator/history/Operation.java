@@ -26,6 +26,8 @@ public record Operation(
     WRITE,
     /** Writes or rejects, depending on the state. */
     CONDITIONAL_WRITE,
+    /** Writes or throws, depending on the state. Unlike a rejection, a failure is not recorded. */
+    FALLIBLE_WRITE,
     /** A command that writes nothing. */
     EMPTY_COMMAND,
     /** A command whose cell code throws. */
@@ -49,7 +51,7 @@ public record Operation(
 
   /** Returns whether {@code response} states that this operation changed the cell. */
   public boolean isAcknowledgedBy(CellResponse response) {
-    return (kind == Kind.WRITE || kind == Kind.CONDITIONAL_WRITE)
+    return (kind == Kind.WRITE || kind == Kind.CONDITIONAL_WRITE || kind == Kind.FALLIBLE_WRITE)
         && response.hasReply()
         && !response.getReply().getRejected();
   }

@@ -23,6 +23,9 @@ import java.util.Optional;
  */
 public final class TestCell {
   private static final ByteString HISTORY_KEY = ByteString.copyFromUtf8("history");
+  private static final ExecutionResult FAILURE =
+          new ExecutionResult.Failed(
+              CellError.newBuilder().setKind(ErrorKind.CELL_FAILED).setCode("cell_failed").build());
 
   /** An execution of a write, committed or not, on the history with {@code parentHash}. */
   record Execution(long parentHash, Operation operation) {
@@ -58,9 +61,8 @@ public final class TestCell {
           historyHash < 0
               ? new ExecutionResult.Rejected(observed.encode())
               : executeWrite(operation, observed);
-      case FAILING_COMMAND ->
-          new ExecutionResult.Failed(
-              CellError.newBuilder().setKind(ErrorKind.CELL_FAILED).setCode("cell_failed").build());
+      case FALLIBLE_WRITE -> historyHash < 0 ? FAILURE : executeWrite(operation, observed);
+ case FAILING_COMMAND -> FAILURE;
     };
   }
 

@@ -34,6 +34,16 @@ public final class ScriptGenerator {
     return new Script(scriptCount++, effects, random.nextInt(10) == 0, 0);
   }
 
+  /** Draws a command that makes one alarm due, or postpones it to the cell's current time. */
+  public Script drawContendedAlarmCommand(String cell) {
+    String name = ALARM_NAMES.getFirst();
+    Script.Effect effect =
+        random.nextBoolean()
+            ? new Script.SetAlarm(name, -5, drawHandler(cell, cell, MAX_DEPTH))
+            : new Script.RescheduleAlarm(name, 0);
+    return new Script(scriptCount++, List.of(effect), false, 0);
+  }
+
   private Script drawHandler(String cell, String sender, int depth) {
     List<Script.Effect> effects = drawEffects(cell, sender, depth);
     int failureCount = random.nextInt(8) == 0 ? random.nextInt(1, 4) : 0;
