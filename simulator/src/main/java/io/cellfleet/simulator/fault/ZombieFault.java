@@ -46,7 +46,7 @@ public final class ZombieFault {
   private static final long FENCE_TIMEOUT_NANOS = 6 * Nanos.SECOND;
 
   /** Long enough to truncate a log, and too short for a slow clock to let the lease lapse. */
-  private static final long TRUNCATION_NANOS = 15 * Nanos.SECOND;
+  private static final long TRUNCATION_NANOS = 25 * Nanos.SECOND;
 
   private final World world;
   private final SeededRandom random;
@@ -234,7 +234,7 @@ public final class ZombieFault {
                       && (closing || request instanceof StoreRequest.Create));
     }
     notifications.withholdFence(writer);
-    slowClock(zombie, 0.1);
+    slowClock(zombie, random.applyFocus(Choice.TRUNCATED_LOG, 0.05, 0.1));
     if (closing) {
       messages.failPeerCalls(zombie, FaultKind.PEER_DELAY, "statuses", PeerRequest::hasStatus);
       notifications.hideEndedLease(writer, "leases/" + writerIncarnation);
