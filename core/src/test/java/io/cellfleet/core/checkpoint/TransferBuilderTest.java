@@ -44,6 +44,7 @@ class TransferBuilderTest {
       new LayerStore(environment.scope, bucket, Tuning.DEFAULT.blockBytes());
   private final Map<String, CellState> states = new HashMap<>();
   private boolean backlogFull;
+  private long commandDateSeconds;
 
   @Test
   void inlinesSmallChangesWithoutStoreRequest() {
@@ -76,6 +77,23 @@ class TransferBuilderTest {
             startTransfer(List.of(changeCell("a", Transaction::deleteCell))));
 
     assertThat(transfer.getPurgeDatesSecondsList()).isNotEmpty();
+  }
+
+  @Test
+  void futureRecordDoesNotPostponePurgeOfEarlierRecords() {
+    long nowSeconds = environment.storeClock.getDateSeconds();
+    commandDateSeconds = nowSeconds + 3_000;
+    LogRecord first = writeValue("a", 10);
+    commandDateSeconds = nowSeconds + 90_000;
+    LogRecord second = writeValue("a", 10);
+    commandDateSeconds = nowSeconds;
+    LogRecord deletion = changeCell("a", Transaction::deleteCell);
+
+    var transfer = environment.loop.awaitResult(startTransfer(List.of(first, second, deletion)));
+
+    long periodEndSeconds = (nowSeconds / 300 + 1) * 300;
+    assertThat(transfer.getPurgeDatesSecondsList())
+        .containsExactly(periodEndSeconds, periodEndSeconds + 3_000, periodEndSeconds + 90_000);
   }
 
   @Test
@@ -141,7 +159,7 @@ class TransferBuilderTest {
             new CellId(CellId.computeHash("type", id), "type", id),
             CellRequest.getDefaultInstance(),
             result,
-            0);
+            commandDateSeconds);
     states.put(id, state.applyChange(change));
     return LogRecords.wrapChange(change);
   }
