@@ -83,7 +83,11 @@ final class MessagingWorkload {
     CellRequest request =
         world.random().nextBoolean(0.2)
             ? ScriptCell.createQuery(cell)
-            : scriptCell.createCommand(cell, world.random().isForced(Choice.CONTENDED_ALARM) ? generator.drawContendedAlarmCommand(cell) : generator.drawCommand(cell));
+            : scriptCell.createCommand(
+                cell,
+                world.random().isForced(Choice.CONTENDED_ALARM)
+                    ? generator.drawContendedAlarmCommand(cell)
+                    : generator.drawCommand(cell));
     Consumer<CellResponse> check = history.startRequest(request);
     process.getLoop().observeFuture(process.getNode().handleClientRequest(request), check);
   }

@@ -56,6 +56,12 @@ record BucketSnapshot(SortedMap<String, ByteString> objects) {
         .toList();
   }
 
+  boolean hasErasedSlot() {
+    return decodeObjects("leases/.*", Lease.parser()).stream()
+        .flatMap(lease -> lease.getWrittenLogsList().stream())
+        .anyMatch(log -> log.getErasedSlot() > 0);
+  }
+
   List<OwnershipRecord> listLeafRecords() {
     return decodeObjects("shards/.*", OwnershipRecord.parser()).stream()
         .filter(record -> !OwnershipStore.isSplit(record))

@@ -6,6 +6,7 @@ import io.cellfleet.api.Command;
 import io.cellfleet.api.ElementKey;
 import io.cellfleet.api.Handler;
 import io.cellfleet.api.Query;
+import io.cellfleet.api.RejectionException;
 import io.cellfleet.api.StoredMap;
 import io.cellfleet.api.StoredValue;
 import java.math.BigDecimal;
@@ -74,6 +75,16 @@ public final class FixtureCell {
     String value = entries.get(entry.key()).orElse("") + entry.value();
     entries.put(entry.key(), value);
     return new Length(value.length());
+  }
+
+  /** Writes nothing, so only an idempotency record can reproduce an earlier outcome. */
+  @Command
+  public Length requireEntry(Key key) {
+    return new Length(
+        entries
+            .get(key.key())
+            .orElseThrow(() -> new RejectionException("no_entry", "No entry has key=" + key.key()))
+            .length());
   }
 
   @Command

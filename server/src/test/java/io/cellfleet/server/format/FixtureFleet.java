@@ -42,6 +42,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiPredicate;
 
 /**
  * Complete nodes that serve {@link FixtureCell} from a local store, in one process.
@@ -57,11 +58,10 @@ final class FixtureFleet implements AutoCloseable {
   private final S3ObjectStore client = createStoreClient(clientLoop);
   private final SequencedMap<String, NodeServer> servers = new LinkedHashMap<>();
   private final Set<Integer> peerPorts = ConcurrentHashMap.newKeySet();
-  private final List<String> stalledKeyRegexes = new CopyOnWriteArrayList<>();
+  private final List<BiPredicate<String, StoreRequest>> stallRules = new CopyOnWriteArrayList<>();
   private final List<Throwable> violations = new CopyOnWriteArrayList<>();
   private final long dateOffsetSeconds;
   private final Tuning tuning;
-  private volatile boolean crashed;
 
   FixtureFleet(Instant storeDate, Tuning tuning) throws IOException {
     this.dateOffsetSeconds = Duration.between(Instant.now(), storeDate).toSeconds();
@@ -89,11 +89,19 @@ final class FixtureFleet implements AutoCloseable {
     }
   }
 
-  /**
-   * From now on, a create of a key that matches {@code keyRegex} is neither applied nor answered.
-   */
+  void crashNode(String nodeId) {
+    stallRules.add((sender, _) -> sender.equals(nodeId));
+    servers.remove(nodeId).close();
+  }
+
   void stallCreates(String keyRegex) {
-    stalledKeyRegexes.add(keyRegex);
+    stallRequests((_, request) ->
+        request instanceof StoreRequest.Create create && create.key().matches(keyRegex));
+  }
+
+  /** From now on, a request that matches with its node's id is neither applied nor answered. */
+  void stallRequests(BiPredicate<String, StoreRequest> rule) {
+    stallRules.add(rule);
   }
 
   Response sendCommand(String cellId, String method, String body, String idempotencyKey) {
@@ -130,7 +138,7 @@ final class FixtureFleet implements AutoCloseable {
 
   /** Crashes all nodes at once, so that none recovers another. */
   void crashNodes() {
-    crashed = true;
+    stallRequests((_, _) -> true);
     servers.values().forEach(NodeServer::close);
     servers.clear();
   }
@@ -160,12 +168,14 @@ final class FixtureFleet implements AutoCloseable {
             clock,
             loop,
             new SecureRandom(),
-            interceptStore(nodeClient),
+            interceptStore(nodeId, nodeClient),
             confineToFleet(transport, loop),
             executor,
             violations::add);
     return new NodeServer.HostedNode(
-        new FleetNode(TestConfigs.createNodeConfig(nodeId, "v1", ports, tuning), environment),
+        new FleetNode(
+            TestConfigs.createNodeConfig(nodeId, "v1", application.describeSchema(), ports, tuning),
+            environment),
         application,
         () -> {
           executor.close();
@@ -173,16 +183,11 @@ final class FixtureFleet implements AutoCloseable {
         });
   }
 
-  private ObjectStore interceptStore(ObjectStore delegate) {
+  private ObjectStore interceptStore(String nodeId, ObjectStore delegate) {
     return (request, pool, timeout) ->
-        crashed || isStalled(request)
+        stallRules.stream().anyMatch(rule -> rule.test(nodeId, request))
             ? new CompletableFuture<>()
             : delegate.send(request, pool, timeout).thenApply(this::shiftDate);
-  }
-
-  private boolean isStalled(StoreRequest request) {
-    return request instanceof StoreRequest.Create create
-        && stalledKeyRegexes.stream().anyMatch(create.key()::matches);
   }
 
   private StoreResponse shiftDate(StoreResponse response) {

@@ -4,9 +4,12 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.config.Tuning;
 import io.cellfleet.core.ownership.ShardId;
 import io.cellfleet.core.proto.Layer;
+import io.cellfleet.core.proto.LeaseState;
+import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.state.CellId;
 import io.cellfleet.server.testing.RawHttpClient.Response;
 import java.io.IOException;
@@ -21,8 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /**
- * Writes the archive that {@link StorageFormatTest} opens. {@code docs/storage-format.md} gives the
- * command. It never overwrites an archive, because each stands for buckets that exist.
+ * Each test writes one archive that {@link StorageFormatTest} opens. {@code docs/storage-format.md}
+ * gives the command. It never overwrites an archive, because each stands for buckets that exist.
  */
 @EnabledIfSystemProperty(named = "fixture.output", matches = ".+")
 final class FixtureGenerator {
@@ -59,7 +62,7 @@ final class FixtureGenerator {
   private int commandCount;
 
   @Test
-  void writeArchive() throws IOException, InterruptedException {
+  void writeBaseArchive() throws IOException, InterruptedException {
     fleet = new FixtureFleet(START_DATE, TUNING);
     fleet.startNodes("n1", "n2", "n3");
     waitUntil(bucket -> bucket.listLeafRecords().size() == 8);
@@ -69,7 +72,7 @@ final class FixtureGenerator {
     writeLayers();
 
     appendToSmallCells("inline");
-    fleet.stopGracefully(fleet.dumpState("small-0").headers().get("Cell-Owner"));
+    fleet.stopGracefully(findOwner("small-0"));
 
     appendToSmallCells("roll-up");
     appendValue("large", "value", "L".repeat(3_000));
@@ -81,7 +84,60 @@ final class FixtureGenerator {
     appendToSmallCells("shared-log");
     fleet.stallCreates(BucketSnapshot.SHARED_LOG_KEYS);
     appendToSmallCells("own-log");
+    crashAndWriteArchive();
+  }
 
+  @Test
+  void writeRevisionOneArchive() throws IOException, InterruptedException {
+    fleet = new FixtureFleet(START_DATE, TUNING);
+    fleet.startNodes("n1", "n2", "n3");
+    waitUntil(bucket -> bucket.listLeafRecords().size() == 8);
+    appendToSmallCells("first");
+    await()
+        .atMost(Bucket.MAX_WRITE_DELAY.plus(FixtureFleet.TIMEOUT))
+        .pollInterval(Duration.ofSeconds(1))
+        .until(() -> fleet.downloadBucket().hasErasedSlot());
+
+    // Without a checkpoint, the change is too large for the claim to inline.
+    recordOutcomes("claimed");
+    String owner = findOwner("spilled");
+    fleet.stallRequests((nodeId, request) ->
+        nodeId.equals(owner)
+            && request instanceof StoreRequest.Create create
+            && create.key().startsWith("layers/"));
+    appendValue("spilled", "value", "S".repeat(200_000));
+    fleet.crashNode(owner);
+    waitUntil(bucket -> !bucket.listLeases(LeaseState.RETIRED).isEmpty());
+    Thread.sleep(BACKGROUND_WORK_DELAY);
+
+    // One node's records end in an unclaimed recovery result, and the other's in its logs.
+    recordOutcomes("unclaimed");
+    fleet.stallRequests((_, request) ->
+        request instanceof StoreRequest.Replace replace && replace.key().startsWith("shards/"));
+    appendValue("large", "value", "L".repeat(3_000));
+    fleet.crashNode(findOwner("large"));
+    waitUntil(bucket -> !bucket.listLeases(LeaseState.RECOVERED).isEmpty());
+    crashAndWriteArchive();
+  }
+
+  /** Records a rejection and a reply without a write, neither of which a new execution repeats. */
+  private void recordOutcomes(String key) {
+    for (int index = 0; index < SMALL_CELL_COUNT; index++) {
+      String cellId = "small-" + index;
+      assertThat(
+              fleet.sendCommand(cellId, "requireEntry", formatKey(key), "absent-" + key).status())
+          .isEqualTo(409);
+      appendValue(cellId, key, "1");
+      assertSuccess(fleet.sendCommand(cellId, "requireEntry", formatKey(key), "present-" + key));
+      appendValue(cellId, key, "2");
+    }
+  }
+
+  private String findOwner(String cellId) {
+    return fleet.dumpState(cellId).headers().get("Cell-Owner");
+  }
+
+  private void crashAndWriteArchive() throws IOException {
     fleet.crashNodes();
     Path outputFile = Path.of(System.getProperty("fixture.output"));
     fleet.downloadBucket().writeArchive(Files.newOutputStream(outputFile, CREATE_NEW));
@@ -101,7 +157,7 @@ final class FixtureGenerator {
     appendValue("layered", "removed", "value");
     appendAndCheckpoint("layered", "old", "O".repeat(200_000));
     appendAndCheckpoint("recreated", "old", "D".repeat(200_000));
-    runCommand("layered", "removeEntry", "{\"key\":\"removed\"}");
+    runCommand("layered", "removeEntry", formatKey("removed"));
     appendAndCheckpoint("layered", "new", "N".repeat(40_000));
     runCommand("recreated", "deleteCell", "");
     appendAndCheckpoint("recreated", "new", "R".repeat(40_000));
@@ -141,7 +197,7 @@ final class FixtureGenerator {
     await().atMost(FixtureFleet.TIMEOUT).until(() -> condition.test(fleet.downloadBucket()));
   }
 
-  private static List<Layer> listLayers(BucketSnapshot bucket, String cellId) {
+  static List<Layer> listLayers(BucketSnapshot bucket, String cellId) {
     long hash = CellId.computeHash("fixture", cellId);
     return bucket.listLeafRecords().stream()
         .filter(record -> ShardId.of(record).containsHash(hash))
@@ -151,6 +207,10 @@ final class FixtureGenerator {
 
   static void assertSuccess(Response response) {
     assertThat(response.status()).as(response.body()).isBetween(200, 204);
+  }
+
+  static String formatKey(String key) {
+    return "{\"key\":\"%s\"}".formatted(key);
   }
 
   static String formatEntry(String key, String value) {

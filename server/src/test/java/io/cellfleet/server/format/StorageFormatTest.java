@@ -27,11 +27,13 @@ import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Opens the bucket that a crashed fleet left in format version 1. A failure means that an upgrade
+ * Opens the buckets that crashed fleets left in format version 1. A failure means that an upgrade
  * would misread existing buckets: change the code, and never the archive or the expected state.
  */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class StorageFormatTest {
+  private static final String BASE_ARCHIVE = "format-1.zip";
+  private static final String REVISION_ONE_ARCHIVE = "format-1-revision-1.zip";
   private static final List<String> PHASES =
       List.of("first", "inline", "roll-up", "shared-log", "own-log");
 
@@ -54,7 +56,7 @@ final class StorageFormatTest {
 
   @Test
   void restoresEveryCellAndReplaysRepliesAfterOneMinute() throws IOException {
-    openArchiveAfter(Duration.ofMinutes(1));
+    openBucketAfter(readArchive(BASE_ARCHIVE), Duration.ofMinutes(1));
 
     assertCell("alarm", 2, "padding=" + "A".repeat(40_000), "alarm at 2027-01-02T00:00:00Z");
     assertCellsWithoutAlarm();
@@ -66,7 +68,7 @@ final class StorageFormatTest {
 
   @Test
   void firesAlarmAndDeliversMessagesOnceAfterTwoDays() throws IOException {
-    openArchiveAfter(Duration.ofDays(2));
+    openBucketAfter(readArchive(BASE_ARCHIVE), Duration.ofDays(2));
 
     await()
         .atMost(FixtureFleet.TIMEOUT)
@@ -83,7 +85,7 @@ final class StorageFormatTest {
 
   @Test
   void archiveHasSplitsLayersAndInlineChanges() throws IOException {
-    assertThat(readArchive().listLeafRecords())
+    assertThat(readArchive(BASE_ARCHIVE).listLeafRecords())
         .hasSize(8)
         .anyMatch(record -> record.getLayersCount() > 1)
         .anyMatch(record -> record.getInlineChangesCount() > 0)
@@ -96,7 +98,7 @@ final class StorageFormatTest {
 
   @Test
   void archiveHasRetiredLeaseAndUnrecoveredRecordsOfEveryKind() throws IOException {
-    BucketSnapshot bucket = readArchive();
+    BucketSnapshot bucket = readArchive(BASE_ARCHIVE);
 
     assertThat(bucket.listLeases(LeaseState.RETIRED)).hasSize(1);
     assertThat(bucket.listLeases(LeaseState.LIVE))
@@ -112,9 +114,47 @@ final class StorageFormatTest {
         });
   }
 
-  private void openArchiveAfter(Duration age) throws IOException {
+  @Test
+  void restoresRevisionOneAndReplaysOutcomesWithoutWrite() throws IOException {
+    BucketSnapshot bucket = readArchive(REVISION_ONE_ARCHIVE);
+    openBucketAfter(bucket, Duration.ofMinutes(2));
+
+    assertCell("spilled", 1, "value=" + "S".repeat(200_000));
+    assertCell("large", 1, "value=" + "L".repeat(3_000));
+    for (int index = 0; index < SMALL_CELL_COUNT; index++) {
+      String cellId = "small-" + index;
+      for (String key : List.of("claimed", "unclaimed")) {
+        String body = FixtureGenerator.formatKey(key);
+        Response rejection = fleet.sendCommand(cellId, "requireEntry", body, "absent-" + key);
+        assertThat(rejection.status()).isEqualTo(409);
+        assertThat(rejection.body()).contains("no_entry", "No entry has key=" + key);
+        assertThat(fleet.sendCommand(cellId, "requireEntry", body, "present-" + key).body())
+            .isEqualTo("{\"length\":1}");
+      }
+      assertCell(cellId, 5, "claimed=12", "phases=first;", "unclaimed=12");
+    }
+    // A node rewrites the schema if it derives other members or another fingerprint.
+    assertThat(fleet.downloadBucket().objects().get("schema"))
+        .isEqualTo(bucket.objects().get("schema"));
+  }
+
+  @Test
+  void revisionOneArchiveHasEveryAddition() throws IOException {
+    BucketSnapshot bucket = readArchive(REVISION_ONE_ARCHIVE);
+    Lease retired = bucket.listLeases(LeaseState.RETIRED).getFirst();
+    Lease recovered = bucket.listLeases(LeaseState.RECOVERED).getFirst();
+
+    assertThat(bucket.objects()).containsKeys("schema", "sweeps/" + retired.getIncarnation());
+    assertThat(bucket.hasErasedSlot()).isTrue();
+    assertThat(recovered.getProtocolRevision()).isEqualTo(1);
+    assertThat(bucket.objects().get(recovered.getRecoveredRecords().getKey()).toStringUtf8())
+        .contains("REFSCLF");
+    assertThat(FixtureGenerator.listLayers(bucket, "spilled")).hasSize(1);
+  }
+
+  private void openBucketAfter(BucketSnapshot bucket, Duration age) throws IOException {
     fleet = new FixtureFleet(FixtureGenerator.START_DATE.plus(age), Tuning.DEFAULT);
-    fleet.uploadBucket(readArchive());
+    fleet.uploadBucket(bucket);
     fleet.startNodes("n4", "n5");
   }
 
@@ -179,8 +219,8 @@ final class StorageFormatTest {
         .toList();
   }
 
-  private static BucketSnapshot readArchive() throws IOException {
+  private static BucketSnapshot readArchive(String fileName) throws IOException {
     return BucketSnapshot.readArchive(
-        StorageFormatTest.class.getResourceAsStream("/buckets/format-1.zip"));
+        StorageFormatTest.class.getResourceAsStream("/buckets/" + fileName));
   }
 }

@@ -31,6 +31,12 @@ public final class TestConfigs {
 
   public static NodeConfig createNodeConfig(
       String nodeId, String appVersion, BoundPorts ports, Tuning tuning) {
+    return createNodeConfig(
+        nodeId, appVersion, ApplicationSchema.getDefaultInstance(), ports, tuning);
+  }
+
+  public static NodeConfig createNodeConfig(
+      String nodeId, String appVersion, ApplicationSchema schema, BoundPorts ports, Tuning tuning) {
     return new NodeConfig(
         nodeId,
         "127.0.0.1",
@@ -38,7 +44,7 @@ public final class TestConfigs {
         ports.formatCellUrl("127.0.0.1"),
         /* machineId= */ "",
         appVersion,
-        ApplicationSchema.getDefaultInstance(),
+        schema,
         /* zone= */ "a",
         /* memoryLimitBytes= */ 64 << 20,
         /* commitInterval= */ Duration.ofMillis(4),

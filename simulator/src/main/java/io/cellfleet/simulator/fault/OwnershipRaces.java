@@ -1,9 +1,9 @@
 package io.cellfleet.simulator.fault;
 
-import static io.cellfleet.simulator.environment.Choice.REPEATS_ACROSS_HANDOFF;
-import static io.cellfleet.simulator.environment.Choice.EXHAUSTED_LOG_WINDOWS;
 import static io.cellfleet.simulator.environment.Choice.DELAYED_FORWARDS;
+import static io.cellfleet.simulator.environment.Choice.EXHAUSTED_LOG_WINDOWS;
 import static io.cellfleet.simulator.environment.Choice.ISOLATION_WITH_WRONG_CLOCK;
+import static io.cellfleet.simulator.environment.Choice.REPEATS_ACROSS_HANDOFF;
 import static io.cellfleet.simulator.environment.Choice.RETURNED_SHARD;
 import static io.cellfleet.simulator.environment.Choice.STALLED_RECOVERY;
 import static io.cellfleet.simulator.environment.Choice.SUCCESSIVE_DRAINS;

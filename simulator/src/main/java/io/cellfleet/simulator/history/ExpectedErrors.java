@@ -19,7 +19,7 @@ final class ExpectedErrors implements HistoryInvariant {
     ErrorKind expected = EXPECTED_ERRORS.get(attempt.operation().kind());
     boolean mayFail = attempt.operation().kind() == Operation.Kind.FALLIBLE_WRITE;
     if (actual != expected
- && !(mayFail && actual == ErrorKind.CELL_FAILED)
+        && !(mayFail && actual == ErrorKind.CELL_FAILED)
         && actual != ErrorKind.DATA_CORRUPT
         && !HistoryChecker.isRetryable(response)) {
       throw new InvariantViolation(

@@ -24,8 +24,8 @@ import java.util.Optional;
 public final class TestCell {
   private static final ByteString HISTORY_KEY = ByteString.copyFromUtf8("history");
   private static final ExecutionResult FAILURE =
-          new ExecutionResult.Failed(
-              CellError.newBuilder().setKind(ErrorKind.CELL_FAILED).setCode("cell_failed").build());
+      new ExecutionResult.Failed(
+          CellError.newBuilder().setKind(ErrorKind.CELL_FAILED).setCode("cell_failed").build());
 
   /** An execution of a write, committed or not, on the history with {@code parentHash}. */
   record Execution(long parentHash, Operation operation) {
@@ -62,7 +62,7 @@ public final class TestCell {
               ? new ExecutionResult.Rejected(observed.encode())
               : executeWrite(operation, observed);
       case FALLIBLE_WRITE -> historyHash < 0 ? FAILURE : executeWrite(operation, observed);
- case FAILING_COMMAND -> FAILURE;
+      case FAILING_COMMAND -> FAILURE;
     };
   }
 
