@@ -5,8 +5,8 @@ queueing delay (29a73ca). It replaces the two shedders and the sweep's lag monit
 [response-deadline.md](response-deadline.md), which estimated capacity from late timers. `RequestDeadline` derives the request's
 timeouts from one deadline that starts at the socket.
 
-`OverloadScenarios` offers twice the capacity, without retries. These runs shared their machine, and the earlier build has no run
-beside them. All passed, but with little margin, and they **miss the target of 80%**. Four times the capacity was not measured.
+`OverloadScenarios` offers twice the capacity, without retries. These runs shared their machine, and one run of the earlier build failed
+(49% served, p99 515 ms), as did a variant with longer slices (p99 3,615 ms). The runs below passed, but with little margin, and they **miss the target of 80%**. Four times the capacity was not measured.
 
 | Build | Share of the capacity served | Refusal p99, ms | Service after the load, ms |
 | --- | --- | --- | --- |

@@ -84,7 +84,22 @@ final class Call {
         pending.endpoint(),
         request,
         selector.getHeaders(),
-        attempt -> runGuarded(() -> handleAttempt(pending, attempt)));
+        attempt -> runGuarded(() -> handleAttempt(pending, verifyOrigin(attempt))));
+  }
+
+  /** A proxy's own page can have status 200, and says nothing about the request's outcome. */
+  private Attempt verifyOrigin(Attempt attempt) {
+    if (attempt.outcome() instanceof Response response
+        && response.status() == 200
+        && response.version() < 0
+        && request.target.startsWith("/v1/cells/")) {
+      var failure =
+          new Failure(
+              FailureKind.CONNECTION_LOST,
+              "a response with status=200 has no Cell-Version, so no node sent it");
+      return new Attempt(attempt.endpoint(), attempt.startNanos(), attempt.endNanos(), failure);
+    }
+    return attempt;
   }
 
   private void scheduleHedge() {

@@ -55,7 +55,10 @@ public sealed interface Outcome {
     NOT_SENT,
     /** The server's certificate failed verification, so the request was not sent. */
     CERTIFICATE_REJECTED,
-    /** The connection closed first. The attempt may have been applied. */
+    /**
+     * The connection closed first, or a proxy replaced the response. The attempt may have been
+     * applied.
+     */
     CONNECTION_LOST,
     /** The attempt timeout passed. The attempt may have been applied, or may still be. */
     TIMED_OUT,

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bounds the serial steps of a takeover, in simulated time, with a store of up to 150 ms. */
 class TakeoverTest {
-  private static final int NODE_COUNT = 6;
+  private static final int FLEET_SIZE = 6;
   private static final int SEED_COUNT = Integer.getInteger("takeover.seeds", 4);
 
   @ParameterizedTest
@@ -39,7 +39,7 @@ class TakeoverTest {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       var run = new FleetRun(seed);
       var healthy = new ArrayList<>(run.fleet.getProcesses());
-      NodeProcess failed = healthy.remove(seed % NODE_COUNT);
+      NodeProcess failed = healthy.remove(seed % FLEET_SIZE);
       if (kind == FaultKind.CRASH) {
         run.fleet.endProcess(failed, /* silent= */ false);
       } else {
@@ -88,8 +88,8 @@ class TakeoverTest {
       var load = new Scenario.Load(400, 4, 64, 20 * Nanos.MILLISECOND, 4, 0.5, 0);
       var scenario =
           new Scenario(
-              NODE_COUNT,
-              NODE_COUNT,
+              FLEET_SIZE,
+              FLEET_SIZE,
               Tuning.DEFAULT,
               256 << 20,
               Duration.ofMillis(2),
@@ -111,7 +111,7 @@ class TakeoverTest {
       var cell = new TestCell();
       fleet = new Fleet(world, scenario, FleetNode::new, cell::execute, List.of());
       clients = new Clients(world, scenario, fleet, cell, List.of());
-      for (int index = 0; index < NODE_COUNT; index++) {
+      for (int index = 0; index < FLEET_SIZE; index++) {
         fleet.addNode();
       }
       queue.runFor(20 * Nanos.SECOND);
