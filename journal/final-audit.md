@@ -393,3 +393,10 @@ changes after 055ede8. The large writes do not assert that a transfer was spille
 | `S3ObjectStoreTest` | Stricter, except that no timeout covers endless empty pages with distinct tokens |
 | Safety assertions and deadlines | The limits are unchanged. **CI no longer fails on a deadline or a healthy node's lost lease.** It also ignored a connection that a running node dropped, which fails again |
 | `CellCodeScenarios`, `ZombieScenarios` | As strict for the intended 413 and the faster takeover. No scenario asserts any more that a very short pause keeps the lease |
+
+## Round 13
+
+A model that wrote none of the code ran `bin/test-faults promises` at `c12cfaa`. The 26 histories, of 849,789 operations, had no lost
+write, wrong answer or missed deadline. One scenario, `keepsOneOrderThroughShortPartitions`, failed because the relay could not
+bind its port again after the fleet was killed, so its checks of the ledger, alarms and messages did not run. The probable cause is
+that `RelayNetwork.detachNode` returns before the socket is released. That is not fixed.
