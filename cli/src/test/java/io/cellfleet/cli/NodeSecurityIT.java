@@ -50,8 +50,13 @@ import tools.jackson.databind.json.JsonMapper;
 class NodeSecurityIT {
   private static final String API_TOKEN = "api-token-7f3a";
   private static final String ADMIN_TOKEN = "admin-token-91c2";
+  private static final String METRICS_TOKEN = ADMIN_TOKEN + "-metrics";
   private static final Map<String, String> SECRET_VARIABLES =
       Map.of(
+          "CELLFLEET_API_TOKEN_SECONDARY",
+          API_TOKEN + "-next",
+          "CELLFLEET_METRICS_TOKEN",
+          METRICS_TOKEN,
           "CELLFLEET_API_TOKEN",
           API_TOKEN,
           "CELLFLEET_ADMIN_TOKEN",
@@ -125,6 +130,11 @@ class NodeSecurityIT {
     assertThat(cellUrl).startsWith("https://127.0.0.1:");
 
     waitUntil(() -> fetchStatus("POST", commandUrl, API_TOKEN) == 200);
+    assertThat(fetchStatus("POST", commandUrl, API_TOKEN + "-next")).isEqualTo(200);
+    assertThat(fetchStatus("GET", getAdminUrl(0) + "/metrics", METRICS_TOKEN)).isEqualTo(200);
+    assertThat(fetchStatus("GET", getAdminUrl(0) + "/metrics", ADMIN_TOKEN)).isEqualTo(200);
+    assertThat(fetchStatus("POST", getAdminUrl(0) + "/v1/node/drain", METRICS_TOKEN))
+        .isEqualTo(401);
     assertThat(fetchStatus("POST", commandUrl, ADMIN_TOKEN)).isEqualTo(401);
     assertThat(fetchStatus("GET", getAdminUrl(0) + "/v1/node", API_TOKEN)).isEqualTo(401);
     assertThat(fetchStatus("POST", getAdminUrl(1) + "/v1/node/drain", ADMIN_TOKEN)).isEqualTo(200);

@@ -111,6 +111,7 @@ public final class NodeServer implements AutoCloseable {
             report -> metricsFuture.join().scrape(report),
             loop,
             config.adminToken(),
+            config.metricsToken(),
             config.dashboard());
     adminServer =
         new HttpServer(

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings of a node's listeners. Port 0 selects a free port.
  *
+ * @param metricsToken is accepted for {@code /metrics} only, beside {@code adminToken}
  * @param shutdownDelay the least time for which the node serves after it stops being ready, and the
  *     longest for which it then waits for requests on idle connections
  * @param pauseThreshold a longer pause of the event loop closes all connections
@@ -23,6 +24,7 @@ public record ServerConfig(
     InetSocketAddress adminAddress,
     BearerToken apiToken,
     BearerToken adminToken,
+    BearerToken metricsToken,
     Duration shutdownDelay,
     Duration pauseThreshold,
     @Nullable ApiCertificate certificate,
@@ -52,6 +54,7 @@ public record ServerConfig(
         adminAddress,
         apiToken,
         adminToken,
+        BearerToken.NONE,
         shutdownDelay,
         pauseThreshold,
         null,

@@ -68,6 +68,20 @@ final class NodeServerTest {
   }
 
   @Test
+  void refusesForeignOriginOnListenersWithoutToken() throws IOException {
+    server.close();
+    server =
+        NodeServer.bind(
+            createConfig(ANY_PORT, ANY_PORT), (eventLoop, _, _, _, _) -> hostNode(eventLoop));
+    String origin = "Origin: http://unlisted.test";
+
+    assertThat(fetchResponse(server.getCellAddress(), COMMAND, "", origin).status()).isEqualTo(403);
+    assertThat(fetchResponse(server.getAdminAddress(), "POST /v1/node/drain", "", origin).status())
+        .isEqualTo(403);
+    assertThat(node.state).isEqualTo("ready");
+  }
+
+  @Test
   void isLiveButNotReadyWhileNodeIsCreated() throws IOException {
     InetSocketAddress adminAddress = server.getAdminAddress();
     server.close();

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
@@ -93,12 +94,23 @@ final class ListenerOptions extends OptionGroup {
         cellAddress,
         peerAddress,
         adminAddress,
-        new BearerToken(System.getenv("CELLFLEET_API_TOKEN")),
-        new BearerToken(System.getenv("CELLFLEET_ADMIN_TOKEN")),
+        readToken("CELLFLEET_API_TOKEN", cellAddress),
+        readToken("CELLFLEET_ADMIN_TOKEN", adminAddress),
+        readToken("CELLFLEET_METRICS_TOKEN", adminAddress),
         shutdownDelay,
         PauseDetector.DEFAULT_THRESHOLD,
         certificate,
         new Dashboard(dashboardOrigins));
+  }
+
+  private BearerToken readToken(String variable, InetSocketAddress address) {
+    return new BearerToken(
+        Stream.of(variable, variable + "_SECONDARY")
+            .map(name -> System.getenv().getOrDefault(name, ""))
+            .toList(),
+        advertiseHost == null
+            ? List.of(address.getHostString())
+            : List.of(address.getHostString(), advertiseHost));
   }
 
   boolean hasOnlyLocalPeers() {

@@ -30,6 +30,7 @@ import picocli.CommandLine.Option;
       "Runs one node. SIGTERM drains it and exits within 40 s.",
       "A listener off loopback requires a bearer token: CELLFLEET_API_TOKEN for --listen,"
           + " CELLFLEET_ADMIN_TOKEN for --admin-listen."
+          + " CELLFLEET_METRICS_TOKEN gives access to /metrics only. During a rotation, the same names with _SECONDARY hold a second accepted token."
     })
 @SuppressWarnings("NullAway.Init")
 public // picocli sets the fields.

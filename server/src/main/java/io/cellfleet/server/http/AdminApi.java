@@ -34,6 +34,7 @@ public final class AdminApi implements HttpApi {
   private final Function<NodeReport, String> metricsFormatter;
   private final Scheduler scheduler;
   private final BearerToken token;
+  private final BearerToken metricsToken;
   private final Dashboard dashboard;
 
   /** Until {@code nodeFuture} completes, every route that needs the node answers 503. */
@@ -42,11 +43,13 @@ public final class AdminApi implements HttpApi {
       Function<NodeReport, String> metricsFormatter,
       Scheduler scheduler,
       BearerToken token,
+      BearerToken metricsToken,
       Dashboard dashboard) {
     this.nodeFuture = nodeFuture;
     this.metricsFormatter = metricsFormatter;
     this.scheduler = scheduler;
     this.token = token;
+    this.metricsToken = metricsToken;
     this.dashboard = dashboard;
   }
 
@@ -58,15 +61,21 @@ public final class AdminApi implements HttpApi {
       return checkMethod(request, target.path(), file.get());
     }
     Route route = checkMethod(request, target.path(), findApiRoute(request, target));
-    return target.path().startsWith("/v1/fleet")
-        ? dashboard.allowCrossOrigin(request, route)
-        : route;
+    return isFleetPath(target.path()) ? dashboard.allowCrossOrigin(request, route) : route;
   }
 
   private Route findApiRoute(HttpRequest request, RequestTarget target) {
     String path = target.path();
-    if (!path.equals("/livez") && !path.equals("/readyz") && !token.isAuthorized(request)) {
-      return BearerToken.UNAUTHORIZED;
+    boolean exempt =
+        path.equals("/livez")
+            || path.equals("/readyz")
+            || (path.equals("/metrics") && metricsToken.isPresentIn(request));
+    Optional<Problem> refusal =
+        exempt
+            ? Optional.empty()
+            : token.findRefusal(request, isFleetPath(path) ? dashboard.getOrigins() : List.of());
+    if (refusal.isPresent()) {
+      return refusal.get();
     }
     return switch (path) {
       case "/livez" -> (Route.Endpoint) _ -> completedFuture(createOk(PLAIN_TEXT, "ok\n"));
@@ -84,6 +93,11 @@ public final class AdminApi implements HttpApi {
               "unknown_route",
               "The admin API has no route '%s'".formatted(path));
     };
+  }
+
+  /** Returns whether {@code path} is a read-only route that another node's dashboard may call. */
+  private static boolean isFleetPath(String path) {
+    return path.startsWith("/v1/fleet");
   }
 
   private static Route checkMethod(HttpRequest request, String path, Route route) {

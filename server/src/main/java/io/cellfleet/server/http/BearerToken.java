@@ -7,10 +7,15 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.security.MessageDigest;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The token that a listener requires, if any. Immutable. */
+/**
+ * The token that a listener requires. It has two accepted values during a rotation. Without a
+ * value, {@link SameOriginCheck} applies instead. Immutable.
+ */
 public final class BearerToken {
   public static final BearerToken NONE = new BearerToken(null);
 
@@ -23,25 +28,54 @@ public final class BearerToken {
 
   private static final String SCHEME = "Bearer ";
 
-  private final byte[] expected;
+  private final byte[][] acceptedValues;
+  private final SameOriginCheck originCheck;
 
-  /** A null or blank {@code token} admits every request. Surrounding whitespace is ignored. */
+  /** A null or blank {@code token} is not required. */
   public BearerToken(@Nullable String token) {
-    expected = token == null ? new byte[0] : token.strip().getBytes(UTF_8);
+    this(token == null ? List.of() : List.of(token), List.of());
+  }
+
+  /**
+   * Blank {@code values} and surrounding whitespace are ignored. {@code hostNames} are the
+   * listener's names other than {@code localhost}.
+   */
+  public BearerToken(List<String> values, List<String> hostNames) {
+    acceptedValues =
+        values.stream()
+            .filter(value -> !value.isBlank())
+            .map(value -> value.strip().getBytes(UTF_8))
+            .toArray(byte[][]::new);
+    originCheck = new SameOriginCheck(hostNames);
   }
 
   public boolean isRequired() {
-    return expected.length > 0;
+    return acceptedValues.length > 0;
   }
 
-  boolean isAuthorized(HttpRequest request) {
+  /**
+   * Returns why {@code request} is refused. Pages of {@code trustedOrigins} count as the listener's
+   * own.
+   */
+  Optional<Problem> findRefusal(HttpRequest request, List<String> trustedOrigins) {
     if (!isRequired()) {
-      return true;
+      return originCheck.findRefusal(request, trustedOrigins);
     }
+    return isPresentIn(request) ? Optional.empty() : Optional.of(UNAUTHORIZED);
+  }
+
+  boolean isPresentIn(HttpRequest request) {
     String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-    // The comparison's duration depends only on the length of its first argument.
-    return header.regionMatches(/* ignoreCase= */ true, 0, SCHEME, 0, SCHEME.length())
-        && MessageDigest.isEqual(
-            header.substring(SCHEME.length()).strip().getBytes(ISO_8859_1), expected);
+    if (!header.regionMatches(/* ignoreCase= */ true, 0, SCHEME, 0, SCHEME.length())) {
+      return false;
+    }
+    byte[] actual = header.substring(SCHEME.length()).strip().getBytes(ISO_8859_1);
+    for (byte[] expected : acceptedValues) {
+      // The comparison's duration depends only on the length of its first argument.
+      if (MessageDigest.isEqual(actual, expected)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

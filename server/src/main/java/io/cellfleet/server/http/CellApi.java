@@ -87,8 +87,9 @@ public final class CellApi implements HttpApi {
     if (expectedFleetId != null && !expectedFleetId.equals(node.getFleetId())) {
       return node.getFleetId().isEmpty() ? DeferredApi.STARTING : WRONG_FLEET;
     }
-    if (!token.isAuthorized(request)) {
-      return BearerToken.UNAUTHORIZED;
+    Optional<Problem> refusal = token.findRefusal(request, /* trustedOrigins= */ List.of());
+    if (refusal.isPresent()) {
+      return refusal.get();
     }
 
     var target = RequestTarget.parse(request.uri());

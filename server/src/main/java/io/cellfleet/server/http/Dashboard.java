@@ -51,6 +51,10 @@ public final class Dashboard {
             + this.origins.stream().map(origin -> " " + origin).collect(Collectors.joining());
   }
 
+  List<String> getOrigins() {
+    return origins;
+  }
+
   Optional<Route.Endpoint> findFile(String path, Scheduler scheduler) {
     if (path.equals("/dashboard/origins.json")) {
       return Optional.of(_ ->

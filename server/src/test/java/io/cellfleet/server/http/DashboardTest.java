@@ -57,6 +57,7 @@ final class DashboardTest {
               _ -> "",
               loop,
               new BearerToken(TOKEN),
+              BearerToken.NONE,
               new Dashboard(origins));
       address =
           new HttpServer(
