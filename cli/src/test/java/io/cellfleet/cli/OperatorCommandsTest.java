@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,6 +46,32 @@ class OperatorCommandsTest {
         .containsIgnoringWhitespaces(
             "node-7 ready v2 a 16 7000 1.5 MiB / 512.0 MiB 0 - node-10 draining v1")
         .contains("Nodes: 1 on v1, 1 on v2", "Rollout gate: closed\n  node-10 is draining");
+  }
+
+  @Test
+  void statusListsFailedNodeAndFailsOnlyForProblem() {
+    String fleet =
+        """
+        {"servedBy": "n1", "nodes": [%s], "problems": [PROBLEMS], "failures": [
+          {"nodeId": "n2", "incarnation": "i2", "appVersion": "v1", "zone": "b",
+           "startDateSeconds": 1, "failureDateSeconds": 90, "rejoined": false}]}
+        """
+            .formatted(createNode("n1", "ready", "v1"));
+    addRoute("/v1/fleet/rollout-gate", 200, OPEN_GATE);
+    var problems = new AtomicReference<>("");
+    server.addRoute(
+        "/v1/fleet", _ -> new StubServer.Response(200, fleet.replace("PROBLEMS", problems.get())));
+
+    CommandResult recovered = runCommand(environment, "status");
+    problems.set("\"Damaged shards: 2\"");
+    CommandResult damaged = runCommand(environment, "status");
+
+    assertThat(recovered.exitCode()).isZero();
+    assertThat(recovered.stdout())
+        .containsIgnoringWhitespaces("n2 failed v1 b")
+        .contains("Node n2 failed at 1970-01-01T00:01:30Z");
+    assertThat(damaged.exitCode()).isEqualTo(1);
+    assertThat(damaged.stdout()).contains("Damaged shards: 2");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.cellfleet.core;
 
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.activity.ActivityMonitor;
+import io.cellfleet.core.activity.FailureHistory;
 import io.cellfleet.core.activity.MoveHistory;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.EventLoopMonitor;
@@ -120,6 +121,7 @@ final class Components {
   final IsolationDetector isolation;
   final OwnedShards shards;
   final MoveHistory moves;
+  final FailureHistory failures;
   final ActivityMonitor activity;
   final LogHost logHost;
   final LogSelector logSelector;
@@ -208,6 +210,8 @@ final class Components {
     shards = new OwnedShards(incarnation, ownership, lifecycle::endIncarnation);
     shards.addListener(routes::updateRoute);
     shards.addListener(this::announceIfMovedAway);
+    failures = new FailureHistory(clock::getDateSeconds);
+    membership.addDepartureListener(failures::recordDeparture);
     moves = new MoveHistory(config.nodeId(), clock, counters);
     activity = new ActivityMonitor(scope, counters);
 

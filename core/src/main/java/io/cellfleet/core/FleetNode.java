@@ -177,6 +177,11 @@ public final class FleetNode implements Node {
   }
 
   @Override
+  public void countResponse(int status) {
+    counters.countResponse(status);
+  }
+
+  @Override
   public List<OwnerRoutes> listRoutes() {
     return incarnation == null ? List.of() : incarnation.reporter.listRoutes();
   }

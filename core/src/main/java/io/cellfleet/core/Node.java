@@ -65,6 +65,12 @@ public interface Node {
    */
   CompletableFuture<List<NodeDescription>> describeFleet();
 
+  /**
+   * Adds a cell API response to the report, also one that the host gave without calling this node.
+   * Thread-safe.
+   */
+  default void countResponse(int status) {}
+
   /** Returns the owners that this node knows, as hints for clients. */
   List<OwnerRoutes> listRoutes();
 

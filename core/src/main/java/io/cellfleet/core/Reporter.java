@@ -89,6 +89,7 @@ final class Reporter {
         .setMemoryLimitBytes(report.memoryLimitBytes())
         .putAllGauges(report.gauges())
         .putAllCounters(report.counters())
+        .addAllRecentFailures(components.failures.listRecentFailures())
         .addAllHotCells(components.activity.getHotCells())
         .addAllRecentMoves(components.moves.listRecentMoves())
         .build();

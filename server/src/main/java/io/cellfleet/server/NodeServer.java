@@ -135,6 +135,7 @@ public final class NodeServer implements AutoCloseable {
             loop,
             (method, status, durationNanos) -> {
               if (cellApi.isDone()) {
+                nodeFuture.resultNow().countResponse(status);
                 metricsFuture.resultNow().recordResponse(method, status, durationNanos);
               }
             });

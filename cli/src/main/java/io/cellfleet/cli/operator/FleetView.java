@@ -4,12 +4,13 @@ import com.google.common.base.Strings;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /** The body of {@code GET /v1/fleet}, with the nodes in the natural order of their ids. */
-record FleetView(String servedBy, List<Node> nodes) {
+record FleetView(String servedBy, List<Node> nodes, List<Failure> failures, List<String> problems) {
   private static final Pattern NUMBER = Pattern.compile("\\d+");
 
   /** One incarnation. After a crash, a node id can have two until the earlier one is fenced. */
@@ -45,7 +46,24 @@ record FleetView(String servedBy, List<Node> nodes) {
     }
   }
 
+  /** The latest failure of a node id. */
+  record Failure(
+      String nodeId,
+      String incarnation,
+      String appVersion,
+      String zone,
+      long startDateSeconds,
+      long failureDateSeconds,
+      boolean rejoined) {}
+
+  FleetView(String servedBy, List<Node> nodes) {
+    this(servedBy, nodes, List.of(), List.of());
+  }
+
   FleetView {
+    // A node of the first release sends neither member.
+    failures = Objects.requireNonNullElse(failures, List.of());
+    problems = Objects.requireNonNullElse(problems, List.of());
     nodes =
         nodes.stream()
             .sorted(

@@ -3,6 +3,7 @@ package io.cellfleet.cli.operator;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.TextTable;
 import io.cellfleet.cli.operator.AdminClient.RolloutGate;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -14,11 +15,15 @@ import picocli.CommandLine.Mixin;
     name = "status",
     description = {
       "Shows every node of the fleet, and whether the next one may be drained.",
-      "Exits with code 1 if a node is unreachable."
+      "Exits with code 1 if a node is unreachable, the store is unavailable or data is damaged."
     })
 public final class StatusCommand implements Runnable {
   /** The output of {@code --json}. */
-  record FleetStatus(List<FleetView.Node> nodes, RolloutGate rolloutGate) {}
+  record FleetStatus(
+      List<FleetView.Node> nodes,
+      List<FleetView.Failure> failures,
+      List<String> problems,
+      RolloutGate rolloutGate) {}
 
   @Mixin private FleetOptions options;
   @Mixin private Output output;
@@ -26,22 +31,46 @@ public final class StatusCommand implements Runnable {
   @Override
   public void run() {
     FleetReader client = options.createClient();
-    List<FleetView.Node> nodes = client.getFleet().nodes();
+    FleetView fleet = client.getFleet();
+    List<FleetView.Node> nodes = fleet.nodes();
     RolloutGate gate = client.getRolloutGate(1, "");
     output.printResult(
-        new FleetStatus(nodes, gate),
-        formatNodes(nodes) + "\n\n" + formatVersions(nodes) + "\n" + formatRolloutGate(gate));
+        new FleetStatus(nodes, fleet.failures(), fleet.problems(), gate),
+        formatNodes(fleet)
+            + "\n\n"
+            + formatWarnings(fleet)
+            + formatVersions(nodes)
+            + "\n"
+            + formatRolloutGate(gate));
 
     List<String> unreachable =
         nodes.stream().filter(node -> !node.isReachable()).map(FleetView.Node::nodeId).toList();
+    List<String> errors = new ArrayList<>(fleet.problems());
     if (!unreachable.isEmpty()) {
-      throw new CommandException(
+      errors.add(
           "%d of %d nodes are unreachable: %s"
               .formatted(unreachable.size(), nodes.size(), String.join(", ", unreachable)));
     }
+    if (!errors.isEmpty()) {
+      throw new CommandException(String.join("; ", errors));
+    }
   }
 
-  private static String formatNodes(List<FleetView.Node> nodes) {
+  private static String formatWarnings(FleetView fleet) {
+    var text = new StringBuilder();
+    fleet.problems().forEach(problem -> text.append(Output.escapeText(problem)).append('\n'));
+    for (FleetView.Failure failure : fleet.failures()) {
+      text.append(
+          "Node %s failed at %s%s\n"
+              .formatted(
+                  failure.nodeId(),
+                  Instant.ofEpochSecond(failure.failureDateSeconds()),
+                  failure.rejoined() ? " and has rejoined" : ""));
+    }
+    return text.toString();
+  }
+
+  private static String formatNodes(FleetView fleet) {
     var table =
         new TextTable(
             "NODE",
@@ -53,7 +82,7 @@ public final class StatusCommand implements Runnable {
             "MEMORY",
             "REQUESTS/S",
             "WRITE P99");
-    for (FleetView.Node node : nodes) {
+    for (FleetView.Node node : fleet.nodes()) {
       List<Object> row =
           new ArrayList<>(
               List.of(
@@ -76,6 +105,15 @@ public final class StatusCommand implements Runnable {
                 : node.getGauge("owner_command_p99_microseconds") / 1_000 + " ms");
       }
       table.addRow(row.toArray());
+    }
+    for (FleetView.Failure failure : fleet.failures()) {
+      if (fleet.findNode(failure.nodeId()).isEmpty()) {
+        table.addRow(
+            failure.nodeId(),
+            "failed",
+            Output.escapeText(failure.appVersion()),
+            Output.escapeText(failure.zone()));
+      }
     }
     return table.toString();
   }

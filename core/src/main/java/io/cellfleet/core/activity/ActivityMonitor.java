@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 
@@ -31,7 +32,9 @@ public final class ActivityMonitor {
   private final Map<CellId, Integer> sampleCounts = new LinkedHashMap<>();
   private final Map<String, Long> gauges = new TreeMap<>();
   private List<HotCell> hotCells = List.of();
-  private long requestCount;
+
+  /** A fixed stride would always sample the same cells of a periodic workload. */
+  private final SplittableRandom sampler = new SplittableRandom(0);
 
   public ActivityMonitor(TaskScope scope, Counters counters) {
     this.counters = counters;
@@ -43,7 +46,7 @@ public final class ActivityMonitor {
   public void recordRequest(CellId cell, boolean command, long arrivalNanos) {
     (command ? commandMicros : queryMicros)
         .recordValue(Math.max(0, scope.readNanos() - arrivalNanos) / 1_000);
-    if (++requestCount % SAMPLE_PERIOD == 0) {
+    if (sampler.nextInt(SAMPLE_PERIOD) == 0) {
       sampleCounts.merge(cell, 1, Integer::sum);
     }
   }

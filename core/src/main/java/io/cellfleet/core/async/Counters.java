@@ -2,10 +2,13 @@ package io.cellfleet.core.async;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Event totals of one process, across its incarnations. */
 public final class Counters {
@@ -35,11 +38,15 @@ public final class Counters {
     BARRIER_READS,
     STORE_READS,
     STORE_WRITES,
+    STORE_COMPLETED_READS,
+    STORE_COMPLETED_WRITES,
     STORE_THROTTLES,
     STORE_FAILURES
   }
 
   private final Map<Event, long[]> totals = new EnumMap<>(Event.class);
+  private final Map<Integer, LongAdder> errorResponses =
+      Maps.toMap(List.of(429, 500, 503, 504), _ -> new LongAdder());
 
   public Counters() {
     for (Event event : Event.values()) {
@@ -51,9 +58,21 @@ public final class Counters {
     requireNonNull(totals.get(event))[0]++;
   }
 
+  /**
+   * Counts a response of the cell API if {@code status} is the fleet's error, not the caller's.
+   * Thread-safe.
+   */
+  public void countResponse(int status) {
+    LongAdder total = status < 429 ? null : errorResponses.get(status);
+    if (total != null) {
+      total.increment();
+    }
+  }
+
   public Map<String, Long> toMap() {
     Map<String, Long> byName = new TreeMap<>();
     totals.forEach((event, total) -> byName.put(event.name().toLowerCase(Locale.ROOT), total[0]));
+    errorResponses.forEach((status, total) -> byName.put("responses_" + status, total.sum()));
     return byName;
   }
 }

@@ -150,7 +150,11 @@ public final class RequestSender {
             case StoreResult.Throttled _ -> recordThrottle(request);
             case StoreResult.Indeterminate(String reason) -> recordFailure(reason, failureCount);
             case StoreResult.Refused(String reason) -> recordFailure(reason, failureCount);
-            default -> {}
+            default ->
+                counters.increment(
+                    isRead(request)
+                        ? Counters.Event.STORE_COMPLETED_READS
+                        : Counters.Event.STORE_COMPLETED_WRITES);
           }
           return response.result();
         });

@@ -58,6 +58,7 @@ public final class Membership {
   private final SequencedMap<String, Lease> endedLeases = new LinkedHashMap<>();
   private final Map<String, CompletableFuture<Void>> discoveries = new HashMap<>();
   private final List<Consumer<String>> listeners = new ArrayList<>();
+  private final List<Consumer<Lease>> departureListeners = new ArrayList<>();
   private final List<Consumer<NodeStatus>> statusListeners = new ArrayList<>();
   private final List<Consumer<Member>> fenceListeners = new ArrayList<>();
   private long lastDrainNanos;
@@ -82,6 +83,11 @@ public final class Membership {
   /** Calls {@code listener} with each peer that leaves the fleet without retiring. */
   public void addFenceListener(Consumer<Member> listener) {
     fenceListeners.add(listener);
+  }
+
+  /** Calls {@code listener} once with the ended lease of each member. */
+  public void addDepartureListener(Consumer<Lease> listener) {
+    departureListeners.add(listener);
   }
 
   public String getOwnIncarnation() {
@@ -192,6 +198,9 @@ public final class Membership {
     }
     Member removed = members.remove(incarnation);
     ring.remove(incarnation);
+    if (removed != null) {
+      departureListeners.forEach(listener -> listener.accept(lease));
+    }
     endedLeases.put(incarnation, lease);
     if (endedLeases.size() > MAX_ENDED_LEASES) {
       endedLeases.pollFirstEntry();

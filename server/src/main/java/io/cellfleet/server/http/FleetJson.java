@@ -2,6 +2,7 @@ package io.cellfleet.server.http;
 
 import io.cellfleet.core.proto.HotCell;
 import io.cellfleet.core.proto.NodeDescription;
+import io.cellfleet.core.proto.NodeFailure;
 import io.cellfleet.core.proto.ShardMove;
 import java.util.List;
 import tools.jackson.databind.json.JsonMapper;
@@ -18,7 +19,25 @@ final class FleetJson {
         JsonMapper.shared().createObjectNode().put("servedBy", nodes.getFirst().getNodeId());
     ArrayNode array = fleet.putArray("nodes");
     nodes.forEach(node -> writeNode(array.addObject(), node));
+    FleetHealth.listProblems(nodes).forEach(fleet.putArray("problems")::add);
+    ArrayNode failures = fleet.putArray("failures");
+    for (NodeFailure failure : FleetHealth.mergeFailures(nodes)) {
+      failures
+          .addObject()
+          .put("nodeId", failure.getNodeId())
+          .put("incarnation", failure.getIncarnation())
+          .put("appVersion", failure.getAppVersion())
+          .put("zone", failure.getZone())
+          .put("startDateSeconds", failure.getStartDateSeconds())
+          .put("failureDateSeconds", failure.getFailureDateSeconds())
+          .put("rejoined", nodes.stream().anyMatch(node -> isSuccessor(node, failure)));
+    }
     return fleet.toString();
+  }
+
+  private static boolean isSuccessor(NodeDescription node, NodeFailure failure) {
+    return node.getNodeId().equals(failure.getNodeId())
+        && !node.getIncarnation().equals(failure.getIncarnation());
   }
 
   private static void writeNode(ObjectNode json, NodeDescription node) {

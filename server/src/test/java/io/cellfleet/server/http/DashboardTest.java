@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.cellfleet.core.proto.NodeDescription;
+import io.cellfleet.core.proto.NodeFailure;
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.testing.FakeNode;
@@ -14,10 +15,15 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -196,6 +202,115 @@ final class DashboardTest {
     setFleet(6, _ -> {});
     listeners.getFirst().startServer(listOrigins());
     waitForText("#connection", "Live from node-0");
+  }
+
+  @Test
+  void namesUnavailableStoreAndCountsItsErrors() {
+    signIn(TOKEN);
+    waitForText("#charts", "0 errors");
+    assertThat(getText("#alerts")).isEmpty();
+
+    var total = new AtomicLong();
+    for (int status : List.of(503, 504)) {
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .untilAsserted(() -> {
+            long count = total.addAndGet(10);
+            setFleet(
+                6,
+                nodes ->
+                    nodes.forEach(node ->
+                        node.setState("lease_lapsed")
+                            .setZone("zone-" + status)
+                            .putCounters("responses_" + status, count)
+                            .putCounters("store_writes", count)
+                            .putCounters("store_failures", count)
+                            .putCounters("store_completed_writes", 7)));
+            assertThat(getText("#nodes")).contains("zone-" + status, "store unavailable");
+            assertThat(getText("#charts"))
+                .containsPattern("[1-9]\\d*\\s+errors")
+                .containsPattern("[1-9]\\d*\\s+failed")
+                .containsPattern("\\s0\\s+writes");
+          });
+    }
+    waitForText("#alerts .error", "The store is unavailable to 6 of 6 nodes");
+  }
+
+  @Test
+  void keepsFailedNodeWithTimeOfFailureAlsoAfterItRejoins() {
+    ZonedDateTime date = ZonedDateTime.now(ZoneId.systemDefault()).minusMinutes(5);
+    String time = date.format(DateTimeFormatter.ofPattern("HH:mm:ss", Locale.ROOT));
+    var failure =
+        NodeFailure.newBuilder().setNodeId("node-5").setIncarnation("fenced").setAppVersion("v1");
+    // The serving node has not seen the failure, and another one has seen it late.
+    Consumer<List<NodeDescription.Builder>> addFailure =
+        nodes -> {
+          nodes.get(2).addRecentFailures(failure.setFailureDateSeconds(date.toEpochSecond()));
+          nodes.get(3).addRecentFailures(failure.setFailureDateSeconds(date.toEpochSecond() + 9));
+        };
+    setFleet(5, addFailure);
+    signIn(TOKEN);
+
+    waitForText("#nodes tbody tr", "node-5 failed at " + time);
+    waitForText("#alerts .error", "Failed: node-5 at " + time);
+    assertThat(browser.findElements(By.cssSelector("#fleet-map .error"))).hasSize(1);
+    assertThat(getText("main")).doesNotContain("NaN", "undefined");
+
+    setFleet(6, addFailure);
+    waitForText("#alerts .warning", "Failed and rejoined: node-5 at " + time);
+    assertThat(getText("#nodes")).doesNotContain("failed");
+  }
+
+  @Test
+  void marksDataStaleWhileRequestIsPendingAndLeavesGapInCharts() {
+    signIn(TOKEN);
+    waitForText("#connection", "Live");
+    // Without request timeouts, only the age of the data can mark it as stale.
+    browser.executeScript("AbortSignal.timeout = () => new AbortController().signal");
+    listeners.forEach(listener -> listener.node.fleetAvailable = new CompletableFuture<>());
+
+    waitForText("#connection", "Reconnecting · data from");
+    waitForText("main.stale #charts", "– commands");
+    waitForText("#gate-state", "unknown");
+
+    listeners.forEach(
+        listener -> listener.loop.execute(() -> listener.node.fleetAvailable.complete(null)));
+    waitForText("#connection", "Live");
+    assertThat(browser.findElements(By.cssSelector("#charts > :first-child polyline.series-0")))
+        .hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void showsDamagedShardsAndBlockedRecoveries() {
+    setFleet(
+        6,
+        nodes -> {
+          nodes.get(3).putGauges("damaged_shards", 2);
+          nodes.get(4).putGauges("failed_recoveries", 1);
+        });
+    signIn(TOKEN);
+
+    waitForText("#nodes tbody tr", "node-3 ready, damaged data");
+    assertThat(getText("#alerts"))
+        .containsSubsequence("Damaged shards: 2", "node-3", "Recoveries blocked", "node-4");
+    assertThat(browser.findElements(By.cssSelector("#fleet-map .error"))).hasSize(2);
+  }
+
+  @Test
+  void keepsLongCellIdSelectedAcrossUpdates() {
+    String id = "0123456789".repeat(25);
+    setFleet(6, nodes -> nodes.getFirst().addHotCellsBuilder().setType("cart").setId(id));
+    signIn(TOKEN);
+    waitForText("#hot-cells", id);
+
+    browser.executeScript(
+        "getSelection().selectAllChildren(document.querySelector('#hot-cells bdi'))");
+    setFleet(5, _ -> {});
+    waitForText("#versions", "5 of 5");
+
+    assertThat(browser.executeScript("return getSelection().toString()")).isEqualTo("cart/" + id);
+    browser.executeScript("getSelection().removeAllRanges()");
+    waitForText("#hot-cells", "No requests");
   }
 
   @Test

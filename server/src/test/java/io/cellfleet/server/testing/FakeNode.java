@@ -47,6 +47,7 @@ public final class FakeNode implements Node {
   public volatile String state = "ready";
   public volatile List<String> gateReasons = List.of();
   public volatile List<NodeDescription> fleet = List.of();
+  public volatile CompletableFuture<Void> fleetAvailable = completedFuture(null);
   public volatile int latestMaxUnavailable;
   public volatile Map<String, Long> counters = Map.of();
 
@@ -140,7 +141,7 @@ public final class FakeNode implements Node {
 
   @Override
   public CompletableFuture<List<NodeDescription>> describeFleet() {
-    return completedFuture(fleet);
+    return fleetAvailable.thenApply(_ -> fleet);
   }
 
   @Override

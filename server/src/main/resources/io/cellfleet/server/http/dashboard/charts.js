@@ -1,12 +1,18 @@
 // Fleet-wide time series. Their history exists only in this page.
 
-import { createElement, formatBytes, formatCount, formatMillis, sumValues } from "./format.js";
+import { createElement, formatBytes, formatMillis, formatRate, sumValues } from "./format.js";
 
 const HISTORY_MS = 120_000;
-/** Nodes cache the fleet's description, so a rate over a single poll would fluctuate. */
-const RATE_SNAPSHOT_COUNT = 5;
+/**
+ * Spans more than the 10 s for which a request waits. During an outage, a few clients' errors
+ * arrive that far apart, and a shorter window would show none between them.
+ */
+const RATE_SNAPSHOT_COUNT = 12;
+const ERROR_STATUSES = [429, 500, 503, 504];
 
 const snapshots = [];
+/** Samples are connected only within a segment. A period without data starts the next one. */
+let segmentIndex = 0;
 
 const sumGauge = (name) => (nodes) => sumValues(nodes, (node) => node.gauges[name]);
 const findMaxMillis = (name) => (nodes) => Math.max(...nodes.map((node) => node.gauges[name] ?? 0)) / 1000;
@@ -20,24 +26,28 @@ function computeRate(node, name) {
   return (1000 * (node.counters[name] - first.counters.get(node.incarnation)[name])) / (last.timeMs - first.timeMs);
 }
 
+/** Errors count at the node that the client called, because a request may reach no owner. */
+export const computeErrorRate = (node) => sumValues(ERROR_STATUSES, (status) => computeRate(node, `responses_${status}`));
+
 const charts = [
-  createChart("Requests per second", formatCount, [
+  createChart("Requests per second", formatRate, [
     { label: "commands", className: "series-0", getValue: sumGauge("owner_command_rate") },
     { label: "queries", className: "series-1", getValue: sumGauge("owner_query_rate") },
     {
       label: "errors",
       className: "error",
-      getValue: (nodes) => sumRate("owner_failures")(nodes) + sumRate("owner_refusals")(nodes),
+      getValue: (nodes) => sumValues(nodes, computeErrorRate),
     },
   ]),
   createChart("p99 latency of the slowest owner", formatMillis, [
     { label: "commands", className: "series-0", getValue: findMaxMillis("owner_command_p99_microseconds") },
     { label: "queries", className: "series-1", getValue: findMaxMillis("owner_query_p99_microseconds") },
   ]),
-  createChart("Store requests per second", formatCount, [
-    { label: "writes", className: "series-0", getValue: sumRate("store_writes") },
-    { label: "reads", className: "series-1", getValue: sumRate("store_reads") },
-    { label: "throttled", className: "error", getValue: sumRate("store_throttles") },
+  createChart("Store requests per second", formatRate, [
+    { label: "writes", className: "series-0", getValue: sumRate("store_completed_writes") },
+    { label: "reads", className: "series-1", getValue: sumRate("store_completed_reads") },
+    { label: "throttled", className: "warning", getValue: sumRate("store_throttles") },
+    { label: "failed", className: "error", getValue: sumRate("store_failures") },
   ]),
   createChart("Memory", formatBytes, [
     { label: "resident", className: "series-0", getValue: (nodes) => sumValues(nodes, (node) => node.residentBytes) },
@@ -66,27 +76,42 @@ export function updateCharts(nodes) {
   if (snapshots.length > RATE_SNAPSHOT_COUNT) snapshots.shift();
   for (const chart of charts) {
     chart.samples = chart.samples.filter((sample) => timeMs - sample.timeMs <= HISTORY_MS);
-    chart.samples.push({ timeMs, values: chart.series.map((series) => series.getValue(nodes)) });
+    chart.samples.push({ timeMs, segmentIndex, values: chart.series.map((series) => series.getValue(nodes)) });
     renderChart(chart);
   }
 }
 
+/** Ends the lines at the latest sample, and keeps rates from spanning the period without data. */
+export function interruptCharts() {
+  segmentIndex++;
+  snapshots.length = 0;
+  charts.forEach(renderChart);
+}
+
 function renderChart({ panel, format, series, samples }) {
-  const latest = samples.at(-1);
+  const nowMs = performance.now();
+  const segments = Map.groupBy(samples, (sample) => sample.segmentIndex);
+  const current = segments.get(segmentIndex)?.at(-1);
   const peak = Math.max(...samples.flatMap((sample) => sample.values));
   const legend = series.map(({ label, className }, index) =>
-    createElement("div", "", createElement("strong", "", format(latest.values[index])), createElement("span", `marker ${className}`, label)),
+    createElement(
+      "div",
+      "",
+      createElement("strong", "", current ? format(current.values[index]) : "–"),
+      createElement("span", `marker ${className}`, label),
+    ),
   );
-  const lines = series.map(({ className }, index) => {
-    const points = samples.map(({ timeMs, values }) => [
-      100 * (1 - (latest.timeMs - timeMs) / HISTORY_MS),
-      100 * (1 - values[index] / (peak || 1)),
-    ]);
-    const line = document.createElementNS("http://www.w3.org/2000/svg", "polyline");
-    line.setAttribute("class", className);
-    line.setAttribute("points", points.join(" "));
-    return line;
-  });
+  const lines = series.flatMap(({ className }, index) =>
+    [...segments.values()].map((segment) => {
+      const points = segment
+        .filter(({ timeMs }) => nowMs - timeMs <= HISTORY_MS)
+        .map(({ timeMs, values }) => [100 * (1 - (nowMs - timeMs) / HISTORY_MS), 100 * (1 - values[index] / (peak || 1))]);
+      const line = document.createElementNS("http://www.w3.org/2000/svg", "polyline");
+      line.setAttribute("class", className);
+      line.setAttribute("points", points.join(" "));
+      return line;
+    }),
+  );
   panel.querySelector(".legend").replaceChildren(...legend);
   panel.querySelector("svg").replaceChildren(...lines.reverse());
   panel.querySelector(".scale").textContent = `peak ${format(peak)}`;

@@ -1,12 +1,14 @@
 // Formats values and creates elements. Strings only ever become text nodes.
 
 const BYTE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB"];
+const TIME_OF_DAY_MAX_AGE_MS = 12 * 3600_000;
 const integerFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
 export const compareText = new Intl.Collator("en", { numeric: true }).compare;
 export const sumValues = (items, getValue) => items.reduce((sum, item) => sum + (getValue(item) ?? 0), 0);
 export const formatCount = (count) => (count < 100_000 ? integerFormat : compactFormat).format(count);
+export const formatRate = (rate) => (rate > 0 && rate < 1 ? Math.max(rate, 0.1).toFixed(1) : formatCount(rate));
 export const formatMillis = (millis) => `${millis > 0 && millis < 10 ? millis.toFixed(1) : formatCount(millis)} ms`;
 
 export function formatBytes(bytes) {
@@ -17,7 +19,7 @@ export function formatBytes(bytes) {
 
 export function formatTime(dateSeconds) {
   const date = new Date(dateSeconds * 1000);
-  return date.toDateString() === new Date().toDateString() ? date.toTimeString().slice(0, 8) : date.toDateString().slice(4, 10);
+  return Date.now() - date < TIME_OF_DAY_MAX_AGE_MS ? date.toTimeString().slice(0, 8) : date.toDateString().slice(4, 10);
 }
 
 export function createElement(tag, className, ...children) {

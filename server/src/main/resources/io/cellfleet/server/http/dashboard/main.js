@@ -1,17 +1,21 @@
 // Polls the fleet and renders it. While no node answers, the last snapshot stays, marked as stale.
 
 import { UnauthorizedError, fetchSnapshot, getToken, setToken } from "./api.js";
-import { computeStoreUtilization, updateCharts } from "./charts.js";
+import { computeStoreUtilization, interruptCharts, updateCharts } from "./charts.js";
 import { compareText, createElement, formatCount, formatTime, sumValues } from "./format.js";
-import { getStateClass, getVersionClass, updateTables } from "./tables.js";
+import { describeState, getStateClass, getVersionClass, updateTables } from "./tables.js";
 
 const MIN_POLL_INTERVAL_MS = 1000;
 /** Each poll makes the serving node call every peer, so a large fleet is polled less often. */
 const POLL_INTERVAL_MS_PER_NODE = 10;
+/** The data is stale once the next snapshot is this late, even if its request is still pending. */
+const STALE_TIMEOUT_MS = 3000;
+const MAX_NAMED_FAILURES = 5;
 
 const getElement = (id) => document.getElementById(id);
 const content = document.querySelector("main");
 let lastUpdateSeconds = null;
+let staleTimer = null;
 
 async function pollFleet() {
   let intervalMs = MIN_POLL_INTERVAL_MS;
@@ -20,26 +24,60 @@ async function pollFleet() {
       const snapshot = await fetchSnapshot();
       renderSnapshot(snapshot);
       intervalMs = Math.max(intervalMs, POLL_INTERVAL_MS_PER_NODE * snapshot.nodes.length);
+      clearTimeout(staleTimer);
+      staleTimer = setTimeout(markStale, intervalMs + STALE_TIMEOUT_MS);
     }
   } catch (error) {
     if (error instanceof UnauthorizedError) return showSignIn();
     console.warn(error);
-    content.classList.add("stale");
-    setBadge("connection", "warning", lastUpdateSeconds ? `Reconnecting · data from ${formatTime(lastUpdateSeconds)}` : "Connecting");
+    markStale();
   }
   setTimeout(pollFleet, intervalMs);
 }
 
-function renderSnapshot({ servedBy, nodes, gate }) {
-  nodes.sort((a, b) => compareText(a.nodeId, b.nodeId));
+function markStale() {
+  if (!lastUpdateSeconds) return setBadge("connection", "warning", "Connecting");
+  content.classList.add("stale");
+  setBadge("connection", "error", `Reconnecting · data from ${formatTime(lastUpdateSeconds)}`);
+  setBadge("gate-state", "warning", "unknown");
+  getElement("gate-reasons").replaceChildren();
+  interruptCharts();
+}
+
+function renderSnapshot({ servedBy, nodes, failures, problems, gate }) {
+  const liveNodeIds = new Set(nodes.map((node) => node.nodeId));
+  const failedNodes = failures
+    .filter((failure) => !liveNodeIds.has(failure.nodeId))
+    .map((failure) => ({ ...failure, state: "failed", gauges: {}, counters: {}, hotCells: [], recentMoves: [] }));
+  const allNodes = [...nodes, ...failedNodes].sort((a, b) => compareText(a.nodeId, b.nodeId));
   updateCharts(nodes);
+  renderAlerts(problems, failures);
   renderGate(gate);
   renderOverview(nodes);
-  updateTables(nodes);
+  renderFleetMap(allNodes);
+  updateTables(allNodes);
   lastUpdateSeconds = Date.now() / 1000;
   content.hidden = false;
   content.classList.remove("stale");
   setBadge("connection", "ok", `Live from ${servedBy} · ${formatTime(lastUpdateSeconds)}`);
+}
+
+function renderAlerts(problems, failures) {
+  const latestFirst = failures.toSorted((a, b) => b.failureDateSeconds - a.failureDateSeconds);
+  const alerts = [
+    ...problems.map((problem) => createElement("li", "error", problem)),
+    ...createFailureAlerts("error", "Failed", latestFirst.filter((failure) => !failure.rejoined)),
+    ...createFailureAlerts("warning", "Failed and rejoined", latestFirst.filter((failure) => failure.rejoined)),
+  ];
+  const list = Object.assign(createElement("ul", "", ...alerts), { id: "alerts" });
+  // Replacing an unchanged list would clear a selection in it.
+  if (!list.isEqualNode(getElement("alerts"))) getElement("alerts").replaceWith(list);
+}
+
+function createFailureAlerts(className, title, failures) {
+  const names = failures.slice(0, MAX_NAMED_FAILURES).map((failure) => `${failure.nodeId} at ${formatTime(failure.failureDateSeconds)}`);
+  const suffix = failures.length > names.length ? ` and ${failures.length - names.length} more` : "";
+  return names.length > 0 ? [createElement("li", className, `${title}: ${names.join(", ")}${suffix}`)] : [];
 }
 
 function renderGate({ open, reasons }) {
@@ -55,13 +93,6 @@ function renderOverview(nodes) {
       createElement("span", `marker ${getVersionClass(version)}`, `${version}: ${members.length} of ${nodes.length}`),
     ),
   );
-  getElement("fleet-map").replaceChildren(
-    ...nodes.map((node) => {
-      const tile = createElement("span", node.state === "ready" ? getVersionClass(node.appVersion) : getStateClass(node));
-      tile.title = `${node.nodeId}: ${node.state}, ${node.appVersion}`;
-      return tile;
-    }),
-  );
   const sumField = (field) => sumValues(nodes, (node) => node[field]);
   getElement("totals").textContent = [
     `${formatCount(sumField("ownedShardCount"))} shards`,
@@ -71,11 +102,23 @@ function renderOverview(nodes) {
   ].join(" · ");
 }
 
+function renderFleetMap(nodes) {
+  getElement("fleet-map").replaceChildren(
+    ...nodes.map((node) => {
+      const stateClass = getStateClass(node);
+      const tile = createElement("span", stateClass === "ok" ? getVersionClass(node.appVersion) : stateClass);
+      tile.title = `${node.nodeId}: ${describeState(node)}, ${node.appVersion}`;
+      return tile;
+    }),
+  );
+}
+
 function setBadge(id, className, text) {
   Object.assign(getElement(id), { className: `badge ${className}`, textContent: text });
 }
 
 function showSignIn() {
+  clearTimeout(staleTimer);
   content.hidden = true;
   getElement("sign-in").hidden = false;
   getElement("token-message").textContent = getToken() ? "The node refused this token." : "Enter the value of CELLFLEET_ADMIN_TOKEN.";

@@ -1,6 +1,7 @@
 // The tables of nodes, shard moves and hot cells.
 
-import { compareText, createElement, formatBytes, formatCount, formatMillis, formatTime } from "./format.js";
+import { computeErrorRate } from "./charts.js";
+import { compareText, createElement, formatBytes, formatCount, formatMillis, formatRate, formatTime } from "./format.js";
 
 const MAX_NODE_ROWS = 100;
 const MAX_LIST_ROWS = 8;
@@ -12,7 +13,14 @@ const VERSION_COLOR_COUNT = 4;
 
 const versionClasses = new Map();
 
-export const getStateClass = (node) => STATE_CLASSES[node.state] ?? "error";
+const hasDamage = (node) => node.gauges.damaged_shards > 0 || node.gauges.failed_recoveries > 0;
+export const getStateClass = (node) => (hasDamage(node) ? "error" : (STATE_CLASSES[node.state] ?? "error"));
+
+export function describeState(node) {
+  if (node.state === "failed") return `failed at ${formatTime(node.failureDateSeconds)}`;
+  const state = node.state === "lease_lapsed" ? "store unavailable" : node.state;
+  return hasDamage(node) ? `${state}, damaged data` : state;
+}
 
 /** A version keeps its color while the page is open. */
 export function getVersionClass(version) {
@@ -23,12 +31,12 @@ export function getVersionClass(version) {
 const createColumn = (title, getValue, render = (value) => value) => ({ title, getValue, render });
 const createNumericColumn = (title, getValue, render = formatCount) => ({ title, getValue, render, numeric: true });
 
-/** An unreachable node reports no figures. */
+/** An unreachable or failed node reports no figures. */
 const createNodeColumn = (title, getValue, render = formatCount) =>
   createNumericColumn(
     title,
     (node) => getValue(node) || 0,
-    (value, node) => (node.state === "unreachable" ? "–" : render(value, node)),
+    (value, node) => (["unreachable", "failed"].includes(node.state) ? "–" : render(value, node)),
   );
 
 const createLatencyColumn = (title, gauge) =>
@@ -49,7 +57,7 @@ const NODE_COLUMNS = [
   createColumn(
     "State",
     (node) => `${SEVERITY_ORDER.indexOf(getStateClass(node))} ${node.state}`,
-    (_, node) => createElement("span", `badge ${getStateClass(node)}`, node.state),
+    (_, node) => createElement("span", `badge ${getStateClass(node)}`, describeState(node)),
   ),
   createColumn("Version", (node) => node.appVersion, (version) => createElement("span", `marker ${getVersionClass(version)}`, version)),
   createColumn("Zone", (node) => node.zone),
@@ -59,6 +67,7 @@ const NODE_COLUMNS = [
   createNodeColumn("Cells", (node) => node.residentCellCount),
   createNodeColumn("Memory", (node) => node.residentBytes / node.memoryLimitBytes, renderMemory),
   createNodeColumn("Requests/s", (node) => node.gauges.owner_command_rate + node.gauges.owner_query_rate),
+  createNodeColumn("Errors/s", computeErrorRate, (rate) => createElement("span", rate > 0 ? "badge error" : "", formatRate(rate))),
   createLatencyColumn("Command p50", "owner_command_p50_microseconds"),
   createLatencyColumn("Command p99", "owner_command_p99_microseconds"),
   createLatencyColumn("Query p99", "owner_query_p99_microseconds"),
@@ -73,7 +82,7 @@ const MOVE_COLUMNS = [
 ];
 
 const HOT_CELL_COLUMNS = [
-  createColumn("Cell", (cell) => `${cell.type}/${cell.id}`, (name) => Object.assign(createElement("bdi", "", name), { title: name })),
+  createColumn("Cell", (cell) => `${cell.type}/${cell.id}`, (name) => createElement("bdi", "", name)),
   createColumn("Owner", (cell) => cell.owner),
   createNumericColumn("Requests/s", (cell) => cell.requestsPerSecond),
 ];
@@ -94,6 +103,15 @@ export function updateTables(latestNodes) {
   nodes = latestNodes;
   renderNodes();
   renderRows(moveTable, collectMoves().slice(0, MAX_LIST_ROWS));
+  renderHotCells();
+}
+
+/** Replacing the rows would clear the selection of an id before it can be copied. */
+function renderHotCells() {
+  const selection = getSelection();
+  const paused = !selection.isCollapsed && hotCellTable.body.contains(selection.anchorNode);
+  document.getElementById("hot-cells-paused").hidden = !paused;
+  if (paused) return;
   const hotCells = nodes.flatMap((node) => node.hotCells.map((cell) => ({ ...cell, owner: node.nodeId })));
   renderRows(hotCellTable, hotCells.sort((a, b) => b.requestsPerSecond - a.requestsPerSecond).slice(0, MAX_LIST_ROWS));
 }
@@ -132,7 +150,7 @@ function renderNodes() {
   const { column, descending } = order;
   const compareValues = column.numeric ? (a, b) => a - b : compareText;
   const matches = nodes
-    .filter((node) => terms.every((term) => `${node.nodeId} ${node.state} ${node.appVersion} ${node.zone}`.toLowerCase().includes(term)))
+    .filter((node) => terms.every((term) => `${node.nodeId} ${describeState(node)} ${node.appVersion} ${node.zone}`.toLowerCase().includes(term)))
     .sort((a, b) => (descending ? -1 : 1) * compareValues(column.getValue(a), column.getValue(b)));
   const rows = matches.slice(0, MAX_NODE_ROWS);
   renderRows(nodeTable, rows);
