@@ -59,7 +59,6 @@ import io.cellfleet.core.placement.ShardMover;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.NodeStatus;
-import io.cellfleet.core.proto.Route;
 import io.cellfleet.core.proto.WrittenLog;
 import io.cellfleet.core.recovery.ClaimPrefetcher;
 import io.cellfleet.core.recovery.ColdStart;
@@ -76,6 +75,7 @@ import io.cellfleet.core.rollout.VersionCheck;
 import io.cellfleet.core.routing.RouteTable;
 import io.cellfleet.core.routing.Router;
 import io.cellfleet.core.schema.SchemaHistory;
+import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.time.ExpiryHorizon;
@@ -87,140 +87,111 @@ import io.cellfleet.core.witness.ReadRevocation;
 import io.cellfleet.core.witness.WitnessCheck;
 import io.cellfleet.core.witness.WitnessSelector;
 import io.cellfleet.core.witness.WitnessService;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Constructs and connects the components of one incarnation, from the bucket upwards.
  *
  * <p>Invariant: a component receives only components that are constructed before it, so their
- * dependencies have no cycle. The compiler checks that as long as all wiring is in the constructor:
- * a method could read a field that is still null.
+ * dependencies have no cycle. The exceptions are the callbacks of this class, which no constructor
+ * may call.
+ *
+ * <p>No constructor starts a timer. The join starts them all in its last step, except those that
+ * continue one of its own steps: lease renewal, the status exchange, and log and witness selection.
  */
 final class Components {
+  private static final Logger logger = LoggerFactory.getLogger(Components.class);
+
   private static final int SECRET_BYTES = 32;
+  private static final Duration EXECUTOR_CHECK_INTERVAL = Duration.ofMillis(250);
 
-  /** What the components need to know about their incarnation. */
-  interface Lifecycle {
-    NodeState getState();
-
-    NodeStatus.Builder buildStatus();
-
-    void endIncarnation(String reason);
-  }
-
-  final Lease initialLease;
-  final PeerAddress address;
-  final LeaseStore leases;
-  final DeletionQueue deletions;
-  final LeaseKeeper lease;
-  final Membership membership;
-  final PeerClient peers;
-  final PeerAuthorizer authorizer;
-  final FleetDiscovery discovery;
-  final RouteTable routes;
-  final StatusExchange statuses;
-  final IsolationDetector isolation;
-  final OwnedShards shards;
-  final MoveHistory moves;
-  final FailureHistory failures;
-  final ActivityMonitor activity;
-  final LogHost logHost;
-  final LogSelector logSelector;
-  final CommitLog commitLog;
-  final MemoryBudget memory;
-  final CellEvictor evictor;
-  final CellLoader loader;
-  final LogRecovery recovery;
-  final PeerProber prober;
-  final PeerObserver observer;
-  final RejoinCheck rejoinCheck;
-  final RecoveryFailures recoveryFailures;
-  final FailureDetector detector;
-  final ShardClaimer claimer;
-  final ClaimPrefetcher prefetcher;
-  final SealedLogs sealedLogs;
-  final ColdStart coldStart;
-  final WitnessService witnessService;
-  final WitnessSelector witnessSelector;
-  final AdmissionControl admission;
-  final CellRunner runner;
-  final Router router;
-  final EventLoopMonitor eventLoop;
-  final HandoffReceiver receiver;
-  final Drainer drainer;
-  final BacklogCheck backlogCheck;
-  final RolloutGate gate;
-
-  private final NodeConfig config;
   private final TaskScope scope;
-  final StoreClock clock;
+  private final Runnable endHandler;
+  private final PeerAddress address;
+  private final IncarnationState state;
+  private final StatusBuilder statusBuilder;
+  private final Incarnation entryPoints;
+  private boolean ended;
 
-  private final Counters counters;
-  private final Lifecycle lifecycle;
-  final Bucket bucket;
-  private final LayerStore layers;
-  private final OwnershipStore ownership;
-  private final ExpiryHorizon horizon;
-  private final Checkpointer checkpointer;
-  private final OrphanScanner orphans;
-  private final CellAccess access;
-  private final ShardMover mover;
-
-  Components(
+  /**
+   * Returns an incarnation that calls {@code endHandler} once, when it is fenced or has retired.
+   */
+  static Incarnation createIncarnation(
       NodeConfig config,
       NodeEnvironment environment,
-      TaskScope scope,
       StoreClock clock,
       Counters counters,
-      Lifecycle lifecycle) {
-    this.config = config;
-    this.scope = scope;
-    this.clock = clock;
-    this.counters = counters;
-    this.lifecycle = lifecycle;
-    initialLease = buildInitialLease(config, scope, clock);
+      FleetIdentity identity,
+      Runnable endHandler) {
+    return new Components(config, environment, clock, counters, identity, endHandler).entryPoints;
+  }
+
+  private Components(
+      NodeConfig config,
+      NodeEnvironment environment,
+      StoreClock clock,
+      Counters counters,
+      FleetIdentity identity,
+      Runnable endHandler) {
+    this.endHandler = endHandler;
+    scope =
+        new TaskScope(
+            environment,
+            failure -> {
+              environment.invariantViolationHandler().accept(failure);
+              endIncarnation("of an unexpected " + failure);
+            });
+    Lease initialLease = buildInitialLease(config, scope, clock);
     String incarnation = initialLease.getIncarnation();
     address = Member.toAddress(initialLease);
 
     // The bucket and the lease.
     var storeMonitor = new StoreMonitor(scope, environment.store(), LeaseStore.getKey(incarnation));
-    bucket = new Bucket(scope, storeMonitor, clock, counters);
-    layers = new LayerStore(scope, bucket, config.tuning().blockBytes());
-    leases = new LeaseStore(scope, bucket);
-    ownership = new OwnershipStore(scope, bucket);
-    lease = new LeaseKeeper(scope, leases, initialLease, lifecycle::endIncarnation);
+    var bucket = new Bucket(scope, storeMonitor, clock, counters);
+    var layers = new LayerStore(scope, bucket, config.tuning().blockBytes());
+    var leases = new LeaseStore(scope, bucket);
+    var ownership = new OwnershipStore(scope, bucket);
+    var lease = new LeaseKeeper(scope, leases, initialLease, this::endIncarnation);
 
     // The view of the fleet.
-    membership = new Membership(scope, leases, incarnation);
-    deletions = new DeletionQueue(scope, clock, bucket);
-    peers = new PeerClient(scope, environment.transport(), membership, address.secret());
-    authorizer = new PeerAuthorizer(scope, membership);
-    discovery = new FleetDiscovery(scope, membership, peers);
-    routes = new RouteTable();
-    statuses =
-        new StatusExchange(
-            scope, membership, peers, lease, lifecycle::buildStatus, routes::updateRoute);
-    isolation = new IsolationDetector(scope, clock, membership, lease);
+    var membership = new Membership(scope, leases, incarnation);
+    membership.addStatusListener(status -> identity.adoptIfSmaller(status.getFleetId()));
+    var deletions = new DeletionQueue(scope, clock, bucket);
+    var peers = new PeerClient(scope, environment.transport(), membership, address.secret());
+    var authorizer = new PeerAuthorizer(scope, membership);
+    var discovery = new FleetDiscovery(scope, membership, peers);
+    var routes = new RouteTable();
+    var statuses =
+        new StatusExchange(scope, membership, peers, lease, this::buildStatus, routes::updateRoute);
+    var isolation = new IsolationDetector(scope, clock, membership, lease);
 
     // Health.
-    eventLoop = new EventLoopMonitor(scope);
-    observer = new PeerObserver(scope, membership, peers, eventLoop, storeMonitor, lease);
-    rejoinCheck = new RejoinCheck(scope, membership, observer, address);
+    var eventLoop = new EventLoopMonitor(scope);
+    var observer = new PeerObserver(scope, membership, peers, eventLoop, storeMonitor, lease);
+    var rejoinCheck = new RejoinCheck(scope, membership, observer, address);
 
     // Owned shards.
-    shards = new OwnedShards(incarnation, ownership, lifecycle::endIncarnation);
+    var shards = new OwnedShards(incarnation, ownership, this::endIncarnation);
     shards.addListener(routes::updateRoute);
-    shards.addListener(this::announceIfMovedAway);
-    failures = new FailureHistory(clock::getDateSeconds);
+    // The source announces a handoff, because its target has often just started.
+    shards.addListener(route -> {
+      if (!route.getOwner().equals(incarnation)) {
+        statuses.announceChange();
+      }
+    });
+    var failures = new FailureHistory(clock::getDateSeconds);
     membership.addDepartureListener(failures::recordDeparture);
-    moves = new MoveHistory(config.nodeId(), clock, counters);
-    activity = new ActivityMonitor(scope, counters);
+    var moves = new MoveHistory(config.nodeId(), clock, counters);
+    var activity = new ActivityMonitor(scope, counters);
 
     // The commit path.
     var rollUps =
         new RollUpWriter(
             scope, layers, lease, deletions, membership, shards::getFirstUncheckpointedSequence);
     var election = new WriterElection(config, clock, membership, statuses);
-    logHost =
+    var logHost =
         new LogHost(
             scope,
             bucket,
@@ -230,24 +201,24 @@ final class Components {
             membership,
             counters,
             election::getSegmentInterval,
-            lifecycle::endIncarnation);
+            this::endIncarnation);
     var logClient = new LogClient(logHost, membership, peers);
-    logSelector = new LogSelector(scope, lease, membership, election, logClient, this::isReady);
-    commitLog = new CommitLog(scope, bucket, lease, logSelector, logClient, rollUps, counters);
+    var logSelector = new LogSelector(scope, lease, membership, election, logClient, this::isReady);
+    var commitLog = new CommitLog(scope, bucket, lease, logSelector, logClient, rollUps, counters);
 
     // Loading and checkpointing cells.
-    horizon = new ExpiryHorizon(scope, clock, lifecycle::endIncarnation);
-    memory = new MemoryBudget(config.memoryLimitBytes(), shards);
-    loader = new CellLoader(scope, layers, shards, horizon, memory, counters);
-    checkpointer =
+    var horizon = new ExpiryHorizon(scope, clock, this::endIncarnation);
+    var memory = new MemoryBudget(config.memoryLimitBytes(), shards);
+    var loader = new CellLoader(scope, layers, shards, horizon, memory, counters);
+    var checkpointer =
         new Checkpointer(scope, layers, shards, commitLog, deletions, horizon, memory, counters);
     var backlog = new BacklogBudget(scope, config, shards, commitLog, rollUps);
     var transfers =
         new TransferBuilder(scope, config.tuning(), layers, horizon, memory, backlog::isFull);
 
     // Failover.
-    sealedLogs = new SealedLogs(scope, bucket, leases, membership, peers);
-    recovery =
+    var sealedLogs = new SealedLogs(scope, bucket, leases, membership, peers);
+    var recovery =
         new LogRecovery(
             scope,
             incarnation,
@@ -260,14 +231,14 @@ final class Components {
             logClient,
             new ReadRevocation(scope, clock, membership, peers),
             counters);
-    prober = new PeerProber(scope, membership, peers, statuses);
-    recoveryFailures = new RecoveryFailures(membership, statuses);
-    detector =
+    var prober = new PeerProber(scope, membership, peers, statuses);
+    var recoveryFailures = new RecoveryFailures(membership, statuses);
+    var detector =
         new FailureDetector(
             scope, clock, bucket, lease, membership, prober, recovery, recoveryFailures);
-    prefetcher =
+    var prefetcher =
         new ClaimPrefetcher(scope, config, ownership, layers, routes, membership, this::isReady);
-    claimer =
+    var claimer =
         new ShardClaimer(
             transfers,
             prefetcher,
@@ -279,24 +250,24 @@ final class Components {
             this::isReady,
             statuses,
             moves);
-    orphans = new OrphanScanner(scope, routes, membership, shards, claimer, detector, prober);
-    coldStart = new ColdStart(scope, membership, statuses, routes, loader);
+    var orphans = new OrphanScanner(scope, routes, membership, shards, claimer, detector, prober);
+    var coldStart = new ColdStart(scope, membership, statuses, routes, loader);
 
     // The request path, from the response back to the router.
-    witnessService = new WitnessService(scope, membership);
-    witnessSelector = new WitnessSelector(scope, clock, lease, membership, peers);
+    var witnessService = new WitnessService(scope, membership);
+    var witnessSelector = new WitnessSelector(scope, clock, lease, membership, peers);
     var barrier = new BucketBarrier(scope, leases, lease, counters);
     OwnershipCheck ownershipCheck =
         config.witnessReads()
             ? new WitnessCheck(scope, lease, witnessSelector, barrier, counters)
             : new LogBarrier(scope, commitLog, barrier);
     var responseGate = new ResponseGate(scope, commitLog, ownershipCheck);
-    access =
+    var access =
         new CellAccess(
             scope, clock, horizon, lease, shards, loader, responseGate, orphans::findRedirect);
     // A refusal by the owner has already cost a forward, so its limit exceeds any router's.
-    admission = new AdmissionControl(config, backlog, activity);
-    runner =
+    var admission = new AdmissionControl(config, backlog, activity);
+    var runner =
         new CellRunner(
             scope,
             config,
@@ -309,12 +280,20 @@ final class Components {
             horizon,
             clock,
             membership::hasOlderRevision);
-    evictor = new CellEvictor(scope, shards, memory, horizon, runner::isBusy, counters);
-    router =
-        new Router(scope, clock, routes, membership, peers, runner, orphans, this::isFleetDrained);
+    var evictor = new CellEvictor(scope, shards, memory, horizon, runner::isBusy, counters);
+    var router =
+        new Router(
+            scope,
+            clock,
+            routes,
+            membership,
+            peers,
+            runner,
+            orphans,
+            () -> isFleetDrained(membership));
 
     // Handoffs, drains and the rollout gate.
-    receiver =
+    var receiver =
         new HandoffReceiver(
             scope,
             clock,
@@ -325,67 +304,213 @@ final class Components {
     var sender =
         new HandoffSender(
             scope, config.tuning(), clock, shards, checkpointer, transfers, memory, peers, moves);
-    mover =
+    var mover =
         new ShardMover(
             scope, clock, membership, routes, sender, lease, statuses, shards, config.tuning());
-    drainer =
+    var drainer =
         new Drainer(scope, bucket, routes, membership, shards, mover, this::isReleasingShards);
-    backlogCheck = new BacklogCheck(scope, config, shards, loader, commitLog);
+    var backlogCheck = new BacklogCheck(scope, config, shards, loader, commitLog);
     var versions = new VersionCheck(initialLease, clock, membership, peers, activity.getMethods());
-    gate = new RolloutGate(config.nodeId(), membership, statuses, orphans, versions);
-  }
+    var gate = new RolloutGate(config.nodeId(), membership, statuses, orphans, versions);
 
-  /** Starts the work that needs a live lease and a first view of the fleet. */
-  void startBackgroundWork() {
-    orphans.startScanning();
-    new HeartbeatMonitor(scope, membership, observer, recovery, counters).startMonitoring();
-    new CheckpointScheduler(
-            scope, config, shards, commitLog, checkpointer, membership, this::isReady)
-        .startScheduling();
-    new Balancer(
+    // Periodic work that no other component calls.
+    var heartbeats = new HeartbeatMonitor(scope, membership, observer, recovery, counters);
+    var checkpoints =
+        new CheckpointScheduler(
+            scope, config, shards, commitLog, checkpointer, membership, this::isReady);
+    var balancer =
+        new Balancer(
             scope,
             config.appVersion(),
             membership,
             shards,
             mover,
-            () -> isReady() && orphans.countOrphans() == 0)
-        .startBalancing();
-    new HotShardOffloader(scope, shards, mover, this::isReady).startOffloading();
-    new LayerSweeper(bucket, shards, deletions).startSweeping(scope, membership);
-    new WakeupScheduler(
+            () -> isReady() && orphans.countOrphans() == 0);
+    var offloader = new HotShardOffloader(scope, shards, mover, this::isReady);
+    var wakeups =
+        new WakeupScheduler(
             scope,
             clock,
             shards,
             new WakeupRunner(scope, clock, access, router, counters),
             config.tuning().messageLimits(),
             this::isReady,
-            counters)
-        .startScheduling();
-    new WakeupScanner(scope, clock, shards, layers, horizon, memory, config).startScanning();
-    new LateObjectSweeper(scope, clock, bucket, leases).startSweeping(membership);
-    new IncarnationSweeper(bucket, leases, layers, ownership, membership, routes)
-        .startSweeping(scope);
+            counters);
+    var wakeupScanner = new WakeupScanner(scope, clock, shards, layers, horizon, memory, config);
+    var layerSweeper = new LayerSweeper(bucket, shards, deletions);
+    var lateObjectSweeper = new LateObjectSweeper(scope, clock, bucket, leases);
+    var incarnationSweeper =
+        new IncarnationSweeper(bucket, leases, layers, ownership, membership, routes);
+
+    Runnable startTimers =
+        () -> {
+          deletions.startTimers();
+          isolation.startTimers();
+          eventLoop.startTimers();
+          activity.startTimers();
+          rollUps.startTimers();
+          logHost.startTimers();
+          commitLog.startTimers();
+          horizon.startTimers();
+          loader.startTimers();
+          evictor.startTimers();
+          router.startTimers();
+          receiver.startTimers();
+          drainer.startTimers();
+          orphans.startTimers();
+          heartbeats.startTimers();
+          checkpoints.startTimers();
+          balancer.startTimers();
+          offloader.startTimers();
+          wakeups.startTimers();
+          wakeupScanner.startTimers();
+          layerSweeper.startTimers(scope, membership);
+          lateObjectSweeper.startTimers(membership);
+          incarnationSweeper.startTimers(scope);
+          scope.repeat(EXECUTOR_CHECK_INTERVAL, () -> endIfExhausted(environment.executor()));
+        };
+
+    // The incarnation's lifecycle and its entry points.
+    state = new IncarnationState(lease, isolation, shards, receiver, claimer, coldStart);
+    statusBuilder =
+        new StatusBuilder(
+            config,
+            identity,
+            state,
+            lease,
+            isolation,
+            shards,
+            logSelector,
+            memory,
+            evictor,
+            recoveryFailures,
+            detector,
+            coldStart,
+            backlogCheck,
+            clock);
+    var join =
+        new JoinSequence(
+            scope,
+            config,
+            identity,
+            state,
+            leases,
+            lease,
+            membership,
+            discovery,
+            routes,
+            statuses,
+            logSelector,
+            rejoinCheck,
+            detector,
+            claimer,
+            coldStart,
+            witnessSelector,
+            clock,
+            bucket,
+            startTimers);
+    var leave =
+        new LeaveSequence(
+            scope,
+            state,
+            deletions,
+            lease,
+            peers,
+            statuses,
+            shards,
+            logHost,
+            recovery,
+            witnessService,
+            admission,
+            router,
+            drainer,
+            this::endIncarnation);
+    var reporter =
+        new Reporter(
+            scope,
+            config,
+            counters,
+            state,
+            shards,
+            lease,
+            membership,
+            peers,
+            routes,
+            moves,
+            failures,
+            activity,
+            commitLog,
+            memory,
+            evictor,
+            loader,
+            recoveryFailures,
+            detector,
+            router);
+    var dispatcher =
+        new PeerRequestDispatcher(
+            scope,
+            lease,
+            membership,
+            authorizer,
+            discovery,
+            routes,
+            statuses,
+            activity,
+            logHost,
+            prober,
+            observer,
+            prefetcher,
+            sealedLogs,
+            witnessService,
+            runner,
+            receiver,
+            reporter);
+    entryPoints =
+        new Incarnation(
+            scope,
+            address,
+            state,
+            join,
+            leave,
+            router,
+            dispatcher,
+            reporter,
+            gate,
+            eventLoop,
+            membership);
   }
 
-  /** The source announces a handoff, because its target has often just started. */
-  private void announceIfMovedAway(Route route) {
-    if (!route.getOwner().equals(address.incarnation())) {
-      statuses.announceChange();
+  private NodeStatus.Builder buildStatus() {
+    return statusBuilder.buildStatus();
+  }
+
+  private void endIfExhausted(CellExecutor executor) {
+    if (executor.isExhausted()) {
+      endIncarnation("cell code has blocked all worker threads");
+    }
+  }
+
+  private void endIncarnation(String reason) {
+    if (!ended) {
+      ended = true;
+      logger.info("Incarnation {} ends because {}", address.incarnation(), reason);
+      scope.close();
+      endHandler.run();
     }
   }
 
   private boolean isReady() {
-    return lifecycle.getState() == NodeState.READY;
+    return state.getState() == NodeState.READY;
   }
 
-  private boolean isFleetDrained() {
-    return lifecycle.getState() == NodeState.DRAINED
+  private boolean isFleetDrained(Membership membership) {
+    return state.getState() == NodeState.DRAINED
         && membership.getMembers().stream().allMatch(member -> member.getStatus().getDraining());
   }
 
   private boolean isReleasingShards() {
-    NodeState state = lifecycle.getState();
-    return state == NodeState.DRAINING || state == NodeState.ISOLATED;
+    NodeState current = state.getState();
+    return current == NodeState.DRAINING || current == NodeState.ISOLATED;
   }
 
   private static Lease buildInitialLease(NodeConfig config, TaskScope scope, StoreClock clock) {

@@ -18,7 +18,6 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.NodeDescription;
-import io.cellfleet.core.recovery.LateObjectSweeper;
 import io.cellfleet.core.rollout.GateDecision;
 import io.cellfleet.core.rollout.GateQuery;
 import io.cellfleet.core.schema.SchemaHistory;
@@ -42,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * crash, read {@code FailureDetector}, {@code LogRecovery} and {@code ShardClaimer}.
  */
 public final class FleetNode implements Node {
-  private static final Duration EXECUTOR_CHECK_INTERVAL = Duration.ofMillis(250);
+
   private static final Duration FLEET_QUERY_TIMEOUT = Duration.ofSeconds(4);
   private static final CellResponse NOT_JOINED =
       CellErrors.buildResponse(
@@ -93,7 +92,7 @@ public final class FleetNode implements Node {
         .thenCompose(exists ->
             exists ? completedFuture(null) : new OwnershipStore(scope, bucket).createRoot())
         .thenCompose(_ -> {
-          startIncarnation(null);
+          startIncarnation(Optional.empty());
           return started;
         });
   }
@@ -101,15 +100,15 @@ public final class FleetNode implements Node {
   @Override
   public CompletableFuture<CellResponse> handleClientRequest(
       CellRequest request, long waitedNanos) {
-    return incarnation == null || !incarnation.isAcceptingRequests()
+    return incarnation == null || !incarnation.state().isAcceptingRequests()
         ? completedFuture(NOT_JOINED)
-        : incarnation.components.router.routeClientRequest(request, waitedNanos);
+        : incarnation.router().routeClientRequest(request, waitedNanos);
   }
 
   @Override
   public void recordQueueingDelay(long delayNanos) {
     if (incarnation != null) {
-      incarnation.components.eventLoop.recordDelay(delayNanos);
+      incarnation.eventLoop().recordDelay(delayNanos);
     }
   }
 
@@ -117,23 +116,22 @@ public final class FleetNode implements Node {
   public CompletableFuture<ByteString> handlePeerRequest(ByteString request) {
     return incarnation == null
         ? completedFuture(ByteString.EMPTY)
-        : incarnation.dispatcher.handleRequest(request);
+        : incarnation.dispatcher().handleRequest(request);
   }
 
   @Override
   public Optional<PeerAddress> getPeerAddress() {
-    return incarnation == null ? Optional.empty() : Optional.of(incarnation.components.address);
+    return incarnation == null ? Optional.empty() : Optional.of(incarnation.address());
   }
 
   @Override
   public boolean isReady() {
-    return incarnation != null && incarnation.getReportedState() == NodeState.READY;
+    return incarnation != null && incarnation.state().getReportedState() == NodeState.READY;
   }
 
   @Override
   public boolean hasMixedAppVersions() {
-    return incarnation != null
-        && incarnation.components.membership.hasOtherAppVersion(config.appVersion());
+    return incarnation != null && incarnation.membership().hasOtherAppVersion(config.appVersion());
   }
 
   @Override
@@ -144,14 +142,14 @@ public final class FleetNode implements Node {
   @Override
   public boolean hasOlderRevision() {
     return incarnation == null
-        || incarnation.getState() == NodeState.STARTING
-        || incarnation.components.membership.hasOlderRevision();
+        || incarnation.state().getState() == NodeState.STARTING
+        || incarnation.membership().hasOlderRevision();
   }
 
   @Override
   public NodeReport getReport() {
     if (incarnation != null) {
-      return incarnation.reporter.buildReport();
+      return incarnation.reporter().buildReport();
     }
     NodeState state =
         stopRequested ? NodeState.STOPPED : drainRequested ? NodeState.DRAINED : NodeState.STARTING;
@@ -173,7 +171,7 @@ public final class FleetNode implements Node {
   public CompletableFuture<List<NodeDescription>> describeFleet() {
     return incarnation == null
         ? completedFuture(List.of())
-        : scope.limitWait(incarnation.reporter.describeFleet(), FLEET_QUERY_TIMEOUT, List.of());
+        : scope.limitWait(incarnation.reporter().describeFleet(), FLEET_QUERY_TIMEOUT, List.of());
   }
 
   @Override
@@ -183,7 +181,7 @@ public final class FleetNode implements Node {
 
   @Override
   public List<OwnerRoutes> listRoutes() {
-    return incarnation == null ? List.of() : incarnation.reporter.listRoutes();
+    return incarnation == null ? List.of() : incarnation.reporter().listRoutes();
   }
 
   @Override
@@ -192,8 +190,7 @@ public final class FleetNode implements Node {
         GateDecision.forReasons(List.of("Node " + config.nodeId() + " is not ready"));
     return incarnation == null || !isReady()
         ? completedFuture(notReady)
-        : scope.limitWait(
-            incarnation.components.gate.checkGate(query), FLEET_QUERY_TIMEOUT, notReady);
+        : scope.limitWait(incarnation.gate().checkGate(query), FLEET_QUERY_TIMEOUT, notReady);
   }
 
   @Override
@@ -202,7 +199,7 @@ public final class FleetNode implements Node {
     if (incarnation == null) {
       drained.complete(null);
     } else {
-      scope.spawn(incarnation.drainShards().thenRun(() -> drained.complete(null)));
+      scope.spawn(incarnation.leave().drainShards().thenRun(() -> drained.complete(null)));
     }
     return drained;
   }
@@ -214,49 +211,28 @@ public final class FleetNode implements Node {
     if (incarnation == null) {
       finishStop();
     } else {
-      incarnation.retireLease();
+      incarnation.leave().retireLease();
     }
     return stopped;
   }
 
-  private void startIncarnation(@Nullable String predecessor) {
-    var next =
-        new Incarnation(config, environment, clock, counters, identity, this::handleIncarnationEnd);
+  private void startIncarnation(Optional<String> predecessor) {
+    Incarnation next =
+        Components.createIncarnation(
+            config, environment, clock, counters, identity, this::handleIncarnationEnd);
     incarnation = next;
     counters.increment(Counters.Event.INCARNATIONS_STARTED);
-    next.getScope()
-        .repeat(
-            EXECUTOR_CHECK_INTERVAL,
-            () -> {
-              if (environment.executor().isExhausted()) {
-                next.endIncarnation("cell code has blocked all worker threads");
-              }
-            });
     if (drainRequested) {
       scope.spawn(drain());
     }
-    next.getScope()
-        .spawn(
-            next.joinFleet(/* rejoining= */ predecessor != null)
-                .thenRun(() -> {
-                  if (predecessor != null) {
-                    next.components.detector.fencePredecessor(predecessor);
-                    // After a long pause, the predecessor may have written once its sweeps had
-                    // ended.
-                    next.getScope()
-                        .spawn(
-                            LateObjectSweeper.requestSweeps(next.components.bucket, predecessor));
-                  }
-                })
-                .thenCompose(_ -> next.restoreAfterColdStart())
-                .thenRun(() -> started.complete(null)));
+    next.scope().spawn(next.join().startServing(predecessor).thenRun(() -> started.complete(null)));
   }
 
   private void handleIncarnationEnd() {
     Incarnation ended = requireNonNull(incarnation);
     incarnation = null;
-    ended.components.router.failPendingRequests(NOT_JOINED);
-    ended.dispatcher.failPendingRequests();
+    ended.router().failPendingRequests(NOT_JOINED);
+    ended.dispatcher().failPendingRequests();
     environment.executor().releaseResults();
     if (drainRequested) {
       drained.complete(null);
@@ -264,12 +240,12 @@ public final class FleetNode implements Node {
     if (stopRequested) {
       finishStop();
     } else {
-      String predecessor = ended.components.address.incarnation();
+      String predecessor = ended.address().incarnation();
       scope.spawn(
           scope
               .sleep(rejoinBackoff.computeNextDelay())
               .thenCompose(_ -> scope.waitUntil(() -> !environment.executor().isExhausted()))
-              .thenRun(() -> startIncarnation(predecessor)));
+              .thenRun(() -> startIncarnation(Optional.of(predecessor))));
     }
   }
 

@@ -4,12 +4,27 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import io.cellfleet.core.activity.ActivityMonitor;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.CorruptObjectException;
+import io.cellfleet.core.cell.CellRunner;
+import io.cellfleet.core.handoff.HandoffReceiver;
+import io.cellfleet.core.health.PeerObserver;
+import io.cellfleet.core.lease.LeaseKeeper;
+import io.cellfleet.core.log.LogHost;
+import io.cellfleet.core.log.SealedLogs;
+import io.cellfleet.core.membership.FleetDiscovery;
+import io.cellfleet.core.membership.Membership;
+import io.cellfleet.core.membership.PeerAuthorizer;
+import io.cellfleet.core.membership.StatusExchange;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.PeerResponse;
 import io.cellfleet.core.proto.RecordBlock;
 import io.cellfleet.core.proto.SealedLogQuery;
+import io.cellfleet.core.recovery.ClaimPrefetcher;
+import io.cellfleet.core.recovery.PeerProber;
+import io.cellfleet.core.routing.RouteTable;
+import io.cellfleet.core.witness.WitnessService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -22,17 +37,60 @@ final class PeerRequestDispatcher {
   private static final int MAX_INLINE_PARSE_BYTES = 128 << 10;
 
   private final TaskScope scope;
-
-  private final Components components;
+  private final LeaseKeeper lease;
+  private final Membership membership;
+  private final PeerAuthorizer authorizer;
+  private final FleetDiscovery discovery;
+  private final RouteTable routes;
+  private final StatusExchange statuses;
+  private final ActivityMonitor activity;
+  private final LogHost logHost;
+  private final PeerProber prober;
+  private final PeerObserver observer;
+  private final ClaimPrefetcher prefetcher;
+  private final SealedLogs sealedLogs;
+  private final WitnessService witnessService;
+  private final CellRunner runner;
+  private final HandoffReceiver receiver;
   private final Reporter reporter;
   private final Map<Long, CompletableFuture<ByteString>> pendingResponses = new LinkedHashMap<>();
   private long requestCount;
 
-  PeerRequestDispatcher(TaskScope scope, Components components, Reporter reporter) {
-    this.reporter = reporter;
+  PeerRequestDispatcher(
+      TaskScope scope,
+      LeaseKeeper lease,
+      Membership membership,
+      PeerAuthorizer authorizer,
+      FleetDiscovery discovery,
+      RouteTable routes,
+      StatusExchange statuses,
+      ActivityMonitor activity,
+      LogHost logHost,
+      PeerProber prober,
+      PeerObserver observer,
+      ClaimPrefetcher prefetcher,
+      SealedLogs sealedLogs,
+      WitnessService witnessService,
+      CellRunner runner,
+      HandoffReceiver receiver,
+      Reporter reporter) {
     this.scope = scope;
-
-    this.components = components;
+    this.lease = lease;
+    this.membership = membership;
+    this.authorizer = authorizer;
+    this.discovery = discovery;
+    this.routes = routes;
+    this.statuses = statuses;
+    this.activity = activity;
+    this.logHost = logHost;
+    this.prober = prober;
+    this.observer = observer;
+    this.prefetcher = prefetcher;
+    this.sealedLogs = sealedLogs;
+    this.witnessService = witnessService;
+    this.runner = runner;
+    this.receiver = receiver;
+    this.reporter = reporter;
   }
 
   CompletableFuture<ByteString> handleRequest(ByteString bytes) {
@@ -60,8 +118,8 @@ final class PeerRequestDispatcher {
 
   private CompletableFuture<PeerResponse.Builder> dispatchIfAuthorized(PeerRequest request) {
     CompletableFuture<Boolean> authorization =
-        request.getReceiver().equals(components.address.incarnation())
-            ? components.authorizer.authorizeRequest(request)
+        request.getReceiver().equals(lease.getIncarnation())
+            ? authorizer.authorizeRequest(request)
             : completedFuture(false);
     return authorization.thenCompose(authorized ->
         authorized ? dispatchRequest(request) : completedFuture(PeerResponse.newBuilder()));
@@ -70,83 +128,63 @@ final class PeerRequestDispatcher {
   private CompletableFuture<PeerResponse.Builder> dispatchRequest(PeerRequest request) {
     PeerResponse.Builder response = PeerResponse.newBuilder();
     return switch (request.getBodyCase()) {
-      case FORWARD ->
-          components.runner.handleAttempt(request.getForward()).thenApply(response::setForward);
+      case FORWARD -> runner.handleAttempt(request.getForward()).thenApply(response::setForward);
       case STATUS ->
           completedFuture(
-              response.setStatus(
-                  components.statuses.handleStatus(request.getSender(), request.getStatus())));
+              response.setStatus(statuses.handleStatus(request.getSender(), request.getStatus())));
       case ENDED_LEASE -> {
-        components.membership.observeLease(request.getEndedLease());
+        membership.observeLease(request.getEndedLease());
         if (request.getEndedLease().getIncarnation().equals(request.getReceiver())) {
-          components.lease.handleFenced(request.getEndedLease());
+          lease.handleFenced(request.getEndedLease());
         }
         yield completedFuture(response.setConfirmed(true));
       }
       case PROBE_INCARNATION ->
-          components
-              .prober
-              .checkProcessGone(request.getProbeIncarnation())
-              .thenApply(response::setConfirmed);
+          prober.checkProcessGone(request.getProbeIncarnation()).thenApply(response::setConfirmed);
       case HEARTBEAT ->
-          completedFuture(
-              response.setHeartbeat(components.observer.answerHeartbeat(request.getHeartbeat())));
+          completedFuture(response.setHeartbeat(observer.answerHeartbeat(request.getHeartbeat())));
       case OBSERVE_INCARNATION ->
-          components
-              .observer
-              .observePeer(request.getObserveIncarnation())
-              .thenApply(response::setObservation);
+          observer.observePeer(request.getObserveIncarnation()).thenApply(response::setObservation);
       case PENDING_RECOVERY -> {
-        components.prefetcher.prefetchResult(request.getPendingRecovery());
+        prefetcher.prefetchResult(request.getPendingRecovery());
         yield completedFuture(response.setConfirmed(true));
       }
       case CLAIMED_ROUTES -> {
-        request.getClaimedRoutes().getRoutesList().forEach(components.routes::updateRoute);
+        request.getClaimedRoutes().getRoutesList().forEach(routes::updateRoute);
         yield completedFuture(response.setConfirmed(true));
       }
       case SEALED_LOG_QUERY -> answerSealedLogQuery(request.getSealedLogQuery());
       case HANDOFF_OFFER -> {
-        components
-            .receiver
+        receiver
             .handleOffer(request.getHandoffOffer())
             .ifPresentOrElse(
                 response::setReservedBytes,
-                () -> response.setProjectedShare(components.receiver.getProjectedShare()));
+                () -> response.setProjectedShare(receiver.getProjectedShare()));
         yield completedFuture(response);
       }
       case HANDOFF_CHUNK ->
-          components
-              .receiver
-              .handleChunk(request.getHandoffChunk())
-              .thenApply(response::setConfirmed);
+          receiver.handleChunk(request.getHandoffChunk()).thenApply(response::setConfirmed);
       case HANDOFF_COMPLETION -> {
-        components.receiver.handleCompletion(request.getHandoffCompletion());
+        receiver.handleCompletion(request.getHandoffCompletion());
         yield completedFuture(response.setConfirmed(true));
       }
       case OPEN_LOG ->
-          components
-              .logHost
-              .openSharedLog()
-              .thenApply(log -> log.map(response::setLog).orElse(response));
-      case APPEND ->
-          components.logHost.appendRecords(request.getAppend()).thenApply(response::setAppend);
+          logHost.openSharedLog().thenApply(log -> log.map(response::setLog).orElse(response));
+      case APPEND -> logHost.appendRecords(request.getAppend()).thenApply(response::setAppend);
       case FENCE_LOG_CLIENT ->
           completedFuture(
               response.setRetainedRecords(
                   RecordBlock.newBuilder()
-                      .addAllRecords(components.logHost.fenceClient(request.getFenceLogClient()))));
+                      .addAllRecords(logHost.fenceClient(request.getFenceLogClient()))));
       case CONFIRM_OWNER ->
-          completedFuture(
-              response.setConfirmed(components.witnessService.confirmOwner(request.getSender())));
+          completedFuture(response.setConfirmed(witnessService.confirmOwner(request.getSender())));
       case LEASE_QUERY ->
-          completedFuture(
-              response.setLeases(components.discovery.findLeases(request.getLeaseQuery())));
+          completedFuture(response.setLeases(discovery.findLeases(request.getLeaseQuery())));
       case DESCRIBE_NODE -> completedFuture(response.setDescription(reporter.describeNode()));
       case SAMPLE_WINDOW_MILLIS ->
           completedFuture(
               response.setMethodSamples(
-                  components
-                      .activity
+                  activity
                       .getMethods()
                       .buildSamples(Duration.ofMillis(request.getSampleWindowMillis()))));
       case BODY_NOT_SET -> completedFuture(response);
@@ -156,8 +194,7 @@ final class PeerRequestDispatcher {
   /** If the log is damaged, the caller gets no records, reads the log itself and reports that. */
   private CompletableFuture<PeerResponse.Builder> answerSealedLogQuery(SealedLogQuery query) {
     return CorruptObjectException.recoverWith(
-        components
-            .sealedLogs
+        sealedLogs
             .readRecords(query.getLog(), query.getClient())
             .thenApply(records ->
                 PeerResponse.newBuilder()

@@ -2,11 +2,21 @@ package io.cellfleet.core;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.cellfleet.core.activity.ActivityMonitor;
+import io.cellfleet.core.activity.FailureHistory;
+import io.cellfleet.core.activity.MoveHistory;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.checkpoint.CellLoader;
 import io.cellfleet.core.config.NodeConfig;
+import io.cellfleet.core.lease.LeaseKeeper;
+import io.cellfleet.core.log.CommitLog;
 import io.cellfleet.core.membership.Member;
+import io.cellfleet.core.membership.Membership;
+import io.cellfleet.core.membership.PeerClient;
+import io.cellfleet.core.memory.CellEvictor;
+import io.cellfleet.core.memory.MemoryBudget;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.Shard;
 import io.cellfleet.core.ownership.ShardId;
@@ -14,12 +24,15 @@ import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.Route;
+import io.cellfleet.core.recovery.FailureDetector;
+import io.cellfleet.core.recovery.RecoveryFailures;
+import io.cellfleet.core.routing.RouteTable;
+import io.cellfleet.core.routing.Router;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -30,58 +43,99 @@ final class Reporter {
 
   private final TaskScope scope;
   private final NodeConfig config;
-  private final Components components;
   private final Counters counters;
-  private final Supplier<NodeState> state;
+  private final IncarnationState state;
+  private final OwnedShards shards;
+  private final LeaseKeeper lease;
+  private final Membership membership;
+  private final PeerClient peers;
+  private final RouteTable routes;
+  private final MoveHistory moves;
+  private final FailureHistory failures;
+  private final ActivityMonitor activity;
+  private final CommitLog commitLog;
+  private final MemoryBudget memory;
+  private final CellEvictor evictor;
+  private final CellLoader loader;
+  private final RecoveryFailures recoveryFailures;
+  private final FailureDetector detector;
+  private final Router router;
   private CompletableFuture<List<NodeDescription>> fleet = completedFuture(List.of());
   private long fleetRefreshNanos;
 
   Reporter(
       TaskScope scope,
       NodeConfig config,
-      Components components,
       Counters counters,
-      Supplier<NodeState> state) {
+      IncarnationState state,
+      OwnedShards shards,
+      LeaseKeeper lease,
+      Membership membership,
+      PeerClient peers,
+      RouteTable routes,
+      MoveHistory moves,
+      FailureHistory failures,
+      ActivityMonitor activity,
+      CommitLog commitLog,
+      MemoryBudget memory,
+      CellEvictor evictor,
+      CellLoader loader,
+      RecoveryFailures recoveryFailures,
+      FailureDetector detector,
+      Router router) {
     this.scope = scope;
     this.config = config;
-    this.components = components;
     this.counters = counters;
     this.state = state;
+    this.shards = shards;
+    this.lease = lease;
+    this.membership = membership;
+    this.peers = peers;
+    this.routes = routes;
+    this.moves = moves;
+    this.failures = failures;
+    this.activity = activity;
+    this.commitLog = commitLog;
+    this.memory = memory;
+    this.evictor = evictor;
+    this.loader = loader;
+    this.recoveryFailures = recoveryFailures;
+    this.detector = detector;
+    this.router = router;
   }
 
   NodeReport buildReport() {
-    OwnedShards shards = components.shards;
-    Map<String, Long> gauges = new TreeMap<>(components.activity.getGauges());
-    gauges.put("peers", (long) components.membership.getMembers().size());
-    gauges.put("suspected_peers", (long) components.detector.listSuspects().size());
-    gauges.put("failed_recoveries", (long) components.recoveryFailures.listOwnFailures().size());
+    Map<String, Long> gauges = new TreeMap<>(activity.getGauges());
+    gauges.put("peers", (long) membership.getMembers().size());
+    gauges.put("suspected_peers", (long) detector.listSuspects().size());
+    gauges.put("failed_recoveries", (long) recoveryFailures.listOwnFailures().size());
     gauges.put("damaged_shards", shards.sumOverShards(shard -> shard.isDamaged() ? 1 : 0));
     gauges.put(
         "lease_age_milliseconds",
-        state.get() == NodeState.STARTING ? 0 : components.lease.getAge().toMillis());
-    gauges.put("pending_requests", (long) components.router.getPendingRequestCount());
-    gauges.put("pending_loads", (long) components.loader.getPendingLoadCount());
-    gauges.put("uncommitted_bytes", components.commitLog.getPendingBytes());
-    gauges.put("commit_lag_milliseconds", components.commitLog.getCommitLag().toMillis());
+        state.getReportedState() == NodeState.STARTING ? 0 : lease.getAge().toMillis());
+    gauges.put("pending_requests", (long) router.getPendingRequestCount());
+    gauges.put("pending_loads", (long) loader.getPendingLoadCount());
+    gauges.put("uncommitted_bytes", commitLog.getPendingBytes());
+    gauges.put("commit_lag_milliseconds", commitLog.getCommitLag().toMillis());
     gauges.put("uncheckpointed_bytes", shards.sumOverShards(Shard::getUncheckpointedBytes));
-    gauges.put("working_set_bytes", components.evictor.getWorkingSetBytes());
+    gauges.put("working_set_bytes", evictor.getWorkingSetBytes());
     return new NodeReport(
         config.nodeId(),
-        state.get().toString(),
+        state.getReportedState().toString(),
         config.appVersion(),
-        components.address.incarnation(),
+        lease.getIncarnation(),
         shards.listShards().stream().map(shard -> shard.getId().toString()).toList(),
         shards.sumOverShards(shard -> shard.getCache().getCells().size()),
-        components.memory.getResidentBytes(),
+        memory.getResidentBytes(),
         config.memoryLimitBytes(),
         gauges,
         counters.toMap(),
-        components.activity.getMethods().listTotals());
+        activity.getMethods().listTotals());
   }
 
   NodeDescription describeNode() {
     NodeReport report = buildReport();
-    return describeLease(components.initialLease)
+    return describeLease(lease.getPublishedLease())
         .setState(report.state())
         .setOwnedShardCount(report.ownedShards().size())
         .setResidentCellCount(report.residentCellCount())
@@ -89,19 +143,18 @@ final class Reporter {
         .setMemoryLimitBytes(report.memoryLimitBytes())
         .putAllGauges(report.gauges())
         .putAllCounters(report.counters())
-        .addAllRecentFailures(components.failures.listRecentFailures())
-        .addAllHotCells(components.activity.getHotCells())
-        .addAllRecentMoves(components.moves.listRecentMoves())
+        .addAllRecentFailures(failures.listRecentFailures())
+        .addAllHotCells(activity.getHotCells())
+        .addAllRecentMoves(moves.listRecentMoves())
         .build();
   }
 
   CompletableFuture<List<NodeDescription>> describeFleet() {
     if (fleet.isDone()
-        && scope.hasElapsed(
-            fleetRefreshNanos, components.membership.scaleInterval(FLEET_REFRESH_INTERVAL))) {
+        && scope.hasElapsed(fleetRefreshNanos, membership.scaleInterval(FLEET_REFRESH_INTERVAL))) {
       fleetRefreshNanos = scope.readNanos();
       fleet =
-          Futures.mapAll(components.membership.getMembers(), this::describePeer)
+          Futures.mapAll(membership.getMembers(), this::describePeer)
               .thenApply(
                   peers -> Stream.concat(Stream.of(describeNode()), peers.stream()).toList());
     }
@@ -111,17 +164,16 @@ final class Reporter {
   /** Omits the nodes that are not ready, so that clients leave a draining one before it stops. */
   List<OwnerRoutes> listRoutes() {
     Map<String, List<String>> shardsByOwner =
-        components.routes.getRoutes().stream()
+        routes.getRoutes().stream()
             .collect(
                 Collectors.groupingBy(
                     Route::getOwner,
                     Collectors.mapping(
                         route -> ShardId.of(route).toString(), Collectors.toList())));
     return Stream.concat(
-            Stream.of(components.lease.getPublishedLease())
-                .filter(_ -> state.get() == NodeState.READY),
-            components.membership.listMembers(Member::isAcceptingShards).stream()
-                .map(Member::getLease))
+            Stream.of(lease.getPublishedLease())
+                .filter(_ -> state.getReportedState() == NodeState.READY),
+            membership.listMembers(Member::isAcceptingShards).stream().map(Member::getLease))
         .filter(lease -> !lease.getCellUrl().isEmpty())
         .map(lease ->
             new OwnerRoutes(
@@ -134,8 +186,7 @@ final class Reporter {
   private CompletableFuture<NodeDescription> describePeer(Member peer) {
     NodeDescription unreachable = describeLease(peer.getLease()).setState("unreachable").build();
     return peer.isReachable()
-        ? components
-            .peers
+        ? peers
             .sendControl(peer, PeerRequest.newBuilder().setDescribeNode(true))
             .thenApply(
                 response -> response.hasDescription() ? response.getDescription() : unreachable)

@@ -8,9 +8,12 @@ import com.google.common.base.Stopwatch;
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaConstructor;
+import com.tngtech.archunit.core.domain.JavaMethodCall;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
+import io.cellfleet.core.async.TaskScope;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -112,6 +115,21 @@ class ArchitectureTest {
                   "the target belongs to " + this,
                   access -> pattern.matcher(access.getTarget().getFullName()).lookingAt()));
     }
+  }
+
+  @Test
+  void constructorsStartNoTimers() {
+    noClasses()
+        .should()
+        .callMethodWhere(
+            DescribedPredicate.<JavaMethodCall>describe(
+                "a constructor starts a timer",
+                call ->
+                    call.getOrigin() instanceof JavaConstructor
+                        && !call.isDeclaredInLambda()
+                        && call.getTargetOwner().isEquivalentTo(TaskScope.class)
+                        && call.getName().matches("repeat.*|schedule.*")))
+        .check(CORE_CLASSES);
   }
 
   @Test

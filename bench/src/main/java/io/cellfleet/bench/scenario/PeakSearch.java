@@ -27,7 +27,7 @@ final class PeakSearch {
     return multiplier;
   }
 
-  void recordVerdict(boolean isSustained) {
+  void recordResult(boolean isSustained) {
     stageCount++;
     if (isSustained) {
       highestSustained = multiplier;

@@ -146,7 +146,7 @@ public final class ScenarioRunner {
         hasBacklog = Polling.waitAtMost(action.stageDuration(), load::hasBacklog);
         load.setRateMultiplier(search.getMultiplier() / 20);
       }
-      search.recordVerdict(load.waitForEarlierRequests().isSustained() && !hasBacklog);
+      search.recordResult(load.waitForEarlierRequests().isSustained() && !hasBacklog);
     }
     load.setRateMultiplier(Math.min(1, search.getMultiplier()));
   }

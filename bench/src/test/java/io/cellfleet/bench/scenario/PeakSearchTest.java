@@ -16,7 +16,7 @@ class PeakSearchTest {
       if (isSustained) {
         highestSustained = search.getMultiplier();
       }
-      search.recordVerdict(isSustained);
+      search.recordResult(isSustained);
     }
     assertThat(highestSustained).isBetween(capacity / 1.1, capacity);
   }

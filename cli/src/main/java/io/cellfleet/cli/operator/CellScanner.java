@@ -8,6 +8,7 @@ import io.cellfleet.core.checkpoint.ShardContent;
 import io.cellfleet.core.layer.LayerStore;
 import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.ownership.ShardId;
+import io.cellfleet.core.ownership.ShardOwner;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.recovery.BucketReader;
@@ -176,7 +177,7 @@ final class CellScanner {
   }
 
   private Optional<Lease> findOwner(OwnershipRecord record) {
-    return record.getOwner().isEmpty()
+    return ShardOwner.of(record) instanceof ShardOwner.None
         ? Optional.empty()
         : Optional.of(
             Objects.requireNonNullElseGet(

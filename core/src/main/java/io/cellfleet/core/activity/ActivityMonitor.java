@@ -40,6 +40,9 @@ public final class ActivityMonitor {
     this.counters = counters;
     this.scope = scope;
     this.methods = new MethodStatistics(scope::readNanos);
+  }
+
+  public void startTimers() {
     closeWindow();
   }
 

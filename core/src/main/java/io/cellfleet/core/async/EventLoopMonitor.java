@@ -10,7 +10,7 @@ public final class EventLoopMonitor {
   /** One late probe may be only a pause. */
   private static final int MAX_LATE_PROBES = 3;
 
-  private static final Duration OVERLOAD_LIFETIME = Duration.ofSeconds(2);
+  private static final Duration OVERLOAD_TTL = Duration.ofSeconds(2);
 
   private final TaskScope scope;
   private long overloadNanos;
@@ -22,11 +22,14 @@ public final class EventLoopMonitor {
 
   public EventLoopMonitor(TaskScope scope) {
     this.scope = scope;
+  }
+
+  public void startTimers() {
     scheduleProbe();
   }
 
   public boolean isOverloaded() {
-    return !scope.hasElapsed(overloadNanos, OVERLOAD_LIFETIME);
+    return !scope.hasElapsed(overloadNanos, OVERLOAD_TTL);
   }
 
   /** Notes that a task has waited {@code delayNanos} for the event loop. */

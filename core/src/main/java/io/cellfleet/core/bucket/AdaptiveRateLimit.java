@@ -20,7 +20,7 @@ final class AdaptiveRateLimit {
   /** Responses within this time of a decrease answer requests that were sent before it. */
   private static final Duration EPISODE = Duration.ofMillis(300);
 
-  private static final Duration LIMIT_LIFETIME = Duration.ofSeconds(7);
+  private static final Duration LIMIT_TTL = Duration.ofSeconds(7);
 
   private final TaskScope scope;
   private long decreaseNanos;
@@ -36,7 +36,7 @@ final class AdaptiveRateLimit {
   }
 
   boolean isLimited() {
-    return !scope.hasElapsed(decreaseNanos, LIMIT_LIFETIME);
+    return !scope.hasElapsed(decreaseNanos, LIMIT_TTL);
   }
 
   /** Returns the time until a token is available, which is zero if one is. */

@@ -20,7 +20,7 @@ final class CongestionWindow {
 
   private static final long EXPECTED_BYTES_PER_MILLISECOND = 10_000;
   private static final Duration EPISODE = Duration.ofMillis(300);
-  private static final Duration CONGESTION_LIFETIME = Duration.ofSeconds(3);
+  private static final Duration CONGESTION_TTL = Duration.ofSeconds(3);
 
   private final TaskScope scope;
   private long decreaseNanos;
@@ -35,7 +35,7 @@ final class CongestionWindow {
    * Returns whether several requests were slow recently. A single one is the store's normal tail.
    */
   boolean isCongested() {
-    return decreasedBytes <= MAX_BYTES / 8 && !scope.hasElapsed(decreaseNanos, CONGESTION_LIFETIME);
+    return decreasedBytes <= MAX_BYTES / 8 && !scope.hasElapsed(decreaseNanos, CONGESTION_TTL);
   }
 
   boolean hasRoomFor(long bytes) {

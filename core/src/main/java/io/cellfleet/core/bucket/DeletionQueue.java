@@ -46,6 +46,9 @@ public final class DeletionQueue {
     this.scope = scope;
     this.clock = clock;
     this.bucket = bucket;
+  }
+
+  public void startTimers() {
     scope.repeat(PERIOD, this::enqueueDueRepeats);
   }
 

@@ -65,6 +65,9 @@ public final class CellLoader {
     this.horizon = horizon;
     this.memory = memory;
     this.counters = counters;
+  }
+
+  public void startTimers() {
     scope.repeatSequentially(PREFETCH_INTERVAL, this::prefetchOneShard);
   }
 

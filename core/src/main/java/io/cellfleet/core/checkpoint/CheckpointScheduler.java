@@ -83,7 +83,7 @@ public final class CheckpointScheduler {
         Math.min(config.memoryLimitBytes() / 8, config.getMaxUncheckpointedBytes() / 4);
   }
 
-  public void startScheduling() {
+  public void startTimers() {
     scope.repeat(CHECK_INTERVAL, this::startDueOperations);
     scope.repeat(
         Duration.ofSeconds(1),

@@ -39,7 +39,7 @@ public final class LayerSweeper {
     this.deletions = deletions;
   }
 
-  public void startSweeping(TaskScope scope, Membership membership) {
+  public void startTimers(TaskScope scope, Membership membership) {
     scope.repeatSequentially(
         () ->
             membership

@@ -13,6 +13,7 @@ import io.cellfleet.core.layer.LogRecords;
 import io.cellfleet.core.memory.MemoryBudget;
 import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.ownership.ShardId;
+import io.cellfleet.core.ownership.ShardOwner;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.OwnershipRecord;
@@ -70,7 +71,7 @@ public final class TransferBuilder {
    *     order
    */
   public CompletableFuture<OwnershipRecord.Builder> buildTransfer(
-      OwnershipRecord record, String owner, List<LogRecord> laterRecords) {
+      OwnershipRecord record, ShardOwner owner, List<LogRecord> laterRecords) {
     OwnershipRecord.Builder transfer = OwnershipStore.buildTransfer(record, owner, List.of());
     return scope
         .compute(() ->

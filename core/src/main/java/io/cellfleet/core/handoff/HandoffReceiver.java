@@ -69,6 +69,9 @@ public final class HandoffReceiver {
     this.memory = memory;
     this.acceptingShards = acceptingShards;
     this.resolveShard = resolveShard;
+  }
+
+  public void startTimers() {
     scope.repeatSequentially(Duration.ofSeconds(1), this::expireReservations);
   }
 
@@ -76,7 +79,7 @@ public final class HandoffReceiver {
    * A cache fills whatever its node owns, so a full node still takes a shard from one that owns far
    * more.
    */
-  public static boolean justifiesEviction(double newTargetShare, double sourceShare) {
+  public static boolean allowsEviction(double newTargetShare, double sourceShare) {
     return newTargetShare <= 0.7 * sourceShare;
   }
 
@@ -158,7 +161,7 @@ public final class HandoffReceiver {
           case HandoffTerms.Balance balance ->
               newShare < balance.sourceShare()
                   && (offer.getResidentBytes() <= memory.getSpareBytes()
-                      || justifiesEviction(newShare, balance.sourceShare()));
+                      || allowsEviction(newShare, balance.sourceShare()));
         };
   }
 

@@ -17,6 +17,7 @@ import io.cellfleet.core.memory.MemoryBudget;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.ownership.Shard;
+import io.cellfleet.core.ownership.ShardOwner;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.HandoffCompletion;
 import io.cellfleet.core.proto.HandoffOffer;
@@ -118,7 +119,7 @@ public final class HandoffSender {
   /** Gives {@code shard} up without a successor. Any node can then claim it. */
   public CompletableFuture<Void> releaseShard(Shard shard) {
     return shard.runExclusively(() ->
-        freezeAndWriteOwner(shard, "")
+        freezeAndWriteOwner(shard, new ShardOwner.None())
             .thenAccept(result -> {
               moves.recordRelease(shard.getId());
               shards.removeShard(shard, OwnershipStore.toRoute(result.current().value()));
@@ -162,7 +163,7 @@ public final class HandoffSender {
     boolean replayable = transfers.fitsInline(shard.listUncheckpointedChanges(Long.MAX_VALUE));
     // A completion that matches no reservation makes the target start without resident cells.
     long handoffId = replayable ? offer.getHandoffId() : scope.getRandom().nextLong();
-    return freezeAndWriteOwner(shard, target.getIncarnation())
+    return freezeAndWriteOwner(shard, new ShardOwner.Assigned(target.getIncarnation()))
         .thenCompose(result ->
             sendCompletion(target, handoffId, buildCompletion(result, snapshot))
                 .thenApply(_ -> {
@@ -197,7 +198,7 @@ public final class HandoffSender {
   }
 
   private CompletableFuture<CasResult<OwnershipRecord>> freezeAndWriteOwner(
-      Shard shard, String newOwner) {
+      Shard shard, ShardOwner newOwner) {
     shard.freeze();
     OwnershipRecord current = shard.getRecord().value();
     List<CellChange> changes = shard.listUncheckpointedChanges(Long.MAX_VALUE);

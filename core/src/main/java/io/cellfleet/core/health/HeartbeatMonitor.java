@@ -65,7 +65,7 @@ public final class HeartbeatMonitor {
     this.counters = counters;
   }
 
-  public void startMonitoring() {
+  public void startTimers() {
     // A killed process refuses connections, which need not wait for the next heartbeat.
     membership.addListener(incarnation ->
         Optional.ofNullable(membership.findMember(incarnation))

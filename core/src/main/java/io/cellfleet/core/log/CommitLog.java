@@ -110,6 +110,9 @@ public final class CommitLog {
     this.counters = counters;
     this.sendTask = new CoalescingTask(scope, client::getBatchInterval, this::sendNewRecords);
     this.unsentRecords = LogBatch.newBuilder().setIncarnation(lease.getIncarnation());
+  }
+
+  public void startTimers() {
     scope.repeatSequentially(WATCHDOG_INTERVAL, this::checkOldestBatch);
   }
 

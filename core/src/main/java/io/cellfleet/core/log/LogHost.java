@@ -101,6 +101,9 @@ public final class LogHost {
         describeOwnLog(lease.getIncarnation()),
         () -> Comparators.max(OWN_LOG_INTERVAL, sharedLogInterval.get()),
         () -> endIncarnation.accept("its log is sealed"));
+  }
+
+  public void startTimers() {
     scope.repeat(TRUNCATION_INTERVAL, () -> logs.forEach(HostedLog::truncate));
     scope.repeatSequentially(
         RELEASE_TIMEOUT.dividedBy(2), () -> Futures.runAll(logs, this::releaseLaggingClients));
@@ -147,15 +150,10 @@ public final class LogHost {
     HostedLog log = logs.get(request.getLogNumber());
     log.releaseRecords(batch.getIncarnation(), request.getReleasedSequence());
     lastAppendNanos = scope.readNanos();
-    boolean overloaded =
-        request.getLogNumber() > 0
-            && (log.getWriter().getUnconfirmedBytes() >= MAX_UNCONFIRMED_BYTES
-                || log.getRetainedBytes() >= MAX_RETAINED_BYTES);
-    boolean refused = overloaded || fencedClients.contains(batch.getIncarnation());
-    return (refused ? completedFuture(false) : appendToLog(log, request))
-        .thenApply(durable ->
+    return appendToLog(log, request)
+        .thenApply(outcome ->
             AppendResponse.newBuilder()
-                .setDurable(durable)
+                .setDurable(outcome == AppendOutcome.DURABLE)
                 .setThrottled(bucket.isThrottled())
                 .build());
   }
@@ -183,11 +181,21 @@ public final class LogHost {
     }
   }
 
-  private static CompletableFuture<Boolean> appendToLog(HostedLog log, AppendRequest request) {
-    if (request.getBatch().getRecordsCount() > 0) {
-      return log.appendBatch(request.getBatch());
+  private CompletableFuture<AppendOutcome> appendToLog(HostedLog log, AppendRequest request) {
+    LogBatch batch = request.getBatch();
+    if (request.getLogNumber() > 0
+        && (log.getWriter().getUnconfirmedBytes() >= MAX_UNCONFIRMED_BYTES
+            || log.getRetainedBytes() >= MAX_RETAINED_BYTES)) {
+      return completedFuture(AppendOutcome.OVERLOADED);
     }
-    return request.getBarrier() ? log.appendBarrier() : completedFuture(false);
+    if (fencedClients.contains(batch.getIncarnation())) {
+      return completedFuture(AppendOutcome.CLIENT_FENCED);
+    }
+    if (batch.getRecordsCount() == 0 && !request.getBarrier()) {
+      return completedFuture(AppendOutcome.PROBE_ANSWERED);
+    }
+    return (batch.getRecordsCount() > 0 ? log.appendBatch(batch) : log.appendBarrier())
+        .thenApply(logged -> logged ? AppendOutcome.DURABLE : AppendOutcome.NOT_LOGGED);
   }
 
   private void addLog(LogDescriptor descriptor, Supplier<Duration> interval, Runnable sealHandler) {

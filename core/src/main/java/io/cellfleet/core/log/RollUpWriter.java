@@ -45,6 +45,7 @@ public final class RollUpWriter {
   private final TaskScope scope;
   private final LayerStore layers;
   private final LeaseKeeper lease;
+  private final Membership membership;
   private final DeletionQueue deletions;
   private final LongSupplier firstUncheckpointedSequence;
   private final List<LogRecord> newRecords = new ArrayList<>();
@@ -70,8 +71,12 @@ public final class RollUpWriter {
     this.scope = scope;
     this.layers = layers;
     this.lease = lease;
+    this.membership = membership;
     this.deletions = deletions;
     this.firstUncheckpointedSequence = firstUncheckpointedSequence;
+  }
+
+  public void startTimers() {
     scope.repeatSequentially(
         () -> Comparators.min(membership.scaleInterval(INTERVAL), MAX_INTERVAL), this::writeRollUp);
   }

@@ -34,6 +34,9 @@ public final class IsolationDetector {
     this.membership = membership;
     this.lease = lease;
     this.connectedNanos = scope.readNanos();
+  }
+
+  public void startTimers() {
     scope.repeat(CHECK_INTERVAL, this::checkConnectivity);
   }
 

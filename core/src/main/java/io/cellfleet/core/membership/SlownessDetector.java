@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * <p>The statistic is the median round trip, which one slow peer does not raise, plus a trimmed
  * mean of timer lag, which ignores an isolated pause and reacts the sooner the longer the lag is.
  * Losing load and roles may be what makes the node fast again, so the result holds for {@code
- * HOLD_DOWN_DURATION}.
+ * MIN_SLOW_DURATION}.
  */
 final class SlownessDetector {
   private static final Logger logger = LoggerFactory.getLogger(SlownessDetector.class);
@@ -24,7 +24,7 @@ final class SlownessDetector {
   private static final int OUTLIER_COUNT = 3;
   private static final double MAX_RATIO = 1.7;
   private static final Duration MIN_DIFFERENCE = Duration.ofMillis(2);
-  private static final Duration HOLD_DOWN_DURATION = Duration.ofMinutes(3);
+  private static final Duration MIN_SLOW_DURATION = Duration.ofMinutes(3);
 
   /** Every node is slow while it compiles its code, which the slow start already accounts for. */
   private static final Duration MIN_AGE = Duration.ofSeconds(CapacityWeight.ROLE_AGE_SECONDS);
@@ -83,7 +83,7 @@ final class SlownessDetector {
           roundTripNanos / 1_000,
           typicalNanos / 1_000);
       setSlow(true);
-      scope.schedule(scope.addJitter(HOLD_DOWN_DURATION), () -> setSlow(false));
+      scope.schedule(scope.addJitter(MIN_SLOW_DURATION), () -> setSlow(false));
     }
   }
 

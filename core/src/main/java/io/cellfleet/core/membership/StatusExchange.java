@@ -73,7 +73,12 @@ public final class StatusExchange {
     this.claimTask =
         new CoalescingTask(
             scope, () -> membership.scaleInterval(CLAIM_BROADCAST_INTERVAL), this::broadcastClaims);
+  }
+
+  /** Completes after the first exchange with every peer. */
+  public CompletableFuture<Void> startExchanging() {
     scope.repeat(HEARTBEAT_INTERVAL, this::sendHeartbeat);
+    return exchangeWithAll();
   }
 
   public boolean isSlow() {

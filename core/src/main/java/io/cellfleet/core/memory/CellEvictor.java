@@ -71,6 +71,9 @@ public final class CellEvictor {
     this.memory = memory;
     this.horizon = horizon;
     this.counters = counters;
+  }
+
+  public void startTimers() {
     scope.repeat(EVICTION_INTERVAL, this::evictCells);
     scope.repeat(SWEEP_INTERVAL, this::sweepNextShard);
   }

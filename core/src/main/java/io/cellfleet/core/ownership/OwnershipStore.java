@@ -43,9 +43,9 @@ public final class OwnershipStore {
    * changes.
    */
   public static OwnershipRecord.Builder buildTransfer(
-      OwnershipRecord record, String owner, List<CellChange> inlineChanges) {
+      OwnershipRecord record, ShardOwner owner, List<CellChange> inlineChanges) {
     return record.toBuilder()
-        .setOwner(owner)
+        .setOwner(owner.encode())
         .setGeneration(record.getGeneration() + 1)
         .clearCheckpointSequence()
         .clearInlineChanges()

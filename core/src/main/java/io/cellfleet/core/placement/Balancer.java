@@ -66,7 +66,7 @@ public final class Balancer {
     this.enabled = enabled;
   }
 
-  public void startBalancing() {
+  public void startTimers() {
     balancedNanos = scope.readNanos();
     membership.addListener(fullTargets::remove);
     scope.repeat(CHECK_INTERVAL, this::startMoves);

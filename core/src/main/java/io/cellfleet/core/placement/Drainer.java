@@ -71,6 +71,9 @@ public final class Drainer {
     this.enabled = enabled;
     this.startNanos = scope.readNanos();
     shards.addListener(_ -> progressNanos = scope.readNanos());
+  }
+
+  public void startTimers() {
     scope.repeat(CHECK_INTERVAL, this::startMoves);
   }
 

@@ -27,7 +27,7 @@ public final class HotShardOffloader {
     this.enabled = enabled;
   }
 
-  public void startOffloading() {
+  public void startTimers() {
     scope.repeat(CHECK_INTERVAL, this::startMove);
   }
 

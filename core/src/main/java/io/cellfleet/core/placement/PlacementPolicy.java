@@ -195,7 +195,7 @@ record PlacementPolicy(long hotRequestRate) {
         .filter(shard -> shard.id().getShare() <= (source.share() - target.share()) / 2)
         .filter(shard ->
             shard.heapBytes() <= target.spareBytes()
-                || HandoffReceiver.justifiesEviction(shard.computeNewShare(target), source.share()))
+                || HandoffReceiver.allowsEviction(shard.computeNewShare(target), source.share()))
         .filter(shard ->
             !isHot(shard, target)
                 || target.computeUtilization(shard.requestRate()) <= source.computeUtilization(0))

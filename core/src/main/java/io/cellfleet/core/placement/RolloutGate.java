@@ -59,10 +59,10 @@ public final class RolloutGate {
   private List<String> listReasons(GateQuery query) {
     NodeStatus ownStatus = statuses.buildOwnStatus();
     List<NodeStatus> fleet = new ArrayList<>(List.of(ownStatus));
-    List<String> reasons = new ArrayList<>(listObjections(nodeId, ownStatus));
+    List<String> reasons = new ArrayList<>(listViolations(nodeId, ownStatus));
     for (Member member : membership.listMembers(Member::isReachable)) {
       fleet.add(member.getStatus());
-      reasons.addAll(listObjections(member.getLease().getNodeId(), member.getStatus()));
+      reasons.addAll(listViolations(member.getLease().getNodeId(), member.getStatus()));
     }
     // A suspect counts once, however many nodes report it.
     List<String> suspects =
@@ -75,7 +75,7 @@ public final class RolloutGate {
         reasons.add(
             "Node %s does not answer all of its peers"
                 .formatted(Objects.toString(membership.findMember(suspect), suspect))));
-    if (fleet.stream().filter(status -> status.getGateObjectionsCount() > 0).count()
+    if (fleet.stream().filter(status -> status.getGateViolationsCount() > 0).count()
             + suspects.size()
         < query.maxUnavailable()) {
       reasons.clear();
@@ -110,9 +110,9 @@ public final class RolloutGate {
     return latestRefresh;
   }
 
-  private static List<String> listObjections(String nodeId, NodeStatus status) {
+  private static List<String> listViolations(String nodeId, NodeStatus status) {
     return Lists.transform(
-        status.getGateObjectionsList(), objection -> "Node " + nodeId + " " + objection);
+        status.getGateViolationsList(), violation -> "Node " + nodeId + " " + violation);
   }
 
   /** Objects if the working set fits the fleet but not the fleet without its largest nodes. */

@@ -15,6 +15,7 @@ import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.log.LogReader;
 import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.ownership.ShardId;
+import io.cellfleet.core.ownership.ShardOwner;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.LogDescriptor;
@@ -77,9 +78,11 @@ public final class BucketReader {
     return ownership
         .readLeafWithoutRepair(ancestor, hash, PRIORITY)
         .thenCompose(record ->
-            record.getOwner().isEmpty()
-                ? completedFuture(OwnerLog.EMPTY)
-                : readLease(record.getOwner()).thenCompose(this::readOwnerLog))
+            switch (ShardOwner.of(record)) {
+              case ShardOwner.None _ -> completedFuture(OwnerLog.EMPTY);
+              case ShardOwner.Assigned(String owner) ->
+                  readLease(owner).thenCompose(this::readOwnerLog);
+            })
         .thenCompose(log ->
             ownership
                 .readLeafWithoutRepair(ancestor, hash, PRIORITY)

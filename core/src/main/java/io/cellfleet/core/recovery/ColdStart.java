@@ -80,14 +80,15 @@ public final class ColdStart {
   }
 
   private double computeUnservedShare() {
-    return routes.getOwners().stream()
-        .filter(owner -> {
-          Member member = membership.findMember(owner);
-          return member == null
-              ? !owner.equals(membership.getOwnIncarnation())
-              : !member.isReachable();
-        })
-        .mapToDouble(routes::getShare)
-        .sum();
+    return routes.getUnownedShare()
+        + routes.getOwners().stream()
+            .filter(owner -> {
+              Member member = membership.findMember(owner);
+              return member == null
+                  ? !owner.equals(membership.getOwnIncarnation())
+                  : !member.isReachable();
+            })
+            .mapToDouble(routes::getShare)
+            .sum();
   }
 }

@@ -45,9 +45,9 @@ public final class FailureDetector {
   private static final Duration CONGESTED_TTL = LeaseKeeper.TTL.multipliedBy(2);
 
   /** How long each rank leaves a fenced lease to the nodes before it. */
-  private static final Duration RECOVERY_TURN = Duration.ofSeconds(2);
+  private static final Duration RECOVERY_DELAY_PER_RANK = Duration.ofSeconds(2);
 
-  private static final Duration THROTTLED_RECOVERY_TURN = Duration.ofSeconds(15);
+  private static final Duration THROTTLED_RECOVERY_DELAY_PER_RANK = Duration.ofSeconds(15);
 
   /** With more suspects than this, later ranks poll proportionally less often. */
   private static final int MAX_FULL_RATE_WATCHES = 4;
@@ -172,10 +172,10 @@ public final class FailureDetector {
   }
 
   private int getRankFactor(Watch watch) {
-    return Math.min(getTurn(watch), MAX_RANK_FACTOR);
+    return Math.min(getOneBasedRank(watch), MAX_RANK_FACTOR);
   }
 
-  private int getTurn(Watch watch) {
+  private int getOneBasedRank(Watch watch) {
     return 1 + membership.computeRank(watch.incarnation.hashCode(), this::isHealthy);
   }
 
@@ -185,11 +185,11 @@ public final class FailureDetector {
       failures.clearFailure(watch.incarnation);
       return;
     }
-    int turn = watch.knownDead ? 1 : getTurn(watch);
+    int rank = watch.knownDead ? 1 : getOneBasedRank(watch);
     long pollFactor =
-        turn <= 2
-            ? (turn - 1L) * (watches.size() / MAX_SECOND_RANK_WATCHES)
-            : Math.min(MAX_POLL_FACTOR, turn)
+        rank <= 2
+            ? (rank - 1L) * (watches.size() / MAX_SECOND_RANK_WATCHES)
+            : Math.min(MAX_POLL_FACTOR, rank)
                 * Math.max(1L, watches.size() / MAX_FULL_RATE_WATCHES);
     CompletableFuture<Void> poll =
         scope.hasElapsed(watch.pollNanos, POLL_INTERVAL.multipliedBy(pollFactor))
@@ -199,7 +199,7 @@ public final class FailureDetector {
         poll.thenRun(() ->
             scope.schedule(
                 scope.addJitter(
-                    turn <= MAX_RANK_FACTOR
+                    rank <= MAX_RANK_FACTOR
                         ? POLL_INTERVAL
                         : membership.scaleInterval(POLL_INTERVAL)),
                 () -> pollIfDue(watch))));
@@ -225,7 +225,7 @@ public final class FailureDetector {
         step,
         corruption -> {
           failures.recordFailure(watch.incarnation, corruption);
-          return scope.sleep(RECOVERY_TURN.multipliedBy(getRankFactor(watch)));
+          return scope.sleep(RECOVERY_DELAY_PER_RANK.multipliedBy(getRankFactor(watch)));
         });
   }
 
@@ -240,8 +240,11 @@ public final class FailureDetector {
       case FENCED ->
           scope.hasElapsed(
                   watch.sinceChange.getStartNanos(),
-                  (bucket.isReadThrottled() ? THROTTLED_RECOVERY_TURN : RECOVERY_TURN)
-                      .multipliedBy(getTurn(watch) - (hasFencerEnded(lease.value()) ? 1L : 0L)))
+                  (bucket.isReadThrottled()
+                          ? THROTTLED_RECOVERY_DELAY_PER_RANK
+                          : RECOVERY_DELAY_PER_RANK)
+                      .multipliedBy(
+                          getOneBasedRank(watch) - (hasFencerEnded(lease.value()) ? 1L : 0L)))
               ? recovery.recoverIncarnation(lease)
               : completedFuture(null);
       case RECOVERED, RETIRED, UNRECOGNIZED -> completedFuture(null);

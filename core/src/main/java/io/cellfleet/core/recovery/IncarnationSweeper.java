@@ -66,7 +66,7 @@ public final class IncarnationSweeper {
     this.routes = routes;
   }
 
-  public void startSweeping(TaskScope scope) {
+  public void startTimers(TaskScope scope) {
     var oneAtATime = new ConcurrencyLimiter(1);
     scope.repeatSequentially(
         () -> membership.scaleInterval(SWEEP_INTERVAL),
@@ -150,10 +150,7 @@ public final class IncarnationSweeper {
         .thenCompose(_ -> leases.listIncarnations(PRIORITY))
         // The routes add any owner whose marker has been lost.
         .thenApply(listed ->
-            Stream.concat(listed.stream(), routes.getOwners().stream())
-                .filter(owner -> !owner.isEmpty())
-                .distinct()
-                .toList())
+            Stream.concat(listed.stream(), routes.getOwners().stream()).distinct().toList())
         .thenCompose(owners -> Futures.mapAll(owners, owner -> leases.readLease(owner, PRIORITY)))
         .thenApply(ownerLeases ->
             ownerLeases.stream()

@@ -58,7 +58,7 @@ public final class LateObjectSweeper {
         MARKER_PREFIX + incarnation, ByteString.EMPTY, Priority.GARBAGE_COLLECTION);
   }
 
-  public void startSweeping(Membership membership) {
+  public void startTimers(Membership membership) {
     scope.repeatSequentially(
         SWEEP_INTERVAL,
         () ->

@@ -10,6 +10,7 @@ import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.ownership.ShardId;
+import io.cellfleet.core.ownership.ShardOwner;
 import io.cellfleet.core.proto.ForwardRequest;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.Route;
@@ -41,13 +42,13 @@ public final class OrphanScanner implements RouteRepair {
   private static final Logger logger = LoggerFactory.getLogger(OrphanScanner.class);
 
   private static final Duration SCAN_INTERVAL = Duration.ofMillis(250);
-  private static final Duration CLAIM_TURN = Duration.ofMillis(1_200);
+  private static final Duration CLAIM_DELAY_PER_RANK = Duration.ofMillis(1_200);
 
-  /** Each turn costs a read per orphan, so turns get longer with more orphans than this. */
-  private static final int ORPHANS_PER_TURN = 256;
+  /** Each rank costs a read per orphan, so the delay grows with more orphans than this. */
+  private static final int ORPHANS_PER_DELAY = 256;
 
-  /** A shard with a waiting request is resolved after at most this many turns. */
-  private static final int MAX_REQUESTED_TURNS = 3;
+  /** A shard with a waiting request is resolved after at most the delay of this rank. */
+  private static final int MAX_REQUESTED_RANK = 3;
 
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
   private static final Duration DAMAGE_RETRY_INTERVAL = Duration.ofSeconds(10);
@@ -98,7 +99,7 @@ public final class OrphanScanner implements RouteRepair {
     this.scanTask = new CoalescingTask(scope, Duration.ofMillis(20), this::scanRoutes);
   }
 
-  public void startScanning() {
+  public void startTimers() {
     membership.addListener(_ -> scanTask.requestRun());
     scope.repeat(SCAN_INTERVAL, this::scanRoutes);
     scanRoutes();
@@ -150,11 +151,13 @@ public final class OrphanScanner implements RouteRepair {
     boolean allOwnRoutesServed =
         routes.getShare(membership.getOwnIncarnation()) <= shards.getShare();
     List<Route> orphaned =
-        absentOwners.isEmpty() && allOwnRoutesServed
+        absentOwners.isEmpty() && allOwnRoutesServed && routes.getUnownedShare() == 0
             ? List.of()
             : routes.getRoutes().stream()
-                .filter(
-                    route -> absentOwners.contains(route.getOwner()) || isOwnedButNotServed(route))
+                .filter(route ->
+                    ShardOwner.of(route) instanceof ShardOwner.None
+                        || absentOwners.contains(route.getOwner())
+                        || isOwnedButNotServed(route))
                 .toList();
     orphans.keySet().retainAll(new HashSet<>(orphaned));
     orphaned.forEach(route -> orphans.computeIfAbsent(route, _ -> new Orphan(scope.readNanos())));
@@ -201,7 +204,7 @@ public final class OrphanScanner implements RouteRepair {
     }
     // Nobody will claim the shard of an unrecoverable owner, so a request gets its error at once.
     boolean awaitsError = orphan.requested && detector.findFailure(route.getOwner()).isPresent();
-    if (!isOwnedButNotServed(route) && !awaitsError && !hasReachedTurn(route, orphan)) {
+    if (!isOwnedButNotServed(route) && !awaitsError && !hasRankDelayElapsed(route, orphan)) {
       return;
     }
     resolvingShards.add(shard);
@@ -219,20 +222,20 @@ public final class OrphanScanner implements RouteRepair {
             }));
   }
 
-  private boolean hasReachedTurn(Route route, Orphan orphan) {
-    long turnNanos = CLAIM_TURN.toNanos() * Math.max(1, orphanCount / ORPHANS_PER_TURN);
-    int turn =
+  private boolean hasRankDelayElapsed(Route route, Orphan orphan) {
+    long delayNanos = CLAIM_DELAY_PER_RANK.toNanos() * Math.max(1, orphanCount / ORPHANS_PER_DELAY);
+    int dueRank =
         resolvingShards.size() >= MAX_CONCURRENT_FALLBACKS
             ? 0
-            : (int) ((scope.readNanos() - orphan.sinceNanos) / turnNanos);
+            : (int) ((scope.readNanos() - orphan.sinceNanos) / delayNanos);
     // Peers that are still joining count too, or the first node of a cold start would claim
     // everything.
     Predicate<Member> isCandidate =
-        route.getOwner().isEmpty()
+        ShardOwner.of(route) instanceof ShardOwner.None
             ? member -> member.isAcceptingShards() || member.isJoining()
             : Member::isAcceptingShards;
-    return (orphan.requested && turn >= MAX_REQUESTED_TURNS)
-        || membership.computeRank(route.getShard(), isCandidate, turn + 1) <= turn;
+    return (orphan.requested && dueRank >= MAX_REQUESTED_RANK)
+        || membership.computeRank(route.getShard(), isCandidate, dueRank + 1) <= dueRank;
   }
 
   /**

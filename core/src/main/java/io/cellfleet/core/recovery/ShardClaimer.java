@@ -17,6 +17,7 @@ import io.cellfleet.core.membership.StatusExchange;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.ownership.ShardId;
+import io.cellfleet.core.ownership.ShardOwner;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
@@ -101,7 +102,7 @@ public final class ShardClaimer {
       statuses.announceClaim(OwnershipStore.toRoute(record.value()));
       return completedFuture(null);
     }
-    if (owner.isEmpty()) {
+    if (ShardOwner.of(record.value()) instanceof ShardOwner.None) {
       return claimShard(record, Layer.getDefaultInstance());
     }
     if (membership.findMember(owner) != null) {
@@ -149,7 +150,7 @@ public final class ShardClaimer {
                 .thenCompose(records ->
                     transfers.buildTransfer(
                         record,
-                        membership.getOwnIncarnation(),
+                        new ShardOwner.Assigned(membership.getOwnIncarnation()),
                         selectMissingChanges(record, records))));
   }
 

@@ -3,6 +3,7 @@ package io.cellfleet.core.routing;
 import static java.util.Objects.requireNonNull;
 
 import io.cellfleet.core.ownership.ShardId;
+import io.cellfleet.core.ownership.ShardOwner;
 import io.cellfleet.core.proto.Route;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,8 +25,7 @@ public final class RouteTable {
       new TreeMap<>(Map.of(0L, Route.newBuilder().setShard(ShardId.ROOT.bits()).build()));
 
   /** The number of hashes routed to each owner. */
-  private final Map<String, Long> hashCounts =
-      new LinkedHashMap<>(Map.of("", ShardId.ROOT.getEndHash()));
+  private final Map<String, Long> hashCounts = new LinkedHashMap<>();
 
   private final List<Runnable> listeners = new ArrayList<>();
 
@@ -41,9 +41,15 @@ public final class RouteTable {
     return routesByStartHash.values();
   }
 
-  /** Returns every owner that a route names. The empty string stands for released and unknown. */
+  /** Returns every incarnation that a route names. */
   public Set<String> getOwners() {
     return hashCounts.keySet();
+  }
+
+  /** Returns the fraction of all hashes whose route has {@link ShardOwner.None}. */
+  public double getUnownedShare() {
+    long ownedHashCount = hashCounts.values().stream().mapToLong(Long::longValue).sum();
+    return (double) (ShardId.ROOT.getEndHash() - ownedHashCount) / ShardId.ROOT.getEndHash();
   }
 
   /** Returns the fraction of all hashes that is routed to {@code owner}. */
@@ -70,10 +76,16 @@ public final class RouteTable {
     if (known.getShard() == hint.getShard() && known.getGeneration() < hint.getGeneration()) {
       routesByStartHash.put(shard.getStartHash(), hint);
       long hashCount = shard.getEndHash() - shard.getStartHash();
-      hashCounts.merge(hint.getOwner(), hashCount, Long::sum);
-      hashCounts.merge(known.getOwner(), -hashCount, Long::sum);
-      hashCounts.remove(known.getOwner(), 0L);
+      addHashes(ShardOwner.of(hint), hashCount);
+      addHashes(ShardOwner.of(known), -hashCount);
       listeners.forEach(Runnable::run);
+    }
+  }
+
+  private void addHashes(ShardOwner owner, long hashCount) {
+    if (owner instanceof ShardOwner.Assigned(String incarnation)) {
+      hashCounts.merge(incarnation, hashCount, Long::sum);
+      hashCounts.remove(incarnation, 0L);
     }
   }
 }

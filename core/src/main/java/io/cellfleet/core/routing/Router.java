@@ -72,6 +72,9 @@ public final class Router {
     var sweepTask = new CoalescingTask(scope, Duration.ofMillis(10), this::sweepRequests);
     routes.addListener(sweepTask::requestRun);
     membership.addListener(_ -> sweepTask.requestRun());
+  }
+
+  public void startTimers() {
     scope.repeat(SWEEP_INTERVAL, this::sweepRequests);
   }
 

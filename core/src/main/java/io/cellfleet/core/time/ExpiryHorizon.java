@@ -51,6 +51,9 @@ public final class ExpiryHorizon {
     this.scope = scope;
     this.clock = clock;
     this.endIncarnation = endIncarnation;
+  }
+
+  public void startTimers() {
     scope.repeat(SAMPLE_INTERVAL, this::advanceHorizon);
   }
 

@@ -74,7 +74,7 @@ public final class WakeupScanner {
         (long) (config.memoryLimitBytes() * config.tuning().messageLimits().wakeupIndexFraction());
   }
 
-  public void startScanning() {
+  public void startTimers() {
     scope.repeatSequentially(
         SCAN_INTERVAL,
         () -> {

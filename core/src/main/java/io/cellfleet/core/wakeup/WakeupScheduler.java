@@ -94,7 +94,7 @@ public final class WakeupScheduler {
     this.counters = counters;
   }
 
-  public void startScheduling() {
+  public void startTimers() {
     scope.repeat(CHECK_INTERVAL, this::startDueWakeups);
   }
 

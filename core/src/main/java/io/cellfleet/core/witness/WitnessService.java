@@ -22,7 +22,7 @@ public final class WitnessService {
    * An owner asks before its lease names this node, so polling also continues this long after a
    * request.
    */
-  private static final Duration REQUEST_LIFETIME = Duration.ofSeconds(5);
+  private static final Duration REQUEST_TTL = Duration.ofSeconds(5);
 
   private static final class Grant {
     long pollStartNanos;
@@ -68,7 +68,7 @@ public final class WitnessService {
             .thenAccept(lease -> {
               boolean needed =
                   lease.getWitnessesList().contains(membership.getOwnIncarnation())
-                      || !scope.hasElapsed(grant.requestNanos, REQUEST_LIFETIME);
+                      || !scope.hasElapsed(grant.requestNanos, REQUEST_TTL);
               if (lease.getState() == LeaseState.LIVE && needed) {
                 grant.pollStartNanos = startNanos;
                 scope.scheduleAfter(

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class DeletionQueueTest {
@@ -20,6 +21,12 @@ class DeletionQueueTest {
   private final Bucket bucket = environment.createBucket();
   private final DeletionQueue queue =
       new DeletionQueue(environment.scope, environment.storeClock, bucket);
+
+  @BeforeEach
+  void startTimers() {
+    queue.startTimers();
+  }
+
   private final List<String> deletedKeys = new ArrayList<>();
   private final Multiset<Long> deletionSeconds = HashMultiset.create();
 

@@ -12,6 +12,7 @@ import io.cellfleet.core.memory.MemoryBudget;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.ownership.ShardId;
+import io.cellfleet.core.ownership.ShardOwner;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.Layer;
@@ -137,7 +138,7 @@ class TransferBuilderTest {
             horizon,
             new MemoryBudget(1L << 30, shards),
             () -> backlogFull)
-        .buildTransfer(RECORD, "owner", records);
+        .buildTransfer(RECORD, new ShardOwner.Assigned("owner"), records);
   }
 
   private LogRecord writeValue(String id, int valueBytes) {

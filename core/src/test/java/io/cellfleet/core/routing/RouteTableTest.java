@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import io.cellfleet.core.ownership.ShardId;
+import io.cellfleet.core.ownership.ShardOwner;
 import io.cellfleet.core.proto.Route;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -42,9 +43,16 @@ class RouteTableTest {
     hints.forEach(table::updateRoute);
 
     assertThat(table.getRoutes()).containsExactlyInAnyOrderElementsOf(current);
+    assertThat(table.getUnownedShare())
+        .isEqualTo(
+            current.stream()
+                .filter(route -> ShardOwner.of(route) instanceof ShardOwner.None)
+                .mapToDouble(route -> ShardId.of(route).getShare())
+                .sum());
     assertThat(Maps.toMap(table.getOwners(), table::getShare))
         .isEqualTo(
             current.stream()
+                .filter(route -> ShardOwner.of(route) instanceof ShardOwner.Assigned)
                 .collect(
                     Collectors.toMap(
                         Route::getOwner, route -> ShardId.of(route).getShare(), Double::sum)));

@@ -18,6 +18,7 @@ class ExpiryHorizonTest {
     StoreClock clock = environment.storeClock;
     clock.observeHeader(START_DATE_SECONDS, clock.readLocalClocks());
     var horizon = new ExpiryHorizon(environment.scope, clock, _ -> {});
+    horizon.startTimers();
 
     int seconds = 0;
     while (horizon.getDateSeconds() <= START_DATE_SECONDS && seconds < 10_000) {

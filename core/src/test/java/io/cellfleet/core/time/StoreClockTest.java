@@ -6,6 +6,7 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
 import java.util.LongSummaryStatistics;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,6 +18,11 @@ class StoreClockTest {
   private boolean incarnationEnded;
   private final ExpiryHorizon horizon =
       new ExpiryHorizon(environment.scope, clock, _ -> incarnationEnded = true);
+
+  @BeforeEach
+  void startTimers() {
+    horizon.startTimers();
+  }
 
   /** The true time's lead over the monotonic clock. */
   private long trueOffsetMillis = 1_800_000_000_000L;

@@ -137,8 +137,8 @@ final class MeteredFleet {
                             /* allowRegressions= */ false,
                             /* allowDowntime= */ true))
                     .thenApply(GateDecision::reasons),
-            objections -> {
-              if (objections.isEmpty()) {
+            violations -> {
+              if (violations.isEmpty()) {
                 stopProcess(pendingStops.remove(), restart);
                 stopNextNode(restart);
               } else {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.ownership.ShardId;
+import io.cellfleet.core.ownership.ShardOwner;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.spi.Clock;
 import java.util.DoubleSummaryStatistics;
@@ -41,7 +42,7 @@ final class OwnershipObserver {
     String previousOwner = owners.put(shard, record.getOwner());
     if (!record.getOwner().equals(previousOwner)) {
       lastChangeNanos = clock.readNanos();
-      if (previousOwner != null && !record.getOwner().isEmpty()) {
+      if (previousOwner != null && ShardOwner.of(record) instanceof ShardOwner.Assigned) {
         measurements.get().movesPerCell += shard.getShare();
       }
     }

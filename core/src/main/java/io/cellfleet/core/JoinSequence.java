@@ -1,0 +1,140 @@
+package io.cellfleet.core;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.bucket.Bucket;
+import io.cellfleet.core.bucket.Priority;
+import io.cellfleet.core.config.NodeConfig;
+import io.cellfleet.core.health.RejoinCheck;
+import io.cellfleet.core.lease.LeaseKeeper;
+import io.cellfleet.core.lease.LeaseStore;
+import io.cellfleet.core.log.LogSelector;
+import io.cellfleet.core.membership.FleetDiscovery;
+import io.cellfleet.core.membership.Membership;
+import io.cellfleet.core.membership.StatusExchange;
+import io.cellfleet.core.recovery.ColdStart;
+import io.cellfleet.core.recovery.FailureDetector;
+import io.cellfleet.core.recovery.LateObjectSweeper;
+import io.cellfleet.core.recovery.ShardClaimer;
+import io.cellfleet.core.routing.RouteTable;
+import io.cellfleet.core.time.StoreClock;
+import io.cellfleet.core.witness.WitnessSelector;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The steps by which an incarnation joins the fleet. */
+final class JoinSequence {
+  private static final Logger logger = LoggerFactory.getLogger(JoinSequence.class);
+
+  private final TaskScope scope;
+  private final NodeConfig config;
+  private final FleetIdentity identity;
+  private final IncarnationState state;
+  private final LeaseStore leases;
+  private final LeaseKeeper lease;
+  private final Membership membership;
+  private final FleetDiscovery discovery;
+  private final RouteTable routes;
+  private final StatusExchange statuses;
+  private final LogSelector logSelector;
+  private final RejoinCheck rejoinCheck;
+  private final FailureDetector detector;
+  private final ShardClaimer claimer;
+  private final ColdStart coldStart;
+  private final WitnessSelector witnessSelector;
+  private final StoreClock clock;
+  private final Bucket bucket;
+  private final Runnable startTimers;
+
+  JoinSequence(
+      TaskScope scope,
+      NodeConfig config,
+      FleetIdentity identity,
+      IncarnationState state,
+      LeaseStore leases,
+      LeaseKeeper lease,
+      Membership membership,
+      FleetDiscovery discovery,
+      RouteTable routes,
+      StatusExchange statuses,
+      LogSelector logSelector,
+      RejoinCheck rejoinCheck,
+      FailureDetector detector,
+      ShardClaimer claimer,
+      ColdStart coldStart,
+      WitnessSelector witnessSelector,
+      StoreClock clock,
+      Bucket bucket,
+      Runnable startTimers) {
+    this.scope = scope;
+    this.config = config;
+    this.identity = identity;
+    this.state = state;
+    this.leases = leases;
+    this.lease = lease;
+    this.membership = membership;
+    this.discovery = discovery;
+    this.routes = routes;
+    this.statuses = statuses;
+    this.logSelector = logSelector;
+    this.rejoinCheck = rejoinCheck;
+    this.detector = detector;
+    this.claimer = claimer;
+    this.coldStart = coldStart;
+    this.witnessSelector = witnessSelector;
+    this.clock = clock;
+    this.bucket = bucket;
+    this.startTimers = startTimers;
+  }
+
+  /** Completes when the node serves. {@code predecessor} is this process's previous incarnation. */
+  CompletableFuture<Void> startServing(Optional<String> predecessor) {
+    return joinFleet(/* rejoining= */ predecessor.isPresent())
+        .thenRun(() -> predecessor.ifPresent(this::fencePredecessor))
+        .thenCompose(_ -> coldStart.restoreShards(state::isDraining));
+  }
+
+  /**
+   * Acquires the lease and learns the fleet. Each node writes its marker before it lists the
+   * others, so of two nodes that start together at least one finds the other.
+   */
+  private CompletableFuture<Void> joinFleet(boolean rejoining) {
+    return lease
+        .acquireLease()
+        .thenCompose(_ -> leases.listIncarnations(Priority.OWNERSHIP))
+        .thenCompose(discovery::discoverIncarnations)
+        .thenCompose(_ -> statuses.startExchanging())
+        .thenCompose(_ ->
+            rejoining ? rejoinCheck.awaitReachability(state::isDraining) : completedFuture(null))
+        .thenCompose(
+            _ -> routes.getUnownedShare() > 0 ? claimer.discoverShards() : completedFuture(null))
+        .thenCompose(_ ->
+            CompletableFuture.allOf(
+                logSelector.startSelecting(),
+                config.witnessReads() ? witnessSelector.startSelecting() : completedFuture(null)))
+        .thenCompose(_ -> scope.waitUntil(lease::isLive))
+        .thenRun(() -> {
+          logger.info(
+              "Joined as incarnation {} with {} peers",
+              lease.getIncarnation(),
+              membership.getMembers().size());
+          membership
+              .getMembers()
+              .forEach(member -> clock.confirmJump(member.getStatus().getCellDateSeconds()));
+          identity.generateIfAbsent(
+              lease.getPublishedLease().getStartDateSeconds(), lease.getIncarnation());
+          state.markJoined();
+          startTimers.run();
+          statuses.announceChange();
+        });
+  }
+
+  private void fencePredecessor(String predecessor) {
+    detector.fencePredecessor(predecessor);
+    // After a long pause, the predecessor may have written once its sweeps had ended.
+    scope.spawn(LateObjectSweeper.requestSweeps(bucket, predecessor));
+  }
+}

@@ -1,0 +1,14 @@
+package io.cellfleet.core.log;
+
+/** How a log's writer answers an append. Its client learns only whether it is {@link #DURABLE}. */
+enum AppendOutcome {
+  DURABLE,
+  /** The log holds too many bytes to accept more. */
+  OVERLOADED,
+  /** A recovery of the client has begun. */
+  CLIENT_FENCED,
+  /** The log is sealed or stopped, or is too idle to log a barrier. */
+  NOT_LOGGED,
+  /** The request was a probe, which has nothing to log. */
+  PROBE_ANSWERED
+}
