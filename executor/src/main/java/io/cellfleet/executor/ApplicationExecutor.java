@@ -6,18 +6,16 @@ import io.cellfleet.api.RejectionException;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.CellExecutor;
-import io.cellfleet.core.spi.CommandState;
+import io.cellfleet.core.spi.CommandSequence;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.state.Transaction;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,15 +76,15 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
 
   @Override
   public CompletableFuture<ExecutionResult> execute(CellRequest request, StateSnapshot state) {
-    return submitInvocation(request, state, _ -> {});
+    return submitInvocation(request, state, runner::runMeteredTransaction);
   }
 
   @Override
-  public CompletableFuture<List<ExecutionResult>> executeCommands(
-      List<CellRequest> commands, CommandState state) {
-    var batch = new CommandBatch(runner, commands, state, budget);
-    return submitInvocation(commands.getFirst(), state, batch::runLaterCommands)
-        .thenApply(batch::collectResults);
+  public CompletableFuture<ExecutionResult> executeCommands(CommandSequence sequence) {
+    return submitInvocation(
+        sequence.getCommands().getFirst(),
+        sequence.getState(),
+        new CommandBatch(runner, sequence, budget));
   }
 
   /** While any type can run, moving the shards would only take the defect to the next node. */
@@ -134,9 +132,8 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
   }
 
   private CompletableFuture<ExecutionResult> submitInvocation(
-      CellRequest request, StateSnapshot state, Consumer<ExecutionResult> continuation) {
-    Invocation invocation =
-        new Invocation(runner, request, new MemoryMeter(state, budget), continuation);
+      CellRequest request, StateSnapshot state, Invocation.Work work) {
+    Invocation invocation = new Invocation(work, request, new MemoryMeter(state, budget));
     ExecutionResult refusal = findRefusal(invocation);
     if (refusal != null) {
       return refuseRequest(refusal);

@@ -5,7 +5,6 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.ExecutionResult;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,29 +20,28 @@ final class Invocation {
   /** The identity of a method. */
   record MethodKey(String type, String name) {}
 
+  /** What the worker does. */
+  @FunctionalInterface
+  interface Work {
+    ExecutionResult runMethod(CellRequest request, MemoryMeter meter);
+
+    /** Runs after the method. Cancelling it does not change {@code result}. */
+    default void runContinuation(ExecutionResult result) {}
+  }
+
   private final CellKey cell;
-  private final TransactionRunner runner;
+  private final Work work;
   private final CellRequest request;
   private final MemoryMeter meter;
   private final CompletableFuture<ExecutionResult> future = new CompletableFuture<>();
-
-  /**
-   * Runs on the worker after this invocation's method. Cancelling it does not change the result.
-   */
-  private final Consumer<ExecutionResult> continuation;
 
   private volatile @Nullable ExecutionResult methodResult;
   private @Nullable WorkerThread worker;
   private boolean cancelled;
 
-  Invocation(
-      TransactionRunner runner,
-      CellRequest request,
-      MemoryMeter meter,
-      Consumer<ExecutionResult> continuation) {
-    this.continuation = continuation;
+  Invocation(Work work, CellRequest request, MemoryMeter meter) {
     cell = new CellKey(request.getType(), request.getId());
-    this.runner = runner;
+    this.work = work;
     this.request = request;
     this.meter = meter;
   }
@@ -88,9 +86,9 @@ final class Invocation {
   ExecutionResult runOnWorker() {
     try {
       attachWorker();
-      ExecutionResult result = runner.runMeteredTransaction(request, meter);
+      ExecutionResult result = work.runMethod(request, meter);
       methodResult = result;
-      continuation.accept(result);
+      work.runContinuation(result);
       return result;
     } catch (Throwable thrown) {
       // Describing an application's exception runs application code, which can throw again.

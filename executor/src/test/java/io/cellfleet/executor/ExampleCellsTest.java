@@ -42,6 +42,17 @@ class ExampleCellsTest {
   }
 
   @Test
+  void runsNoCellCodeForSkippedCommandOfBatch() {
+    CellRequest keyedCommand =
+        host.createRequest("inventory/a/addStock", "{'quantity':2}").toBuilder()
+            .setIdempotencyKey("key")
+            .build();
+
+    assertThat(host.callBatch(List.of(keyedCommand, keyedCommand)))
+        .containsExactly("{'available':2}", "");
+  }
+
+  @Test
   void endsBatchBeforeCommandThatFails() {
     assertThat(
             host.callBatch(

@@ -116,7 +116,8 @@ class IsolationTest {
         CellRequest.newBuilder().setType("faulty").setId("1").setMethod("countEntries").build();
     try {
       for (int count = 0; count < 100; count++) {
-        workers.submitInvocation(new Invocation(runner, query, createMeter(), _ -> {}));
+        workers.submitInvocation(
+            new Invocation(runner::runMeteredTransaction, query, createMeter()));
       }
       eventLoopTasks.remove().run();
 
@@ -254,7 +255,9 @@ class IsolationTest {
         CellRequest.newBuilder().setType("faulty").setId("1").setMethod("blockForever").build();
     var invocation =
         new Invocation(
-            new TransactionRunner(application, (_, _) -> {}), query, createMeter(), _ -> {});
+            new TransactionRunner(application, (_, _) -> {})::runMeteredTransaction,
+            query,
+            createMeter());
     var watchdog = new Watchdog(ExecutionLimits.DEFAULT);
     watchdog.addInvocation(invocation);
     new WorkerThread(invocation::runOnWorker).start();

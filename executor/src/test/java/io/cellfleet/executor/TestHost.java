@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.ExecutionResult;
-import io.cellfleet.core.state.CellState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,8 +56,10 @@ final class TestHost implements AutoCloseable {
   }
 
   List<String> callBatch(List<CellRequest> commands) {
-    return CompletableFuture.completedFuture(CellState.EMPTY.data())
-        .thenComposeAsync(state -> executor.executeCommands(commands, state), eventLoop)
+    return CompletableFuture.completedFuture(new RecordingSequence(commands))
+        .thenComposeAsync(
+            sequence -> executor.executeCommands(sequence).thenApply(sequence::listResults),
+            eventLoop)
         .join()
         .stream()
         .map(TestHost::formatResult)

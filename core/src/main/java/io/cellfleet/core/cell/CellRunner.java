@@ -3,7 +3,6 @@ package io.cellfleet.core.cell;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.protobuf.ByteString;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.log.CommitLog;
@@ -11,8 +10,6 @@ import io.cellfleet.core.log.RollUpWriter;
 import io.cellfleet.core.ownership.ResidentCell;
 import io.cellfleet.core.ownership.Shard;
 import io.cellfleet.core.proto.CellChange;
-import io.cellfleet.core.proto.CellError;
-import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
@@ -23,18 +20,15 @@ import io.cellfleet.core.proto.StoredReply;
 import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.state.CellId;
-import io.cellfleet.core.state.CellLimits;
 import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.state.IdempotencyRecords;
 import io.cellfleet.core.time.ExpiryHorizon;
 import io.cellfleet.core.time.StoreClock;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
 /**
  * Runs commands and queries on owned cells.
@@ -43,18 +37,8 @@ import java.util.function.Supplier;
  * commits. Cell code sees an immutable snapshot, and its result takes effect in a single event loop
  * task that appends the record and replaces the state. Until then the result can simply be dropped,
  * which is all that a rollback or a handoff needs.
- *
- * <p>A client's command that returns or rejects is logged even if it wrote nothing, because only
- * its idempotency record stops a delayed attempt from running on a later state.
  */
 public final class CellRunner {
-  /** The result of a command that is not yet in the log. */
-  private record PendingWrite(
-      Invocation invocation,
-      ExecutionResult.Answered result,
-      long previousVersion,
-      CellChange change,
-      CellState newState) {}
 
   private final TaskScope scope;
   private final NodeConfig config;
@@ -136,7 +120,7 @@ public final class CellRunner {
         .thenAccept(result -> {
           executor.retainResult(result, invocation.response());
           gate.releaseObservation(
-              invocation, 0, buildResponse(invocation, result, state.version()));
+              invocation, 0, invocation.buildResponse(config.nodeId(), result, state.version()));
         });
   }
 
@@ -160,43 +144,72 @@ public final class CellRunner {
   private CompletableFuture<Void> runCommand(CommandQueue queue, Shard shard, ResidentCell cell) {
     shard.getRequestRate().countRequest();
     Invocation invocation = queue.getFirst();
-    CellState state = cell.getAppliedState().expireReplies(horizon.getDateSeconds());
+    CellState state = cell.getAppliedState();
     long observedSequence = cell.getAppliedSequence();
-    Optional<StoredReply> earlierReply = IdempotencyRecords.findReply(state, invocation.request());
-    if (earlierReply.isPresent() && !SystemCommands.isSystemCommand(invocation.request())) {
-      answerRepeat(invocation, observedSequence, earlierReply.get());
-      return completedFuture(null);
-    }
-    if (state.replies().getEncodedBytes() >= config.getMaxReplyBytes()) {
-      invocation.refuse(CellErrors.buildOverloadResponse("idempotency records for this cell"));
-      return completedFuture(null);
-    }
     return queue
-        .executeFirst(state, scope, executor, clock)
-        .thenCompose(result -> {
-          executor.retainResult(result, invocation.response());
-          if (result instanceof ExecutionResult.Answered answered
-              && needsRecord(invocation, answered)) {
-            return applyWrite(invocation, state, observedSequence, answered);
-          }
-          gate.releaseObservation(
-              invocation, observedSequence, buildResponse(invocation, result, state.version()));
-          return completedFuture(null);
-        });
+        .executeFirst(state, createEvaluator(), scope, executor, clock)
+        .thenCompose(outcome -> applyOutcome(invocation, state, observedSequence, outcome));
   }
 
-  private boolean needsRecord(Invocation invocation, ExecutionResult.Answered result) {
-    if (!result.mutations().isEmpty()) {
-      return true;
+  private CommandEvaluator createEvaluator() {
+    return new CommandEvaluator(
+        config,
+        horizon.getDateSeconds(),
+        horizon.getStampSeconds(),
+        hasOlderRevision.getAsBoolean());
+  }
+
+  private CompletableFuture<Void> applyOutcome(
+      Invocation invocation, CellState state, long observedSequence, CommandOutcome outcome) {
+    // A record expires by its date, which therefore must not be older than its command's turn.
+    return applyCurrentOutcome(
+        invocation,
+        state,
+        observedSequence,
+        outcome instanceof CommandOutcome.Write write
+                && write.stampSeconds() != horizon.getStampSeconds()
+            ? new CommandOutcome.Unevaluated(write.result())
+            : outcome);
+  }
+
+  private CompletableFuture<Void> applyCurrentOutcome(
+      Invocation invocation, CellState state, long observedSequence, CommandOutcome outcome) {
+    switch (outcome) {
+      case CommandOutcome.Repeat(StoredReply reply) ->
+          answerRepeat(invocation, observedSequence, reply);
+      case CommandOutcome.Refusal(CellResponse response) -> invocation.refuse(response);
+      case CommandOutcome.Observation(ExecutionResult result, CellResponse response) -> {
+        executor.retainResult(result, invocation.response());
+        gate.releaseObservation(invocation, observedSequence, response);
+      }
+      case CommandOutcome.Unevaluated(ExecutionResult result) -> {
+        return evaluateResult(invocation, state, result)
+            .thenCompose(
+                evaluated -> applyCurrentOutcome(invocation, state, observedSequence, evaluated));
+      }
+      case CommandOutcome.Write write -> {
+        executor.retainResult(write.result(), invocation.response());
+        return admission.admitChange(
+            invocation,
+            write.change().getSerializedSize(),
+            () ->
+                prepareRecord(write.change())
+                    .thenCompose(record -> appendIfOwned(invocation, write, record)));
+      }
     }
-    // A system command checks the state for its own repeats, and its record would count as a
-    // receipt.
-    if (invocation.attempt().getSoleAttempt()
-        || SystemCommands.isSystemCommand(invocation.request())) {
-      return false;
+    return completedFuture(null);
+  }
+
+  private CompletableFuture<CommandOutcome> evaluateResult(
+      Invocation invocation, CellState state, ExecutionResult result) {
+    CommandEvaluator evaluator = createEvaluator();
+    if (!result.isLarge()) {
+      return completedFuture(evaluator.evaluateResult(invocation, state, result));
     }
-    // An owner of the older revision ignores a recorded rejection, which would thus not be final.
-    return result instanceof ExecutionResult.Returned || !hasOlderRevision.getAsBoolean();
+    CompletableFuture<CommandOutcome> evaluation =
+        scope.compute(() -> evaluator.evaluateResult(invocation, state, result));
+    executor.retainResult(result, evaluation);
+    return evaluation;
   }
 
   private void answerRepeat(Invocation invocation, long observedSequence, StoredReply reply) {
@@ -208,7 +221,12 @@ public final class CellRunner {
         reply.getFingerprint() == IdempotencyRecords.computeFingerprint(invocation.request())
             ? CellResponse.newBuilder()
                 .setReply(
-                    buildReply(invocation, reply.getRejected(), reply.getBody(), reply.getVersion())
+                    invocation
+                        .buildReply(
+                            config.nodeId(),
+                            reply.getRejected(),
+                            reply.getBody(),
+                            reply.getVersion())
                         .setRecorded(true)
                         .setReplayed(true))
                 .build()
@@ -219,45 +237,12 @@ public final class CellRunner {
     gate.releaseRepeat(invocation, observedSequence, response);
   }
 
-  private CompletableFuture<Void> applyWrite(
-      Invocation invocation,
-      CellState state,
-      long observedSequence,
-      ExecutionResult.Answered result) {
-    long stampSeconds = horizon.getStampSeconds();
-    Supplier<PendingWrite> buildWrite =
-        () -> {
-          CellChange change =
-              state.createChange(invocation.cellId(), invocation.request(), result, stampSeconds);
-          return new PendingWrite(
-              invocation, result, state.version(), change, state.applyChange(change));
-        };
-    return (result.isLarge() ? scope.compute(buildWrite) : completedFuture(buildWrite.get()))
-        .thenCompose(write -> appendIfWithinLimits(write, state, observedSequence));
-  }
-
-  private CompletableFuture<Void> appendIfWithinLimits(
-      PendingWrite write, CellState state, long observedSequence) {
-    Optional<CellError> violation =
-        CellLimits.findViolation(
-            config.tuning(), write.invocation().request(), state.data(), write.newState().data());
-    if (violation.isPresent()) {
-      gate.releaseObservation(
-          write.invocation(),
-          observedSequence,
-          CellResponse.newBuilder().setError(violation.get()).build());
-      return completedFuture(null);
-    }
-    return admission.admitChange(
-        write.invocation(),
-        write.change().getSerializedSize(),
-        () -> prepareRecord(write.change()).thenCompose(record -> appendIfOwned(write, record)));
-  }
-
   /** The shard may have been frozen while the cell code ran, so access is checked again. */
-  private CompletableFuture<Void> appendIfOwned(PendingWrite write, LogRecord.Builder record) {
+  private CompletableFuture<Void> appendIfOwned(
+      Invocation invocation, CommandOutcome.Write write, LogRecord.Builder record) {
     return access
-        .accessCell(write.invocation(), (shard, cell) -> appendWrite(write, record, shard, cell))
+        .accessCell(
+            invocation, (shard, cell) -> appendWrite(invocation, write, record, shard, cell))
         .thenRun(() -> {
           if (record.hasReference() && record.getSequence() == 0) {
             rollUps.discardLargeChange(record.getReference());
@@ -266,22 +251,20 @@ public final class CellRunner {
   }
 
   private CompletableFuture<Void> appendWrite(
-      PendingWrite write, LogRecord.Builder record, Shard shard, ResidentCell cell) {
+      Invocation invocation,
+      CommandOutcome.Write write,
+      LogRecord.Builder record,
+      Shard shard,
+      ResidentCell cell) {
     // Under the same generation the state is unchanged: this command is still first in its queue.
     checkState(
-        cell.getAppliedState().version() == write.previousVersion(),
+        cell.getAppliedState().version() == write.change().getPreviousVersion(),
         "Cell %s changed while a command ran on version=%s",
         cell.getId(),
-        write.previousVersion());
+        write.change().getPreviousVersion());
     long sequence = commitLog.appendRecord(record.setGeneration(shard.getGeneration()));
     shard.applyChange(cell, write.newState(), write.change(), sequence);
-    CellResponse response =
-        CellResponse.newBuilder()
-            .setReply(
-                buildReply(write.invocation(), write.result(), write.newState().version())
-                    .setRecorded(true))
-            .build();
-    gate.releaseWrite(write.invocation(), sequence, cell, response);
+    gate.releaseWrite(invocation, sequence, cell, write.response());
     return completedFuture(null);
   }
 
@@ -294,30 +277,5 @@ public final class CellRunner {
         : rollUps
             .writeLargeChange(change)
             .thenApply(reference -> LogRecord.newBuilder().setReference(reference));
-  }
-
-  private CellResponse buildResponse(Invocation invocation, ExecutionResult result, long version) {
-    return switch (result) {
-      case ExecutionResult.Answered answered ->
-          CellResponse.newBuilder().setReply(buildReply(invocation, answered, version)).build();
-      case ExecutionResult.Failed(CellError error) ->
-          CellResponse.newBuilder().setError(error).build();
-    };
-  }
-
-  private CellReply.Builder buildReply(
-      Invocation invocation, ExecutionResult.Answered result, long version) {
-    return buildReply(
-        invocation, result instanceof ExecutionResult.Rejected, result.body(), version);
-  }
-
-  private CellReply.Builder buildReply(
-      Invocation invocation, boolean rejected, ByteString body, long version) {
-    return CellReply.newBuilder()
-        .setRejected(rejected)
-        .setBody(body)
-        .setVersion(version)
-        .setGeneration(invocation.attempt().getGeneration())
-        .setOwnerNodeId(config.nodeId());
   }
 }

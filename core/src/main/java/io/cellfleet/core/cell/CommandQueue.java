@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.proto.CellError;
-import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
@@ -23,19 +23,18 @@ import java.util.concurrent.CompletableFuture;
  * <p>A round trip to a worker thread takes far longer than a typical command, and would cap a busy
  * cell's rate. So the commands behind the first run in the same trip, each on the state that its
  * predecessors would leave. Cell code is a pure function, so such a result is valid if the
- * command's turn finds the generation and the version that it assumed, and is dropped otherwise.
+ * command's turn finds the generation and the state that it assumed, and is dropped otherwise.
  */
 final class CommandQueue {
   private static final int MAX_BATCH_COMMANDS = 128;
   private static final int MAX_COMMANDS = 4_096;
   private static final Duration MAX_WAIT = Duration.ofSeconds(3);
 
-  private record SpeculativeResult(long version, ExecutionResult result) {}
-
   private final Queue<Invocation> invocations = new ArrayDeque<>(2);
 
-  /** The results of a prefix of {@code invocations}. */
-  private final Queue<SpeculativeResult> speculativeResults = new ArrayDeque<>(0);
+  /** The outcomes of a prefix of {@code invocations}. */
+  private final Queue<SpeculativeCommands.SpeculativeOutcome> speculativeOutcomes =
+      new ArrayDeque<>(1);
 
   /**
    * How long the latest command to start had waited, since {@link #handlerTimeoutNanos} at most.
@@ -70,51 +69,68 @@ final class CommandQueue {
 
   void removeFirst() {
     invocations.remove();
-    speculativeResults.poll();
+    speculativeOutcomes.poll();
   }
 
-  /** Returns the result of the first command on {@code state}. */
-  CompletableFuture<ExecutionResult> executeFirst(
-      CellState state, TaskScope scope, CellExecutor executor, StoreClock clock) {
+  /** Returns the outcome of the first command on {@code state}. */
+  @SuppressWarnings("ReferenceEquality") // An equal state only costs another execution.
+  CompletableFuture<CommandOutcome> executeFirst(
+      CellState state,
+      CommandEvaluator evaluator,
+      TaskScope scope,
+      CellExecutor executor,
+      StoreClock clock) {
+    Invocation first = getFirst();
     long startNanos = scope.readNanos();
-    latestWaitNanos = startNanos - Math.max(getFirst().arrivalNanos(), handlerTimeoutNanos);
-    SpeculativeResult speculative = speculativeResults.peek();
-    if (speculative != null && speculative.version() == state.version()) {
-      return completedFuture(speculative.result());
+    latestWaitNanos = startNanos - Math.max(first.arrivalNanos(), handlerTimeoutNanos);
+    SpeculativeCommands.SpeculativeOutcome speculative = speculativeOutcomes.peek();
+    if (speculative != null && speculative.assumedState() == state) {
+      return completedFuture(speculative.outcome());
     }
-    speculativeResults.clear();
-    if (SystemCommands.isSystemCommand(getFirst().request())) {
+    speculativeOutcomes.clear();
+    if (SystemCommands.isSystemCommand(first.request())) {
+      Optional<CommandOutcome> refusal = evaluator.findEarlyOutcome(first, state);
+      if (refusal.isPresent()) {
+        return completedFuture(refusal.get());
+      }
       return scope
-          .bind(() ->
-              SystemCommands.execute(clock.stampRequest(getFirst().request()), state, executor))
+          .bind(() -> SystemCommands.execute(clock.stampRequest(first.request()), state, executor))
           .thenApply(result -> {
             if (result instanceof ExecutionResult.Failed(CellError error)
                 && error.getKind() == ErrorKind.CELL_FAILED
                 && scope.hasElapsed(startNanos, MAX_WAIT)) {
               handlerTimeoutNanos = scope.readNanos();
             }
-            return result;
+            return new CommandOutcome.Unevaluated(result);
           });
     }
+    var commands = new SpeculativeCommands(evaluator, listBatch(), state, clock);
+    return scope
+        .bind(() -> executor.executeCommands(commands))
+        .thenApply(result -> {
+          if (!(result instanceof ExecutionResult.Failed)) {
+            speculativeOutcomes.addAll(commands.listOutcomes());
+          }
+          // A repeat gets its reply even if the executor refuses the cell.
+          return speculativeOutcomes.isEmpty()
+              ? evaluator
+                  .findEarlyOutcome(first, state)
+                  .orElse(new CommandOutcome.Unevaluated(result))
+              : speculativeOutcomes.element().outcome();
+        });
+  }
+
+  private List<Invocation> listBatch() {
     long generation = getFirst().attempt().getGeneration();
-    List<CellRequest> commands = new ArrayList<>();
+    List<Invocation> batch = new ArrayList<>(Math.min(invocations.size(), MAX_BATCH_COMMANDS));
     for (Invocation invocation : invocations) {
-      if (commands.size() == MAX_BATCH_COMMANDS
+      if (batch.size() == MAX_BATCH_COMMANDS
           || invocation.attempt().getGeneration() != generation
           || SystemCommands.isSystemCommand(invocation.request())) {
         break;
       }
-      commands.add(clock.stampRequest(invocation.request()));
+      batch.add(invocation);
     }
-    return scope
-        .bind(() -> executor.executeCommands(commands, state.data()))
-        .thenApply(results -> {
-          long version = state.version();
-          for (ExecutionResult result : results) {
-            speculativeResults.add(new SpeculativeResult(version, result));
-            version += result.mutations().isEmpty() ? 0 : 1;
-          }
-          return results.getFirst();
-        });
+    return batch;
   }
 }

@@ -1,9 +1,13 @@
 package io.cellfleet.core.cell;
 
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.CellError;
+import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ForwardRequest;
 import io.cellfleet.core.proto.ForwardResponse;
+import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.state.CellId;
 import java.util.concurrent.CompletableFuture;
 
@@ -20,5 +24,30 @@ record Invocation(
   /** Answers that this attempt has not run and never will. */
   void refuse(CellResponse error) {
     response.complete(ForwardResponse.newBuilder().setResponse(error).build());
+  }
+
+  /** Returns the response for {@code result}, from the cell at {@code version}. */
+  CellResponse buildResponse(String ownerNodeId, ExecutionResult result, long version) {
+    return switch (result) {
+      case ExecutionResult.Answered answered ->
+          CellResponse.newBuilder().setReply(buildReply(ownerNodeId, answered, version)).build();
+      case ExecutionResult.Failed(CellError error) ->
+          CellResponse.newBuilder().setError(error).build();
+    };
+  }
+
+  CellReply.Builder buildReply(String ownerNodeId, ExecutionResult.Answered result, long version) {
+    return buildReply(
+        ownerNodeId, result instanceof ExecutionResult.Rejected, result.body(), version);
+  }
+
+  CellReply.Builder buildReply(
+      String ownerNodeId, boolean rejected, ByteString body, long version) {
+    return CellReply.newBuilder()
+        .setRejected(rejected)
+        .setBody(body)
+        .setVersion(version)
+        .setGeneration(attempt.getGeneration())
+        .setOwnerNodeId(ownerNodeId);
   }
 }

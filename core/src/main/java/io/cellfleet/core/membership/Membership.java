@@ -20,12 +20,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -54,6 +56,7 @@ public final class Membership {
   private final LeaseStore leases;
   private final String ownIncarnation;
   private final Map<String, Member> members = new LinkedHashMap<>();
+  private final Set<String> olderIncarnations = new HashSet<>();
   private final NavigableMap<String, Member> ring = new TreeMap<>();
   private final SequencedMap<String, Lease> endedLeases = new LinkedHashMap<>();
   private final Map<String, CompletableFuture<Void>> discoveries = new HashMap<>();
@@ -130,8 +133,7 @@ public final class Membership {
 
   /** Returns whether a node of the previous release may still be part of the fleet. */
   public boolean hasOlderRevision() {
-    return members.values().stream()
-        .anyMatch(member -> member.lease.getProtocolRevision() < PROTOCOL_REVISION);
+    return !olderIncarnations.isEmpty();
   }
 
   public Optional<Lease> findEndedLease(String incarnation) {
@@ -194,10 +196,14 @@ public final class Membership {
       Member member = members.computeIfAbsent(incarnation, _ -> new Member(lease));
       member.lease = Member.summarizeLease(lease);
       ring.put(incarnation, member);
+      if (lease.getProtocolRevision() < PROTOCOL_REVISION) {
+        olderIncarnations.add(incarnation);
+      }
       return;
     }
     Member removed = members.remove(incarnation);
     ring.remove(incarnation);
+    olderIncarnations.remove(incarnation);
     if (removed != null) {
       departureListeners.forEach(listener -> listener.accept(lease));
     }

@@ -1,7 +1,6 @@
 package io.cellfleet.core.spi;
 
 import io.cellfleet.core.proto.CellRequest;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs cell code off the event loop, as a pure function from a state to a result and mutations. */
@@ -13,12 +12,12 @@ public interface CellExecutor {
   CompletableFuture<ExecutionResult> execute(CellRequest request, StateSnapshot state);
 
   /**
-   * Runs the first of one cell's {@code commands} and as many further ones as it cheaply can, each
-   * on the state that the earlier ones leave. Returns their results.
+   * Runs the first command of {@code sequence} and as many further ones as it cheaply can, and
+   * returns the result of the first. That command need not have been finished, and the result of a
+   * command that is finished after the future has completed is invalid.
    */
-  default CompletableFuture<List<ExecutionResult>> executeCommands(
-      List<CellRequest> commands, CommandState state) {
-    return execute(commands.getFirst(), state).thenApply(List::of);
+  default CompletableFuture<ExecutionResult> executeCommands(CommandSequence sequence) {
+    return execute(sequence.getCommands().getFirst(), sequence.getState());
   }
 
   /** Counts {@code result} in the node's memory for results until {@code response} completes. */

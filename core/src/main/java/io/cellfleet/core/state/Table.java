@@ -4,8 +4,8 @@ import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.cellfleet.core.spi.CommandState;
 import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.spi.StateSnapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * object per entry, so the heap size is close to the encoded size. Deletions remove empty nodes and
  * do not rebalance.
  */
-public final class Table implements CommandState {
+public final class Table implements StateSnapshot {
   private static final int MAX_PAGE_BYTES = 4096;
   private static final int MAX_CHILDREN = 32;
   private static final int NODE_OVERHEAD_BYTES = 64;
@@ -150,7 +150,7 @@ public final class Table implements CommandState {
     return low;
   }
 
-  @Override
+  /** Returns this table with the mutations of {@code result}. */
   public Table applyResult(ExecutionResult result) {
     return applyRun(UnsafeByteOperations.unsafeWrap(SortedRun.encode(result.mutations())));
   }

@@ -2,7 +2,7 @@ package io.cellfleet.simulator.environment;
 
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.CellExecutor;
-import io.cellfleet.core.spi.CommandState;
+import io.cellfleet.core.spi.CommandSequence;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
 import java.util.ArrayList;
@@ -17,18 +17,22 @@ public record SimulatedExecutor(EventLoop loop, CellCode cell) implements CellEx
   }
 
   @Override
-  public CompletableFuture<List<ExecutionResult>> executeCommands(
-      List<CellRequest> commands, CommandState state) {
+  public CompletableFuture<ExecutionResult> executeCommands(CommandSequence sequence) {
     return loop.runOnWorker(
         FaultKind.SLOW_CELL,
         () -> {
           List<ExecutionResult> results = new ArrayList<>();
-          CommandState current = state;
-          for (CellRequest command : commands) {
-            results.add(cell.execute(command, current));
-            current = current.applyResult(results.getLast());
+          for (CellRequest command : sequence.getCommands()) {
+            if (sequence.trySkipCommand()) {
+              results.add(CommandSequence.SKIPPED);
+              continue;
+            }
+            results.add(cell.execute(command, sequence.getState()));
+            if (!sequence.finishCommand(results.getLast())) {
+              break;
+            }
           }
-          return results;
+          return results.getFirst();
         });
   }
 }

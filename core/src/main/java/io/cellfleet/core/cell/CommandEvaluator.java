@@ -1,0 +1,87 @@
+package io.cellfleet.core.cell;
+
+import io.cellfleet.core.config.NodeConfig;
+import io.cellfleet.core.proto.CellChange;
+import io.cellfleet.core.proto.CellError;
+import io.cellfleet.core.proto.CellReply;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.StoredReply;
+import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.state.CellLimits;
+import io.cellfleet.core.state.CellState;
+import io.cellfleet.core.state.IdempotencyRecords;
+import java.util.Optional;
+
+/**
+ * The pure steps of a command before and after its cell code: the idempotency lookup, the change,
+ * the new state and its limits. Immutable, so that workers run them instead of the event loop.
+ *
+ * <p>A client's command that returns or rejects is logged even if it wrote nothing, because only
+ * its idempotency record stops a delayed attempt from running on a later state.
+ *
+ * @param horizonDateSeconds idempotency records from before this date have expired
+ * @param stampSeconds the date of new idempotency records
+ */
+record CommandEvaluator(
+    NodeConfig config, long horizonDateSeconds, long stampSeconds, boolean hasOlderRevision) {
+  private static final CommandOutcome TOO_MANY_RECORDS =
+      new CommandOutcome.Refusal(
+          CellErrors.buildOverloadResponse("idempotency records for this cell"));
+
+  /** Returns the outcome of a command that must not run on {@code appliedState}. */
+  Optional<CommandOutcome> findEarlyOutcome(Invocation invocation, CellState appliedState) {
+    CellState state = appliedState.expireReplies(horizonDateSeconds);
+    if (!SystemCommands.isSystemCommand(invocation.request())) {
+      Optional<StoredReply> earlierReply =
+          IdempotencyRecords.findReply(state, invocation.request());
+      if (earlierReply.isPresent()) {
+        return Optional.of(new CommandOutcome.Repeat(earlierReply.get()));
+      }
+    }
+    return state.replies().getEncodedBytes() >= config.getMaxReplyBytes()
+        ? Optional.of(TOO_MANY_RECORDS)
+        : Optional.empty();
+  }
+
+  /**
+   * Returns the outcome of a command whose cell code had {@code result} on {@code appliedState}.
+   */
+  CommandOutcome evaluateResult(
+      Invocation invocation, CellState appliedState, ExecutionResult result) {
+    if (!(result instanceof ExecutionResult.Answered answered
+        && needsRecord(invocation, answered))) {
+      return new CommandOutcome.Observation(
+          result, invocation.buildResponse(config.nodeId(), result, appliedState.version()));
+    }
+    CellState state = appliedState.expireReplies(horizonDateSeconds);
+    CellChange change =
+        state.createChange(invocation.cellId(), invocation.request(), answered, stampSeconds);
+    CellState newState = state.applyChange(change);
+    Optional<CellError> violation =
+        CellLimits.findViolation(
+            config.tuning(), invocation.request(), state.data(), newState.data());
+    if (violation.isPresent()) {
+      return new CommandOutcome.Observation(
+          result, CellResponse.newBuilder().setError(violation.get()).build());
+    }
+    var _ = change.getSerializedSize(); // Memoized for the event loop.
+    CellReply.Builder reply =
+        invocation.buildReply(config.nodeId(), answered, newState.version()).setRecorded(true);
+    return new CommandOutcome.Write(
+        result, CellResponse.newBuilder().setReply(reply).build(), change, newState, stampSeconds);
+  }
+
+  private boolean needsRecord(Invocation invocation, ExecutionResult.Answered result) {
+    if (!result.mutations().isEmpty()) {
+      return true;
+    }
+    // A system command checks the state for its own repeats, and its record would count as a
+    // receipt.
+    if (invocation.attempt().getSoleAttempt()
+        || SystemCommands.isSystemCommand(invocation.request())) {
+      return false;
+    }
+    // An owner of the older revision ignores a recorded rejection, which would thus not be final.
+    return result instanceof ExecutionResult.Returned || !hasOlderRevision;
+  }
+}

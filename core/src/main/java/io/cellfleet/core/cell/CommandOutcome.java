@@ -1,0 +1,33 @@
+package io.cellfleet.core.cell;
+
+import io.cellfleet.core.proto.CellChange;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.StoredReply;
+import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.state.CellState;
+
+/**
+ * What a command does to one state of its cell. It has no effect until the event loop applies it.
+ */
+sealed interface CommandOutcome {
+  /** The command has an idempotency record. */
+  record Repeat(StoredReply reply) implements CommandOutcome {}
+
+  /** The command has not run. */
+  record Refusal(CellResponse response) implements CommandOutcome {}
+
+  /** The command has run, and {@link CommandEvaluator#evaluateResult} has yet to. */
+  record Unevaluated(ExecutionResult result) implements CommandOutcome {}
+
+  /** The command has run and changes nothing. */
+  record Observation(ExecutionResult result, CellResponse response) implements CommandOutcome {}
+
+  /** The command has run, and {@code change} has a record with the date {@code stampSeconds}. */
+  record Write(
+      ExecutionResult result,
+      CellResponse response,
+      CellChange change,
+      CellState newState,
+      long stampSeconds)
+      implements CommandOutcome {}
+}
