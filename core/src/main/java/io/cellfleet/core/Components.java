@@ -1,5 +1,6 @@
 package io.cellfleet.core;
 
+import io.cellfleet.core.log.BatchSender;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.activity.ActivityMonitor;
 import io.cellfleet.core.activity.FailureHistory;
@@ -200,11 +201,12 @@ final class Components {
             deletions,
             membership,
             counters,
-            election::getSegmentInterval,
+election::getMinSegmentInterval,
             this::endIncarnation);
     var logClient = new LogClient(logHost, membership, peers);
     var logSelector = new LogSelector(scope, lease, membership, election, logClient, this::isReady);
-    var commitLog = new CommitLog(scope, bucket, lease, logSelector, logClient, rollUps, counters);
+    var batchSender = new BatchSender(scope, bucket, lease, logSelector, logClient, counters);
+    var commitLog = new CommitLog(scope, incarnation, logSelector, batchSender, rollUps, counters);
 
     // Loading and checkpointing cells.
     var horizon = new ExpiryHorizon(scope, clock, this::endIncarnation);
@@ -350,7 +352,7 @@ final class Components {
           activity.startTimers();
           rollUps.startTimers();
           logHost.startTimers();
-          commitLog.startTimers();
+          
           horizon.startTimers();
           loader.startTimers();
           evictor.startTimers();

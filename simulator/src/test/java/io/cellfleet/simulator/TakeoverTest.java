@@ -1,5 +1,6 @@
 package io.cellfleet.simulator;
 
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellfleet.core.FleetNode;
@@ -51,6 +52,26 @@ class TakeoverTest {
       durationsMillis.add((run.queue.getNowNanos() - startNanos) / Nanos.MILLISECOND);
     }
     assertThat(durationsMillis).allMatch(millis -> millis < 2_000);
+  }
+
+  @Test
+  void commitsInStandbyLogWhileWriterIsPaused() {
+    var run = new FleetRun(0);
+    var healthy = new ArrayList<>(run.fleet.getProcesses());
+    healthy.sort(Comparator.comparing(process -> process.getIncarnation().orElseThrow()));
+    NodeProcess writer = healthy.removeFirst();
+    String standby = healthy.getFirst().getIncarnation().orElseThrow();
+    int writerCount = run.countSegments(writer.getIncarnation().orElseThrow() + "-1/");
+    int standbyCount = run.countSegments(standby + "-1/");
+    assertThat(standbyCount).isLessThan(writerCount / 10);
+
+    writer.getLoop().pause();
+    Set<CellName> pending = run.clients.probeCells(Operation.Kind.WRITE, () -> healthy);
+    int cellCount = pending.size();
+    // No takeover has finished by then, so the writer's own cells remain.
+    run.queue.runFor(400 * Nanos.MILLISECOND);
+    assertThat(pending.size()).isBetween(1, cellCount / 4);
+    assertThat(run.countSegments(standby + "-1/")).isGreaterThan(standbyCount);
   }
 
   @Test
@@ -117,6 +138,10 @@ class TakeoverTest {
       queue.runFor(20 * Nanos.SECOND);
       clients.startTraffic();
       queue.runFor(15 * Nanos.SECOND);
+    }
+
+    int countSegments(String logPrefix) {
+      return world.bucket().getObjects("logs/" + logPrefix).size();
     }
 
     List<Optional<String>> listIncarnations() {

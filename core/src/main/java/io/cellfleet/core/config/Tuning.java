@@ -16,7 +16,7 @@ import java.time.Duration;
  * @param checkpointInterval the age of its oldest uncheckpointed record at which a shard is
  *     checkpointed
  * @param sharedLogBytesPerSecond the fleet has one shared log for each such rate of record bytes;
- *     overlap writes each byte about a dozen times
+ *     overlap writes each byte about twenty times
  * @param hotShardRequestRate the requests per second from which a shard is placed by its load
  */
 public record Tuning(
@@ -40,8 +40,7 @@ public record Tuning(
           64 << 10,
           32 << 10,
           1 << 20,
-          Duration.ofSeconds(30),
-          2 << 20,
+          Duration.ofSeconds(30), 4 << 20,
           800,
           MessageLimits.DEFAULT);
 

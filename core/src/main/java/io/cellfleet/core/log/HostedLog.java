@@ -83,7 +83,7 @@ final class HostedLog {
     }
     lastBatchHasRecords = true;
     lastAppendNanos = scope.readNanos();
-    long index = writer.appendBatch(batch.toByteString());
+    long index = writer.appendBatch(batch.toByteString(), batch.getRecordsCount());
     retainedBatches
         .computeIfAbsent(batch.getIncarnation(), _ -> new ArrayDeque<>())
         .add(new RetainedBatch(index, lastAppendNanos, batch));
@@ -98,7 +98,7 @@ final class HostedLog {
   CompletableFuture<Boolean> appendBarrier() {
     return writer.isStopped() || scope.hasElapsed(lastAppendNanos, IDLE_PERIOD)
         ? completedFuture(false)
-        : writer.awaitConfirmation(writer.appendBatch(ByteString.EMPTY));
+        : writer.awaitConfirmation(writer.appendBatch(ByteString.EMPTY, /* recordCount= */ 0));
   }
 
   /** Returns the unreleased records that were accepted from {@code client}, confirmed or not. */
@@ -140,7 +140,7 @@ final class HostedLog {
     if (retainedBatches.isEmpty() && lastBatchHasRecords && !writer.isStopped()) {
       // The slot that stays in an idle log must not hold the bytes of a cell that is later deleted.
       lastBatchHasRecords = false;
-      writer.appendBatch(LogBatch.getDefaultInstance().toByteString());
+      writer.appendBatch(ByteString.EMPTY, /* recordCount= */ 0);
     }
     long releasedIndex =
         retainedBatches.values().stream()

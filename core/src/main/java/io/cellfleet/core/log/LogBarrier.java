@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
  * shares a segment with writes. If the log is idle or slow, a GET of the lease does it instead.
  */
 public final class LogBarrier implements OwnershipCheck {
-  /** Above a normal commit's latency. A barrier without records is not repeated in another log. */
+  /** Above a normal commit's latency. A barrier without records is sent only once. */
   private static final Duration TIMEOUT = Duration.ofMillis(120);
 
   private final TaskScope scope;

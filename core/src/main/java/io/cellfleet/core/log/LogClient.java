@@ -23,10 +23,10 @@ import java.util.function.Predicate;
  * Calls the {@link LogHost} of any incarnation, this one included. An empty result means no answer.
  */
 public final class LogClient {
-  /** A throttled writer may take long; {@link CommitLog} notices a failed one much sooner. */
+  /** A throttled writer may take long; {@link BatchSender} notices a failed one much sooner. */
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(8);
 
-  private static final Duration BATCH_INTERVAL = Duration.ofMillis(1);
+  
 
   private final LogHost localHost;
   private final Membership membership;
@@ -71,18 +71,7 @@ public final class LogClient {
             PeerResponse::getAppend);
   }
 
-  /**
-   * A large fleet's logs start segments less often, so frequent batches would only cost their
-   * writers CPU.
-   */
-  Duration getBatchInterval() {
-    return membership.scaleInterval(BATCH_INTERVAL);
-  }
-
-  /** Commits take up to twice as long in a large fleet, whose writers are also busier. */
-  Duration scaleTimeout(Duration timeout) {
-    return Comparators.min(membership.scaleInterval(timeout), timeout.multipliedBy(2));
-  }
+  
 
   private boolean isLocal(String writer) {
     return writer.equals(membership.getOwnIncarnation());

@@ -99,7 +99,7 @@ public final class LogHost {
     this.sharedLogInterval = sharedLogInterval;
     addLog(
         describeOwnLog(lease.getIncarnation()),
-        () -> Comparators.max(OWN_LOG_INTERVAL, sharedLogInterval.get()),
+        OWN_LOG_INTERVAL,
         () -> endIncarnation.accept("its log is sealed"));
   }
 
@@ -126,9 +126,7 @@ public final class LogHost {
               .setNumber(logs.size())
               .setWindow(SHARED_LOG_WINDOW)
               .build();
-      addLog(
-          opened,
-          sharedLogInterval,
+      addLog(opened, Duration.ZERO,
           () ->
               logger.warn(
                   "Shared log {} was sealed by a node that could not reach this one",
@@ -198,14 +196,14 @@ public final class LogHost {
         .thenApply(logged -> logged ? AppendOutcome.DURABLE : AppendOutcome.NOT_LOGGED);
   }
 
-  private void addLog(LogDescriptor descriptor, Supplier<Duration> interval, Runnable sealHandler) {
+  private void addLog(LogDescriptor descriptor, Duration minInterval, Runnable sealHandler) {
     logs.add(
         new HostedLog(
             scope,
             lease,
             deletions,
             descriptor,
-            new LogWriter(scope, bucket, counters, descriptor, interval, sealHandler)));
+            new LogWriter(scope, bucket, counters, descriptor, new SegmentPacer(sharedLogInterval), minInterval, sealHandler)));
   }
 
   private CompletableFuture<Void> releaseLaggingClients(HostedLog log) {

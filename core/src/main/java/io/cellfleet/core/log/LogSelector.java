@@ -1,34 +1,36 @@
 package io.cellfleet.core.log;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.lease.LeaseKeeper;
-import io.cellfleet.core.membership.Member;
-import io.cellfleet.core.membership.Membership;
-import io.cellfleet.core.proto.Lease;
-import io.cellfleet.core.proto.LogBatch;
-import io.cellfleet.core.proto.LogDescriptor;
-import java.time.Duration;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.List;
+import java.util.Comparator;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import io.cellfleet.core.proto.LogDescriptor;
+import io.cellfleet.core.async.Futures;
+import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import java.util.HashSet;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.util.LinkedHashMap;
+import io.cellfleet.core.membership.Membership;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
+import io.cellfleet.core.async.TaskScope;
 import org.slf4j.LoggerFactory;
-
+import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.lease.LeaseKeeper;
+import io.cellfleet.core.proto.LogBatch;
+import io.cellfleet.core.membership.Member;
 /**
- * Chooses the log for this incarnation's new records: a shared one, or its own while it has none.
+ * Chooses the logs for this incarnation's records: a shared one, a second as its standby, and the
+ * own log as the last resort.
  *
  * <p>Invariant: the lease names a log before the first record is sent to it, and until a roll-up or
- * a checkpoint covers the last. The previous log stays in use until then, so a planned change of
- * writer costs no latency.
+ * a checkpoint covers the last. The previous logs stay in use until the lease names the new ones, so
+ * a planned change of writer costs no latency.
  */
 public final class LogSelector {
+
   private static final Logger logger = LoggerFactory.getLogger(LogSelector.class);
 
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(150);
@@ -47,17 +49,16 @@ public final class LogSelector {
   private final Map<LogDescriptor, Long> lastSequences = new LinkedHashMap<>();
 
   private final Set<String> failedWriters = new HashSet<>();
-  private LogDescriptor currentLog;
+
+  /** The shared logs in use, best first. */
+  private List<LogDescriptor> sharedLogs = List.of();
+
+  private List<LogDescriptor> logs;
   private long recentBytes;
   private long bytesPerSecond;
 
   public LogSelector(
-      TaskScope scope,
-      LeaseKeeper lease,
-      Membership membership,
-      WriterElection election,
-      LogClient client,
-      BooleanSupplier ready) {
+      TaskScope scope, LeaseKeeper lease, Membership membership, WriterElection election, LogClient client, BooleanSupplier ready) {
     this.scope = scope;
     this.lease = lease;
     this.membership = membership;
@@ -65,7 +66,7 @@ public final class LogSelector {
     this.client = client;
     this.ready = ready;
     this.ownLog = LogHost.describeOwnLog(lease.getIncarnation());
-    this.currentLog = ownLog;
+    this.logs = List.of(ownLog);
   }
 
   /** Completes after the first choice. */
@@ -76,35 +77,48 @@ public final class LogSelector {
           bytesPerSecond = (bytesPerSecond + recentBytes / RATE_INTERVAL.toSeconds()) / 2;
           recentBytes = 0;
         });
-    return updateSelection()
-        .thenRun(() -> scope.repeatSequentially(CHECK_INTERVAL, this::updateSelection));
+    return updateSelection().thenRun(() -> scope.repeatSequentially(CHECK_INTERVAL, this::updateSelection));
   }
 
   public long getBytesPerSecond() {
     return bytesPerSecond;
   }
 
-  LogDescriptor getCurrentLog() {
-    return currentLog;
+  /** Returns the logs that may receive a batch, best first. */
+  List<LogDescriptor> getLogs() {
+    return logs;
   }
 
-  LogDescriptor getOwnLog() {
-    return ownLog;
+  boolean isOwnLog(LogDescriptor log) {
+    return log.equals(ownLog);
   }
 
-  /** Returns the log to which the caller must now send {@code batch}. */
-  LogDescriptor assignLog(LogBatch batch) {
-    recentBytes += batch.getSerializedSize();
-    lastSequences.replace(currentLog, batch.getRecordsList().getLast().getSequence());
-    return currentLog;
+  Duration getBatchInterval() {
+    return election.getBatchInterval();
+  }
+
+  /** Counts the bytes of a new batch towards the fleet's rate, which sets the number of logs. */
+  void addBytes(long byteCount) {
+    recentBytes += byteCount;
+  }
+
+  /** Keeps {@code log} in the lease until a roll-up covers {@code batch}. */
+  void recordUse(LogDescriptor log, LogBatch batch) {
+    lastSequences.computeIfPresent(
+        log, (_, sequence) -> Math.max(sequence, batch.getRecordsList().getLast().getSequence()));
   }
 
   void reportFailure(LogDescriptor log, String reason) {
-    if (log.equals(currentLog)) {
-      logger.info("Falling back to the own log, because log writer {} {}", log.getWriter(), reason);
-      currentLog = ownLog;
+    if (sharedLogs.contains(log)) {
+      logger.info("Leaving the log of writer {}, which {}", log.getWriter(), reason);
+      useSharedLogs(sharedLogs.stream().filter(other -> !other.equals(log)));
       avoidWriter(log.getWriter());
     }
+  }
+
+  private void useSharedLogs(Stream<LogDescriptor> bestFirst) {
+    sharedLogs = bestFirst.toList();
+    logs = Stream.concat(sharedLogs.stream(), Stream.of(ownLog)).toList();
   }
 
   private void avoidWriter(String writer) {
@@ -117,8 +131,7 @@ public final class LogSelector {
     long releasedSequence = RollUpWriter.getReleasedSequence(lease.getPublishedLease());
     if (lastSequences
         .entrySet()
-        .removeIf(
-            entry -> !entry.getKey().equals(currentLog) && entry.getValue() <= releasedSequence)) {
+        .removeIf(entry -> !sharedLogs.contains(entry.getKey()) && entry.getValue() <= releasedSequence)) {
       scope.spawn(lease.updateLease(this::writeLogList));
     }
     List<Lease> candidates =
@@ -127,24 +140,36 @@ public final class LogSelector {
                 ready.getAsBoolean() ? Stream.of(lease.getPublishedLease()) : Stream.empty())
             .filter(candidate -> !failedWriters.contains(candidate.getIncarnation()))
             .toList();
-    return election
-        .electWriter(candidates, bytesPerSecond)
-        .filter(writer -> currentLog.equals(ownLog) || !writer.equals(currentLog.getWriter()))
-        .map(this::switchWriter)
-        .orElseGet(() -> completedFuture(null));
+    List<String> writers = election.electWriters(candidates, bytesPerSecond);
+    adoptLogs(writers, List.of());
+    List<String> newWriters =
+        writers.stream()
+            .filter(writer -> sharedLogs.stream().noneMatch(log -> log.getWriter().equals(writer)))
+            .toList();
+    return Futures.runAll(newWriters, writer -> openLog(writer).thenAccept(opened -> adoptLogs(writers, opened)));
   }
 
-  private CompletableFuture<Void> switchWriter(String writer) {
+  /** Returns the shared log of {@code writer} once the lease names it, or none. */
+  private CompletableFuture<List<LogDescriptor>> openLog(String writer) {
     return client
         .openSharedLog(writer)
-        .thenCompose(log -> {
-          if (log.isEmpty()) {
-            avoidWriter(writer);
-            return completedFuture(null);
-          }
-          lastSequences.putIfAbsent(log.get(), 0L);
-          return lease.updateLeaseNow(this::writeLogList).thenRun(() -> currentLog = log.get());
-        });
+        .thenCompose(
+            log -> {
+              if (log.isEmpty()) {
+                avoidWriter(writer);
+                return completedFuture(List.of());
+              }
+              lastSequences.putIfAbsent(log.get(), 0L);
+              return lease.updateLeaseNow(this::writeLogList).thenApply(_ -> List.of(log.get()));
+            });
+  }
+
+  /** Prefers the logs of {@code writers}. A former writer's log stays until one of them replaces it. */
+  private void adoptLogs(List<String> writers, List<LogDescriptor> openedLogs) {
+    Comparator<LogDescriptor> bestFirst =
+        Comparator.comparing((LogDescriptor log) -> !writers.contains(log.getWriter()))
+            .thenComparingInt(log -> writers.indexOf(log.getWriter()));
+    useSharedLogs(Stream.concat(sharedLogs.stream(), openedLogs.stream()).sorted(bestFirst).limit(Math.max(1, writers.size())));
   }
 
   private void writeLogList(Lease.Builder draft) {

@@ -1,5 +1,6 @@
 package io.cellfleet.core.log;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.async.CoalescingTask;
 import io.cellfleet.core.async.Counters;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogWriter {
   /** Bounds the bytes that overlap costs: above it, segments become fewer and larger. */
-  private static final long IN_FLIGHT_BYTES_PER_SLOT = 64 << 10;
+  private static final long IN_FLIGHT_BYTES_PER_SLOT = 192 << 10;
 
   /** Without new batches, another segment starts when the latest one has been pending this long. */
   private static final Duration HEDGE_DELAY = Duration.ofMillis(200);
@@ -49,7 +50,8 @@ final class LogWriter {
   private final Bucket bucket;
   private final Counters counters;
   private final LogDescriptor log;
-  private final Runnable sealHandler;
+  private final SegmentPacer pacer;
+private final Runnable sealHandler;
   private final CoalescingTask writeTask;
 
   private final Watermark confirmedIndex = new Watermark();
@@ -76,18 +78,18 @@ final class LogWriter {
       Bucket bucket,
       Counters counters,
       LogDescriptor log,
-      Supplier<Duration> interval,
-      Runnable sealHandler) {
+      SegmentPacer pacer, Duration minInterval, Runnable sealHandler) {
     this.scope = scope;
     this.bucket = bucket;
     this.counters = counters;
     this.log = log;
     this.sealHandler = sealHandler;
-    this.writeTask = new CoalescingTask(scope, interval, this::submitAttempt);
+    this.pacer = pacer;
+this.writeTask = new CoalescingTask(scope, () -> Comparators.max(minInterval, pacer.computeInterval(scope.readNanos())), this::submitAttempt);
   }
 
   /** Accepts a serialized {@link LogBatch} and returns its index, counted from 1. */
-  long appendBatch(ByteString batch) {
+  long appendBatch(ByteString batch, int recordCount) { pacer.addRecords(recordCount);
     unconfirmedBatches.add(batch);
     unconfirmedBytes += batch.size();
     writeTask.requestRun();
@@ -157,7 +159,9 @@ final class LogWriter {
                 unconfirmedBytes,
                 consecutiveFailureCount,
                 Priority.COMMIT);
-    scope.spawn(admitted.thenAcceptBoth(attempt, this::handleResult));
+    scope.spawn(admitted.thenCompose(slot -> {
+ long startNanos = scope.readNanos();
+ return attempt.thenAccept(result -> handleResult(slot, startNanos, result)); }));
   }
 
   private void scheduleHedge() {
@@ -211,9 +215,9 @@ final class LogWriter {
         new StoreRequest.Create(key, Frames.encode(key, segment.build())));
   }
 
-  private void handleResult(StartedSlot slot, StoreResult result) {
+  private void handleResult(StartedSlot slot, long startNanos, StoreResult result) {
     switch (result) {
-      case StoreResult.Stored _ -> finishAttempt(slot, true);
+      case StoreResult.Stored _ -> { pacer.recordPutLatency(scope.readNanos() - startNanos); finishAttempt(slot, true); }
       case StoreResult.PreconditionFailed _ -> scope.spawn(inspectOccupiedSlot(slot));
       default -> finishAttempt(slot, false);
     }

@@ -1,58 +1,52 @@
 package io.cellfleet.core.log;
 
-import com.google.common.collect.Comparators;
-import io.cellfleet.core.config.NodeConfig;
-import io.cellfleet.core.membership.CapacityWeight;
-import io.cellfleet.core.membership.Member;
-import io.cellfleet.core.membership.Membership;
-import io.cellfleet.core.membership.StatusExchange;
-import io.cellfleet.core.proto.Lease;
-import io.cellfleet.core.time.StoreClock;
-import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-
+import java.util.Comparator;
+import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.membership.Member;
+import com.google.common.collect.Comparators;
+import io.cellfleet.core.membership.CapacityWeight;
+import java.time.Duration;
+import io.cellfleet.core.config.NodeConfig;
+import io.cellfleet.core.time.StoreClock;
+import io.cellfleet.core.membership.StatusExchange;
+import io.cellfleet.core.membership.Membership;
 /**
- * Computes which nodes write the shared logs, and how often.
+ * Computes which nodes write the shared logs, and how often they may be called and may write.
  *
- * <p>Commit latency falls with a log's PUT rate and cost rises with the fleet's, so there are only
- * as many logs as the fleet's byte rate needs. Every node computes the same writers from its view
- * of the fleet. Nodes whose views differ merely keep an extra log busy for a moment, so no
+ * <p>Commit latency falls with a log's PUT rate and cost rises with the fleet's, so there are only as
+ * many busy logs as their writers need to carry the load. Every node computes the same writers from
+ * its view of the fleet. Nodes whose views differ merely keep an extra log busy for a moment, so no
  * agreement is needed.
  */
 public final class WriterElection {
 
-  /** With more logs than this, each slows down, so that the fleet's PUT rate stops growing. */
-  private static final int FULL_RATE_LOG_COUNT = 2;
-
   /**
-   * A large fleet may spend up to twice as many PUTs, which leaves a third of S3's limit per
-   * prefix.
+   * With more logs than this, each slows down. The fleet's segments and their deletes then stay
+   * below 60% of S3's write limit per prefix.
    */
-  private static final int MAX_FULL_RATE_LOG_COUNT = 4;
-
-  private static final double NODES_PER_FULL_RATE_LOG = 150;
+  private static final double FULL_RATE_LOG_COUNT = 2;
 
   /** A large fleet learns of new load slowly, so its size alone sets a minimum number of logs. */
-  private static final int MAX_CLIENTS_PER_LOG = 32;
+  private static final int MAX_CLIENTS_PER_LOG = 110;
+
+  private static final Duration MIN_BATCH_INTERVAL = Duration.ofMillis(1);
+
+  /** Bounds the calls that one writer receives to 25,000 per second. */
+  private static final Duration BATCH_INTERVAL_PER_CLIENT = Duration.ofNanos(40_000);
 
   /** A log is dropped only after it has been unnecessary this long, so the count does not flap. */
   private static final long SHRINK_DELAY_SECONDS = 10;
-
-  private static final double MAX_LOW_LOAD_FACTOR = 4;
 
   private final Duration commitInterval;
   private final long bytesPerSecondPerLog;
   private final StoreClock clock;
   private final Membership membership;
   private final StatusExchange statuses;
-  private double requiredLogs;
   private int logCount = 1;
   private long logCountDateSeconds;
 
-  public WriterElection(
-      NodeConfig config, StoreClock clock, Membership membership, StatusExchange statuses) {
+  public WriterElection(NodeConfig config, StoreClock clock, Membership membership, StatusExchange statuses) {
     this.statuses = statuses;
     this.commitInterval = config.commitInterval();
     this.bytesPerSecondPerLog = config.tuning().sharedLogBytesPerSecond();
@@ -61,46 +55,51 @@ public final class WriterElection {
   }
 
   /** Returns the minimum time between the PUTs of one shared log. */
-  public Duration getSegmentInterval() {
-    // A PUT costs the same however few records share it, so a log below half its capacity slows
-    // down too.
-    double lowLoadFactor = Math.clamp(Math.sqrt(0.5 / requiredLogs), 1, MAX_LOW_LOAD_FACTOR);
-    double fullRateLogs =
-        Math.clamp(
-            membership.getMembers().size() / NODES_PER_FULL_RATE_LOG,
-            FULL_RATE_LOG_COUNT,
-            MAX_FULL_RATE_LOG_COUNT);
-    double factor = Math.max(lowLoadFactor, logCount / fullRateLogs);
-    return Duration.ofNanos((long) (factor * commitInterval.toNanos()));
+  public Duration getMinSegmentInterval() {
+    return Duration.ofNanos((long) (Math.max(1, logCount / FULL_RATE_LOG_COUNT) * commitInterval.toNanos()));
   }
 
-  /** Returns the writer that this node should use, among the incarnations of {@code candidates}. */
-  Optional<String> electWriter(List<Lease> candidates, long ownBytesPerSecond) {
-    requiredLogs =
-        (double)
-                (ownBytesPerSecond
-                    + membership.getMembers().stream()
-                        .mapToLong(member -> member.getStatus().getLogBytesPerSecond())
-                        .sum())
-            / bytesPerSecondPerLog;
+  /** Returns the minimum time between one client's batches. */
+  Duration getBatchInterval() {
+    return Duration.ofNanos(
+        Math.max(MIN_BATCH_INTERVAL.toNanos(), BATCH_INTERVAL_PER_CLIENT.toNanos() * membership.getMembers().size() / logCount));
+  }
+
+  /**
+   * Returns the writer that this node should use and then its standby, as far as {@code candidates}
+   * suffice. The standby of a single log is idle; otherwise it is one of the other busy logs.
+   */
+  List<String> electWriters(List<Lease> candidates, long ownBytesPerSecond) {
+    updateLogCount(ownBytesPerSecond);
+    List<String> writers =
+        candidates.stream()
+            .collect(
+                Comparators.least(
+                    Math.max(2, logCount),
+                    CapacityWeight.compareForRoles(this::computeWeight).thenComparing(Lease::getIncarnation)))
+            .stream()
+            .map(Lease::getIncarnation)
+            .toList();
+    return logCount == 1
+        ? writers
+        : writers.stream()
+            .collect(
+                Comparators.greatest(
+                    2,
+                    Comparator.comparingLong(
+                        writer -> Membership.computeScore(membership.getOwnIncarnation().hashCode(), writer))));
+  }
+
+  private void updateLogCount(long ownBytesPerSecond) {
+    long bytesPerSecond =
+        ownBytesPerSecond
+            + membership.getMembers().stream().mapToLong(member -> member.getStatus().getLogBytesPerSecond()).sum();
     int requiredCount =
-        1 + Math.max((int) requiredLogs, membership.getMembers().size() / MAX_CLIENTS_PER_LOG);
-    if (requiredCount >= logCount
-        || Math.abs(clock.getDateSeconds() - logCountDateSeconds) > SHRINK_DELAY_SECONDS) {
+        1 + Math.max((int) (bytesPerSecond / bytesPerSecondPerLog), membership.getMembers().size() / MAX_CLIENTS_PER_LOG);
+    if (requiredCount >= logCount || Math.abs(clock.getDateSeconds() - logCountDateSeconds) > SHRINK_DELAY_SECONDS) {
       logCount = requiredCount;
       logCountDateSeconds = clock.getDateSeconds();
     }
-    return candidates.stream()
-        .collect(
-            Comparators.least(
-                logCount,
-                CapacityWeight.compareForRoles(this::computeWeight)
-                    .thenComparing(Lease::getIncarnation)))
-        .stream()
-        .map(Lease::getIncarnation)
-        .max(
-            Comparator.comparingLong(writer ->
-                Membership.computeScore(membership.getOwnIncarnation().hashCode(), writer)));
   }
 
   private double computeWeight(Lease candidate) {

@@ -156,7 +156,7 @@ class LogSealerTest {
               bucket,
               new Counters(),
               LOG,
-              () -> WRITE_INTERVAL,
+              new SegmentPacer(() -> Duration.ZERO), WRITE_INTERVAL,
               () -> sealed = true);
       environment.loop.awaitResult(publishFloor());
       environment.scope.repeat(WRITE_INTERVAL.minusMillis(1), this::appendRecord);
@@ -200,9 +200,7 @@ class LogSealerTest {
             writer.appendBatch(
                 LogBatch.newBuilder()
                     .setIncarnation(WRITER)
-                    .addRecords(LogRecord.newBuilder().setSequence(sequence))
-                    .build()
-                    .toByteString());
+                    .addRecords(LogRecord.newBuilder().setSequence(sequence)).build().toByteString(), /* recordCount= */ 1);
         environment.scope.spawn(
             writer
                 .awaitConfirmation(index)

@@ -1,0 +1,191 @@
+package io.cellfleet.core.log;
+
+import java.util.List;
+import java.util.Map;
+import io.cellfleet.core.proto.LogDescriptor;
+import io.cellfleet.core.proto.AppendRequest;
+import java.util.ArrayDeque;
+import java.time.Duration;
+import io.cellfleet.core.async.CoalescingTask;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import io.cellfleet.core.async.Counters;
+import io.cellfleet.core.bucket.Bucket;
+import java.util.Queue;
+import io.cellfleet.core.async.TaskScope;
+import java.util.HashMap;
+import io.cellfleet.core.lease.LeaseKeeper;
+import io.cellfleet.core.proto.LogBatch;
+/**
+ * Gets each batch into one of the logs that {@link LogSelector} offers.
+ *
+ * <p>A batch goes to the first log. While that log is overdue, all unconfirmed batches also go to
+ * the next one, and the first confirmation counts. Recovery ignores duplicates. A stalled or failed
+ * writer therefore costs about one commit, and needs no detection and no write of the lease.
+ */
+public final class BatchSender {
+
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(5);
+
+  /**
+   * If two writers are this late, the third log is used too. That is the own log, and those of a
+   * whole fleet need many PUTs.
+   */
+  private static final Duration WRITER_TIMEOUT = Duration.ofMillis(700);
+
+  /** Under throttling or congestion more logs make things worse, so all delays are longer. */
+  private static final int THROTTLED_DELAY_FACTOR = 4;
+
+  /** {@code logs} have received the batch and have not refused it. */
+  private record PendingBatch(
+      LogBatch batch, long sendNanos, List<LogDescriptor> logs, CompletableFuture<Void> confirmation) {}
+
+  private final TaskScope scope;
+  private final Bucket bucket;
+  private final LeaseKeeper lease;
+  private final LogSelector selector;
+  private final LogClient client;
+  private final Counters counters;
+  private final CoalescingTask checkTask;
+  private final HedgeDelay hedgeDelay = new HedgeDelay();
+
+  /** Oldest first. The first is unconfirmed. */
+  private final Queue<PendingBatch> pendingBatches = new ArrayDeque<>();
+
+  /** The send times of each log's unanswered calls, oldest first. No queue is empty. */
+  private final Map<LogDescriptor, Queue<Long>> unansweredCalls = new HashMap<>();
+
+  private boolean writerThrottled;
+
+  public BatchSender(
+      TaskScope scope, Bucket bucket, LeaseKeeper lease, LogSelector selector, LogClient client, Counters counters) {
+    this.scope = scope;
+    this.bucket = bucket;
+    this.lease = lease;
+    this.selector = selector;
+    this.client = client;
+    this.counters = counters;
+    this.checkTask = new CoalescingTask(scope, CHECK_INTERVAL, this::checkPendingBatches);
+  }
+
+  /** Completes once {@code batch}, which has records, is in the bucket. */
+  CompletableFuture<Void> sendRecords(LogBatch batch) {
+    var pending = new PendingBatch(batch, scope.readNanos(), new ArrayList<>(), new CompletableFuture<>());
+    pendingBatches.add(pending);
+    listTargetLogs().forEach(log -> sendToLog(pending, log));
+    checkTask.requestRun();
+    return pending.confirmation();
+  }
+
+  /** Returns whether {@code batch}, which has no records, reaches the bucket in one attempt. */
+  CompletableFuture<Boolean> sendBarrier(LogBatch batch) {
+    return callWriter(listTargetLogs().getLast(), batch).thenApply(AppendOutcome.DURABLE::equals);
+  }
+
+  /** Returns how long the oldest unconfirmed batch has waited. */
+  Duration getOldestAge() {
+    return pendingBatches.isEmpty()
+        ? Duration.ZERO
+        : Duration.ofNanos(scope.readNanos() - pendingBatches.element().sendNanos());
+  }
+
+  /** Returns the logs up to the first that is not overdue. */
+  private List<LogDescriptor> listTargetLogs() {
+    List<LogDescriptor> logs = selector.getLogs();
+    int count = 1;
+    while (count < logs.size()
+        && isOverdue(logs.get(count - 1), count == 1 ? hedgeDelay.getDelay() : WRITER_TIMEOUT)) {
+      count++;
+    }
+    return logs.subList(0, count);
+  }
+
+  private boolean isOverdue(LogDescriptor log, Duration delay) {
+    Queue<Long> sendNanos = unansweredCalls.get(log);
+    return sendNanos != null
+        && scope.hasElapsed(
+            sendNanos.element(),
+            writerThrottled || bucket.isCongested() ? delay.multipliedBy(THROTTLED_DELAY_FACTOR) : delay);
+  }
+
+  private void checkPendingBatches() {
+    if (pendingBatches.isEmpty()) {
+      return;
+    }
+    checkTask.requestRun();
+    // If no log confirms anything, the store is at fault, and another writer would not help.
+    LogDescriptor firstLog = selector.getLogs().getFirst();
+    if (isOverdue(firstLog, WRITER_TIMEOUT) && getOldestAge().compareTo(WRITER_TIMEOUT.dividedBy(2)) < 0) {
+      selector.reportFailure(firstLog, "is slow");
+    }
+    for (LogDescriptor log : listTargetLogs()) {
+      for (PendingBatch pending : pendingBatches) {
+        if (!pending.confirmation().isDone() && !pending.logs().contains(log)) {
+          counters.increment(Counters.Event.BATCHES_RESENT);
+          sendToLog(pending, log);
+        }
+      }
+    }
+  }
+
+  private void sendToLog(PendingBatch pending, LogDescriptor log) {
+    pending.logs().add(log);
+    selector.recordUse(log, pending.batch());
+    scope.spawn(
+        callWriter(log, pending.batch())
+            .thenAccept(
+                outcome -> {
+                  if (outcome == AppendOutcome.DURABLE) {
+                    confirmBatch(pending);
+                  } else if (!selector.isOwnLog(log)) {
+                    pending.logs().remove(log);
+                    selector.reportFailure(log, outcome.description);
+                  }
+                }));
+  }
+
+  private void confirmBatch(PendingBatch pending) {
+    if (pending.confirmation().complete(null)) {
+      hedgeDelay.recordLatency(scope.readNanos() - pending.sendNanos());
+    }
+    while (!pendingBatches.isEmpty() && pendingBatches.element().confirmation().isDone()) {
+      pendingBatches.remove();
+    }
+  }
+
+  private CompletableFuture<AppendOutcome> callWriter(LogDescriptor log, LogBatch batch) {
+    Long sendNanos = scope.readNanos();
+    Queue<Long> calls = unansweredCalls.computeIfAbsent(log, _ -> new ArrayDeque<>());
+    calls.add(sendNanos);
+    AppendRequest request =
+        AppendRequest.newBuilder()
+            .setLogNumber(log.getNumber())
+            .setBatch(batch)
+            .setBarrier(batch.getRecordsCount() == 0)
+            .setReleasedSequence(RollUpWriter.getReleasedSequence(lease.getPublishedLease()))
+            .build();
+    return client
+        .appendRecords(log.getWriter(), request)
+        .thenApply(
+            response -> {
+              calls.remove(sendNanos);
+              if (calls.isEmpty()) {
+                unansweredCalls.remove(log);
+              }
+              response.ifPresent(answer -> writerThrottled = answer.getThrottled());
+              return response.map(answer -> answer.getDurable() ? AppendOutcome.DURABLE : AppendOutcome.REFUSED).orElse(AppendOutcome.UNANSWERED);
+            });
+  }
+
+  private enum AppendOutcome {
+    DURABLE("has confirmed a batch"),
+    REFUSED("has refused a batch"),
+    UNANSWERED("does not answer");
+
+    final String description;
+
+    AppendOutcome(String description) {
+      this.description = description;
+    }
+  }
+}
