@@ -1,6 +1,5 @@
 package io.cellfleet.core;
 
-import io.cellfleet.core.log.BatchSender;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.activity.ActivityMonitor;
 import io.cellfleet.core.activity.FailureHistory;
@@ -32,6 +31,7 @@ import io.cellfleet.core.lease.BucketBarrier;
 import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.lease.OwnershipCheck;
+import io.cellfleet.core.log.BatchSender;
 import io.cellfleet.core.log.CommitLog;
 import io.cellfleet.core.log.LogBarrier;
 import io.cellfleet.core.log.LogClient;
@@ -201,7 +201,7 @@ final class Components {
             deletions,
             membership,
             counters,
-election::getMinSegmentInterval,
+            election::getMinSegmentInterval,
             this::endIncarnation);
     var logClient = new LogClient(logHost, membership, peers);
     var logSelector = new LogSelector(scope, lease, membership, election, logClient, this::isReady);
@@ -352,7 +352,7 @@ election::getMinSegmentInterval,
           activity.startTimers();
           rollUps.startTimers();
           logHost.startTimers();
-          
+
           horizon.startTimers();
           loader.startTimers();
           evictor.startTimers();

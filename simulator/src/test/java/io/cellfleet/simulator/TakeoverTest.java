@@ -1,6 +1,5 @@
 package io.cellfleet.simulator;
 
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellfleet.core.FleetNode;
@@ -20,6 +19,7 @@ import io.cellfleet.simulator.history.Operation;
 import io.cellfleet.simulator.history.TestCell;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

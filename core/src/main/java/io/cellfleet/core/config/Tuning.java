@@ -40,7 +40,8 @@ public record Tuning(
           64 << 10,
           32 << 10,
           1 << 20,
-          Duration.ofSeconds(30), 4 << 20,
+          Duration.ofSeconds(30),
+          4 << 20,
           800,
           MessageLimits.DEFAULT);
 

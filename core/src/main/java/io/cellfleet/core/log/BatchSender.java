@@ -1,21 +1,22 @@
 package io.cellfleet.core.log;
 
+import io.cellfleet.core.async.CoalescingTask;
+import io.cellfleet.core.async.Counters;
+import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.bucket.Bucket;
+import io.cellfleet.core.lease.LeaseKeeper;
+import io.cellfleet.core.proto.AppendRequest;
+import io.cellfleet.core.proto.LogBatch;
+import io.cellfleet.core.proto.LogDescriptor;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.cellfleet.core.proto.LogDescriptor;
-import io.cellfleet.core.proto.AppendRequest;
-import java.util.ArrayDeque;
-import java.time.Duration;
-import io.cellfleet.core.async.CoalescingTask;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import io.cellfleet.core.async.Counters;
-import io.cellfleet.core.bucket.Bucket;
 import java.util.Queue;
-import io.cellfleet.core.async.TaskScope;
-import java.util.HashMap;
-import io.cellfleet.core.lease.LeaseKeeper;
-import io.cellfleet.core.proto.LogBatch;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * Gets each batch into one of the logs that {@link LogSelector} offers.
  *
@@ -38,7 +39,10 @@ public final class BatchSender {
 
   /** {@code logs} have received the batch and have not refused it. */
   private record PendingBatch(
-      LogBatch batch, long sendNanos, List<LogDescriptor> logs, CompletableFuture<Void> confirmation) {}
+      LogBatch batch,
+      long sendNanos,
+      List<LogDescriptor> logs,
+      CompletableFuture<Void> confirmation) {}
 
   private final TaskScope scope;
   private final Bucket bucket;
@@ -58,7 +62,12 @@ public final class BatchSender {
   private boolean writerThrottled;
 
   public BatchSender(
-      TaskScope scope, Bucket bucket, LeaseKeeper lease, LogSelector selector, LogClient client, Counters counters) {
+      TaskScope scope,
+      Bucket bucket,
+      LeaseKeeper lease,
+      LogSelector selector,
+      LogClient client,
+      Counters counters) {
     this.scope = scope;
     this.bucket = bucket;
     this.lease = lease;
@@ -70,7 +79,8 @@ public final class BatchSender {
 
   /** Completes once {@code batch}, which has records, is in the bucket. */
   CompletableFuture<Void> sendRecords(LogBatch batch) {
-    var pending = new PendingBatch(batch, scope.readNanos(), new ArrayList<>(), new CompletableFuture<>());
+    var pending =
+        new PendingBatch(batch, scope.readNanos(), new ArrayList<>(), new CompletableFuture<>());
     pendingBatches.add(pending);
     listTargetLogs().forEach(log -> sendToLog(pending, log));
     checkTask.requestRun();
@@ -105,7 +115,9 @@ public final class BatchSender {
     return sendNanos != null
         && scope.hasElapsed(
             sendNanos.element(),
-            writerThrottled || bucket.isCongested() ? delay.multipliedBy(THROTTLED_DELAY_FACTOR) : delay);
+            writerThrottled || bucket.isCongested()
+                ? delay.multipliedBy(THROTTLED_DELAY_FACTOR)
+                : delay);
   }
 
   private void checkPendingBatches() {
@@ -115,7 +127,8 @@ public final class BatchSender {
     checkTask.requestRun();
     // If no log confirms anything, the store is at fault, and another writer would not help.
     LogDescriptor firstLog = selector.getLogs().getFirst();
-    if (isOverdue(firstLog, WRITER_TIMEOUT) && getOldestAge().compareTo(WRITER_TIMEOUT.dividedBy(2)) < 0) {
+    if (isOverdue(firstLog, WRITER_TIMEOUT)
+        && getOldestAge().compareTo(WRITER_TIMEOUT.dividedBy(2)) < 0) {
       selector.reportFailure(firstLog, "is slow");
     }
     for (LogDescriptor log : listTargetLogs()) {
@@ -133,15 +146,14 @@ public final class BatchSender {
     selector.recordUse(log, pending.batch());
     scope.spawn(
         callWriter(log, pending.batch())
-            .thenAccept(
-                outcome -> {
-                  if (outcome == AppendOutcome.DURABLE) {
-                    confirmBatch(pending);
-                  } else if (!selector.isOwnLog(log)) {
-                    pending.logs().remove(log);
-                    selector.reportFailure(log, outcome.description);
-                  }
-                }));
+            .thenAccept(outcome -> {
+              if (outcome == AppendOutcome.DURABLE) {
+                confirmBatch(pending);
+              } else if (!selector.isOwnLog(log)) {
+                pending.logs().remove(log);
+                selector.reportFailure(log, outcome.description);
+              }
+            }));
   }
 
   private void confirmBatch(PendingBatch pending) {
@@ -166,15 +178,16 @@ public final class BatchSender {
             .build();
     return client
         .appendRecords(log.getWriter(), request)
-        .thenApply(
-            response -> {
-              calls.remove(sendNanos);
-              if (calls.isEmpty()) {
-                unansweredCalls.remove(log);
-              }
-              response.ifPresent(answer -> writerThrottled = answer.getThrottled());
-              return response.map(answer -> answer.getDurable() ? AppendOutcome.DURABLE : AppendOutcome.REFUSED).orElse(AppendOutcome.UNANSWERED);
-            });
+        .thenApply(response -> {
+          calls.remove(sendNanos);
+          if (calls.isEmpty()) {
+            unansweredCalls.remove(log);
+          }
+          response.ifPresent(answer -> writerThrottled = answer.getThrottled());
+          return response
+              .map(answer -> answer.getDurable() ? AppendOutcome.DURABLE : AppendOutcome.REFUSED)
+              .orElse(AppendOutcome.UNANSWERED);
+        });
   }
 
   private enum AppendOutcome {

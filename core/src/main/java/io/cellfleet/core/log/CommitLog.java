@@ -1,19 +1,20 @@
 package io.cellfleet.core.log;
 
-import java.util.List;
-import io.cellfleet.core.async.Watermark;
-import java.util.ArrayDeque;
-import java.time.Duration;
-import java.util.Optional;
 import io.cellfleet.core.async.CoalescingTask;
-import java.util.concurrent.CompletableFuture;
 import io.cellfleet.core.async.Counters;
-import io.cellfleet.core.proto.LogRecord;
-import java.util.Queue;
 import io.cellfleet.core.async.TaskScope;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import io.cellfleet.core.async.Watermark;
 import io.cellfleet.core.proto.LogBatch;
+import io.cellfleet.core.proto.LogRecord;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * This incarnation's sequence of records, spread over whichever logs it has used.
  *
@@ -47,7 +48,12 @@ public final class CommitLog {
   private long pendingBytes;
 
   public CommitLog(
-      TaskScope scope, String incarnation, LogSelector selector, BatchSender sender, RollUpWriter rollUps, Counters counters) {
+      TaskScope scope,
+      String incarnation,
+      LogSelector selector,
+      BatchSender sender,
+      RollUpWriter rollUps,
+      Counters counters) {
     this.scope = scope;
     this.selector = selector;
     this.sender = sender;
@@ -108,25 +114,26 @@ public final class CommitLog {
     unsentRecords.clearRecords();
     long batchNumber = nextBatchNumber++;
     if (batch.getRecordsCount() == 0) {
-      scope.spawn(sender.sendBarrier(batch).thenAccept(durable -> finishBarrier(batchNumber, durable)));
+      scope.spawn(
+          sender.sendBarrier(batch).thenAccept(durable -> finishBarrier(batchNumber, durable)));
       return;
     }
     selector.addBytes(batch.getSerializedSize());
     CompletableFuture<Void> confirmation = sender.sendRecords(batch);
     uncommittedBatches.add(new SentBatch(batch.getRecordsList(), confirmation));
     scope.spawn(
-        confirmation.thenRun(
-            () -> {
-              confirmBarriers(batchNumber);
-              commitDurablePrefix();
-            }));
+        confirmation.thenRun(() -> {
+          confirmBarriers(batchNumber);
+          commitDurablePrefix();
+        }));
   }
 
   private void finishBarrier(long batchNumber, boolean durable) {
     if (durable) {
       confirmBarriers(batchNumber);
     } else {
-      Optional.ofNullable(barriers.remove(batchNumber)).ifPresent(barrier -> barrier.complete(false));
+      Optional.ofNullable(barriers.remove(batchNumber))
+          .ifPresent(barrier -> barrier.complete(false));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.cellfleet.core.log;
 
 import java.time.Duration;
+
 /**
  * Estimates a high quantile of this node's commit latency, as TCP does for its retransmission
  * timeout. A batch that takes longer is probably held up by its writer and not by the store.
@@ -32,6 +33,9 @@ final class HedgeDelay {
 
   Duration getDelay() {
     return Duration.ofNanos(
-        Math.clamp((long) (meanNanos + DEVIATION_FACTOR * deviationNanos), MIN_DELAY.toNanos(), MAX_DELAY.toNanos()));
+        Math.clamp(
+            (long) (meanNanos + DEVIATION_FACTOR * deviationNanos),
+            MIN_DELAY.toNanos(),
+            MAX_DELAY.toNanos()));
   }
 }

@@ -2,7 +2,6 @@ package io.cellfleet.core.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Comparators;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.membership.PeerClient;
@@ -25,8 +24,6 @@ import java.util.function.Predicate;
 public final class LogClient {
   /** A throttled writer may take long; {@link BatchSender} notices a failed one much sooner. */
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(8);
-
-  
 
   private final LogHost localHost;
   private final Membership membership;
@@ -70,8 +67,6 @@ public final class LogClient {
             PeerResponse::hasAppend,
             PeerResponse::getAppend);
   }
-
-  
 
   private boolean isLocal(String writer) {
     return writer.equals(membership.getOwnIncarnation());

@@ -2,7 +2,6 @@ package io.cellfleet.core.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Comparators;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
@@ -126,7 +125,9 @@ public final class LogHost {
               .setNumber(logs.size())
               .setWindow(SHARED_LOG_WINDOW)
               .build();
-      addLog(opened, Duration.ZERO,
+      addLog(
+          opened,
+          Duration.ZERO,
           () ->
               logger.warn(
                   "Shared log {} was sealed by a node that could not reach this one",
@@ -203,7 +204,14 @@ public final class LogHost {
             lease,
             deletions,
             descriptor,
-            new LogWriter(scope, bucket, counters, descriptor, new SegmentPacer(sharedLogInterval), minInterval, sealHandler)));
+            new LogWriter(
+                scope,
+                bucket,
+                counters,
+                descriptor,
+                new SegmentPacer(sharedLogInterval),
+                minInterval,
+                sealHandler)));
   }
 
   private CompletableFuture<Void> releaseLaggingClients(HostedLog log) {

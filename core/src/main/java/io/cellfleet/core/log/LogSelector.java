@@ -1,33 +1,35 @@
 package io.cellfleet.core.log;
 
-import java.util.Map;
-import java.util.List;
-import java.util.Comparator;
-import java.util.Set;
-import io.cellfleet.core.proto.LogDescriptor;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.cellfleet.core.async.Futures;
+import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.lease.LeaseKeeper;
+import io.cellfleet.core.membership.Member;
+import io.cellfleet.core.membership.Membership;
+import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LogBatch;
+import io.cellfleet.core.proto.LogDescriptor;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import java.util.HashSet;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import java.util.LinkedHashMap;
-import io.cellfleet.core.membership.Membership;
-import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
-import io.cellfleet.core.async.TaskScope;
 import org.slf4j.LoggerFactory;
-import io.cellfleet.core.proto.Lease;
-import io.cellfleet.core.lease.LeaseKeeper;
-import io.cellfleet.core.proto.LogBatch;
-import io.cellfleet.core.membership.Member;
+
 /**
  * Chooses the logs for this incarnation's records: a shared one, a second as its standby, and the
  * own log as the last resort.
  *
  * <p>Invariant: the lease names a log before the first record is sent to it, and until a roll-up or
- * a checkpoint covers the last. The previous logs stay in use until the lease names the new ones, so
- * a planned change of writer costs no latency.
+ * a checkpoint covers the last. The previous logs stay in use until the lease names the new ones,
+ * so a planned change of writer costs no latency.
  */
 public final class LogSelector {
 
@@ -58,7 +60,12 @@ public final class LogSelector {
   private long bytesPerSecond;
 
   public LogSelector(
-      TaskScope scope, LeaseKeeper lease, Membership membership, WriterElection election, LogClient client, BooleanSupplier ready) {
+      TaskScope scope,
+      LeaseKeeper lease,
+      Membership membership,
+      WriterElection election,
+      LogClient client,
+      BooleanSupplier ready) {
     this.scope = scope;
     this.lease = lease;
     this.membership = membership;
@@ -77,7 +84,8 @@ public final class LogSelector {
           bytesPerSecond = (bytesPerSecond + recentBytes / RATE_INTERVAL.toSeconds()) / 2;
           recentBytes = 0;
         });
-    return updateSelection().thenRun(() -> scope.repeatSequentially(CHECK_INTERVAL, this::updateSelection));
+    return updateSelection()
+        .thenRun(() -> scope.repeatSequentially(CHECK_INTERVAL, this::updateSelection));
   }
 
   public long getBytesPerSecond() {
@@ -131,7 +139,8 @@ public final class LogSelector {
     long releasedSequence = RollUpWriter.getReleasedSequence(lease.getPublishedLease());
     if (lastSequences
         .entrySet()
-        .removeIf(entry -> !sharedLogs.contains(entry.getKey()) && entry.getValue() <= releasedSequence)) {
+        .removeIf(entry ->
+            !sharedLogs.contains(entry.getKey()) && entry.getValue() <= releasedSequence)) {
       scope.spawn(lease.updateLease(this::writeLogList));
     }
     List<Lease> candidates =
@@ -146,30 +155,35 @@ public final class LogSelector {
         writers.stream()
             .filter(writer -> sharedLogs.stream().noneMatch(log -> log.getWriter().equals(writer)))
             .toList();
-    return Futures.runAll(newWriters, writer -> openLog(writer).thenAccept(opened -> adoptLogs(writers, opened)));
+    return Futures.runAll(
+        newWriters, writer -> openLog(writer).thenAccept(opened -> adoptLogs(writers, opened)));
   }
 
   /** Returns the shared log of {@code writer} once the lease names it, or none. */
   private CompletableFuture<List<LogDescriptor>> openLog(String writer) {
     return client
         .openSharedLog(writer)
-        .thenCompose(
-            log -> {
-              if (log.isEmpty()) {
-                avoidWriter(writer);
-                return completedFuture(List.of());
-              }
-              lastSequences.putIfAbsent(log.get(), 0L);
-              return lease.updateLeaseNow(this::writeLogList).thenApply(_ -> List.of(log.get()));
-            });
+        .thenCompose(log -> {
+          if (log.isEmpty()) {
+            avoidWriter(writer);
+            return completedFuture(List.of());
+          }
+          lastSequences.putIfAbsent(log.get(), 0L);
+          return lease.updateLeaseNow(this::writeLogList).thenApply(_ -> List.of(log.get()));
+        });
   }
 
-  /** Prefers the logs of {@code writers}. A former writer's log stays until one of them replaces it. */
+  /**
+   * Prefers the logs of {@code writers}. A former writer's log stays until one of them replaces it.
+   */
   private void adoptLogs(List<String> writers, List<LogDescriptor> openedLogs) {
     Comparator<LogDescriptor> bestFirst =
         Comparator.comparing((LogDescriptor log) -> !writers.contains(log.getWriter()))
             .thenComparingInt(log -> writers.indexOf(log.getWriter()));
-    useSharedLogs(Stream.concat(sharedLogs.stream(), openedLogs.stream()).sorted(bestFirst).limit(Math.max(1, writers.size())));
+    useSharedLogs(
+        Stream.concat(sharedLogs.stream(), openedLogs.stream())
+            .sorted(bestFirst)
+            .limit(Math.max(1, writers.size())));
   }
 
   private void writeLogList(Lease.Builder draft) {

@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +50,7 @@ final class LogWriter {
   private final Counters counters;
   private final LogDescriptor log;
   private final SegmentPacer pacer;
-private final Runnable sealHandler;
+  private final Runnable sealHandler;
   private final CoalescingTask writeTask;
 
   private final Watermark confirmedIndex = new Watermark();
@@ -78,18 +77,25 @@ private final Runnable sealHandler;
       Bucket bucket,
       Counters counters,
       LogDescriptor log,
-      SegmentPacer pacer, Duration minInterval, Runnable sealHandler) {
+      SegmentPacer pacer,
+      Duration minInterval,
+      Runnable sealHandler) {
     this.scope = scope;
     this.bucket = bucket;
     this.counters = counters;
     this.log = log;
     this.sealHandler = sealHandler;
     this.pacer = pacer;
-this.writeTask = new CoalescingTask(scope, () -> Comparators.max(minInterval, pacer.computeInterval(scope.readNanos())), this::submitAttempt);
+    this.writeTask =
+        new CoalescingTask(
+            scope,
+            () -> Comparators.max(minInterval, pacer.computeInterval(scope.readNanos())),
+            this::submitAttempt);
   }
 
   /** Accepts a serialized {@link LogBatch} and returns its index, counted from 1. */
-  long appendBatch(ByteString batch, int recordCount) { pacer.addRecords(recordCount);
+  long appendBatch(ByteString batch, int recordCount) {
+    pacer.addRecords(recordCount);
     unconfirmedBatches.add(batch);
     unconfirmedBytes += batch.size();
     writeTask.requestRun();
@@ -159,9 +165,11 @@ this.writeTask = new CoalescingTask(scope, () -> Comparators.max(minInterval, pa
                 unconfirmedBytes,
                 consecutiveFailureCount,
                 Priority.COMMIT);
-    scope.spawn(admitted.thenCompose(slot -> {
- long startNanos = scope.readNanos();
- return attempt.thenAccept(result -> handleResult(slot, startNanos, result)); }));
+    scope.spawn(
+        admitted.thenCompose(slot -> {
+          long startNanos = scope.readNanos();
+          return attempt.thenAccept(result -> handleResult(slot, startNanos, result));
+        }));
   }
 
   private void scheduleHedge() {
@@ -217,7 +225,10 @@ this.writeTask = new CoalescingTask(scope, () -> Comparators.max(minInterval, pa
 
   private void handleResult(StartedSlot slot, long startNanos, StoreResult result) {
     switch (result) {
-      case StoreResult.Stored _ -> { pacer.recordPutLatency(scope.readNanos() - startNanos); finishAttempt(slot, true); }
+      case StoreResult.Stored _ -> {
+        pacer.recordPutLatency(scope.readNanos() - startNanos);
+        finishAttempt(slot, true);
+      }
       case StoreResult.PreconditionFailed _ -> scope.spawn(inspectOccupiedSlot(slot));
       default -> finishAttempt(slot, false);
     }

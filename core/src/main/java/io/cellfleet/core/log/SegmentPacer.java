@@ -1,8 +1,9 @@
 package io.cellfleet.core.log;
 
-import java.util.function.Supplier;
-import java.util.Arrays;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.Supplier;
+
 /**
  * Chooses the interval between a log's segments, so that PUTs are paid for only where they shorten
  * commits.
@@ -32,7 +33,9 @@ final class SegmentPacer {
   private final Supplier<Duration> minInterval;
   private final double[] latenciesMillis = new double[SAMPLE_COUNT];
 
-  /** The mean commit latency for each of {@code INTERVAL_FACTORS}; 0 before the first prediction. */
+  /**
+   * The mean commit latency for each of {@code INTERVAL_FACTORS}; 0 before the first prediction.
+   */
   private final double[] predictionsMillis = new double[INTERVAL_FACTORS.length];
 
   private long sampleCount;
@@ -50,7 +53,9 @@ final class SegmentPacer {
   void recordPutLatency(long latencyNanos) {
     latenciesMillis[(int) (sampleCount++ % SAMPLE_COUNT)] = latencyNanos / 1e6;
     if (sampleCount % SAMPLES_PER_PREDICTION == 0) {
-      Arrays.setAll(predictionsMillis, index -> predictLatencyMillis(INTERVAL_FACTORS[index] * getMinMillis()));
+      Arrays.setAll(
+          predictionsMillis,
+          index -> predictLatencyMillis(INTERVAL_FACTORS[index] * getMinMillis()));
     }
   }
 
@@ -67,8 +72,8 @@ final class SegmentPacer {
   }
 
   /**
-   * A millisecond is worth more to a busier fleet, but less than in proportion, so that a small fleet
-   * stays fast. A longer minimum interval raises the price, and so lengthens every choice.
+   * A millisecond is worth more to a busier fleet, but less than in proportion, so that a small
+   * fleet stays fast. A longer minimum interval raises the price, and so lengthens every choice.
    */
   private double computeCost(int index) {
     return predictionsMillis[index]

@@ -1,23 +1,24 @@
 package io.cellfleet.core.log;
 
-import java.util.List;
-import java.util.Comparator;
-import io.cellfleet.core.proto.Lease;
-import io.cellfleet.core.membership.Member;
 import com.google.common.collect.Comparators;
-import io.cellfleet.core.membership.CapacityWeight;
-import java.time.Duration;
 import io.cellfleet.core.config.NodeConfig;
-import io.cellfleet.core.time.StoreClock;
-import io.cellfleet.core.membership.StatusExchange;
+import io.cellfleet.core.membership.CapacityWeight;
+import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
+import io.cellfleet.core.membership.StatusExchange;
+import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.time.StoreClock;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+
 /**
  * Computes which nodes write the shared logs, and how often they may be called and may write.
  *
- * <p>Commit latency falls with a log's PUT rate and cost rises with the fleet's, so there are only as
- * many busy logs as their writers need to carry the load. Every node computes the same writers from
- * its view of the fleet. Nodes whose views differ merely keep an extra log busy for a moment, so no
- * agreement is needed.
+ * <p>Commit latency falls with a log's PUT rate and cost rises with the fleet's, so there are only
+ * as many busy logs as their writers need to carry the load. Every node computes the same writers
+ * from its view of the fleet. Nodes whose views differ merely keep an extra log busy for a moment,
+ * so no agreement is needed.
  */
 public final class WriterElection {
 
@@ -46,7 +47,8 @@ public final class WriterElection {
   private int logCount = 1;
   private long logCountDateSeconds;
 
-  public WriterElection(NodeConfig config, StoreClock clock, Membership membership, StatusExchange statuses) {
+  public WriterElection(
+      NodeConfig config, StoreClock clock, Membership membership, StatusExchange statuses) {
     this.statuses = statuses;
     this.commitInterval = config.commitInterval();
     this.bytesPerSecondPerLog = config.tuning().sharedLogBytesPerSecond();
@@ -56,13 +58,16 @@ public final class WriterElection {
 
   /** Returns the minimum time between the PUTs of one shared log. */
   public Duration getMinSegmentInterval() {
-    return Duration.ofNanos((long) (Math.max(1, logCount / FULL_RATE_LOG_COUNT) * commitInterval.toNanos()));
+    return Duration.ofNanos(
+        (long) (Math.max(1, logCount / FULL_RATE_LOG_COUNT) * commitInterval.toNanos()));
   }
 
   /** Returns the minimum time between one client's batches. */
   Duration getBatchInterval() {
     return Duration.ofNanos(
-        Math.max(MIN_BATCH_INTERVAL.toNanos(), BATCH_INTERVAL_PER_CLIENT.toNanos() * membership.getMembers().size() / logCount));
+        Math.max(
+            MIN_BATCH_INTERVAL.toNanos(),
+            BATCH_INTERVAL_PER_CLIENT.toNanos() * membership.getMembers().size() / logCount));
   }
 
   /**
@@ -76,7 +81,8 @@ public final class WriterElection {
             .collect(
                 Comparators.least(
                     Math.max(2, logCount),
-                    CapacityWeight.compareForRoles(this::computeWeight).thenComparing(Lease::getIncarnation)))
+                    CapacityWeight.compareForRoles(this::computeWeight)
+                        .thenComparing(Lease::getIncarnation)))
             .stream()
             .map(Lease::getIncarnation)
             .toList();
@@ -86,17 +92,24 @@ public final class WriterElection {
             .collect(
                 Comparators.greatest(
                     2,
-                    Comparator.comparingLong(
-                        writer -> Membership.computeScore(membership.getOwnIncarnation().hashCode(), writer))));
+                    Comparator.comparingLong(writer ->
+                        Membership.computeScore(
+                            membership.getOwnIncarnation().hashCode(), writer))));
   }
 
   private void updateLogCount(long ownBytesPerSecond) {
     long bytesPerSecond =
         ownBytesPerSecond
-            + membership.getMembers().stream().mapToLong(member -> member.getStatus().getLogBytesPerSecond()).sum();
+            + membership.getMembers().stream()
+                .mapToLong(member -> member.getStatus().getLogBytesPerSecond())
+                .sum();
     int requiredCount =
-        1 + Math.max((int) (bytesPerSecond / bytesPerSecondPerLog), membership.getMembers().size() / MAX_CLIENTS_PER_LOG);
-    if (requiredCount >= logCount || Math.abs(clock.getDateSeconds() - logCountDateSeconds) > SHRINK_DELAY_SECONDS) {
+        1
+            + Math.max(
+                (int) (bytesPerSecond / bytesPerSecondPerLog),
+                membership.getMembers().size() / MAX_CLIENTS_PER_LOG);
+    if (requiredCount >= logCount
+        || Math.abs(clock.getDateSeconds() - logCountDateSeconds) > SHRINK_DELAY_SECONDS) {
       logCount = requiredCount;
       logCountDateSeconds = clock.getDateSeconds();
     }

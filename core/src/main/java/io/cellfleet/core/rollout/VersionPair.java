@@ -31,7 +31,8 @@ record VersionPair(String candidate, String baseline, Duration candidateAge) {
     return oldestFirst.stream()
         .filter(lease -> lease.getAppVersion().equals(candidate) && !candidate.equals(baseline))
         .findFirst()
-        .map(lease -> Duration.ofSeconds(dateSeconds - lease.getStartDateSeconds()))
+        // A wrong Date header can put a start date hours ahead, which must not hold the gate.
+        .map(lease -> Duration.ofSeconds(Math.abs(dateSeconds - lease.getStartDateSeconds())))
         .map(age -> new VersionPair(candidate, baseline, age));
   }
 

@@ -156,7 +156,8 @@ class LogSealerTest {
               bucket,
               new Counters(),
               LOG,
-              new SegmentPacer(() -> Duration.ZERO), WRITE_INTERVAL,
+              new SegmentPacer(() -> Duration.ZERO),
+              WRITE_INTERVAL,
               () -> sealed = true);
       environment.loop.awaitResult(publishFloor());
       environment.scope.repeat(WRITE_INTERVAL.minusMillis(1), this::appendRecord);
@@ -200,7 +201,10 @@ class LogSealerTest {
             writer.appendBatch(
                 LogBatch.newBuilder()
                     .setIncarnation(WRITER)
-                    .addRecords(LogRecord.newBuilder().setSequence(sequence)).build().toByteString(), /* recordCount= */ 1);
+                    .addRecords(LogRecord.newBuilder().setSequence(sequence))
+                    .build()
+                    .toByteString(),
+                /* recordCount= */ 1);
         environment.scope.spawn(
             writer
                 .awaitConfirmation(index)

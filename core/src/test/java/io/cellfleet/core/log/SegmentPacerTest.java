@@ -1,10 +1,11 @@
 package io.cellfleet.core.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
 import java.util.Random;
 import java.util.function.IntToDoubleFunction;
+import org.junit.jupiter.api.Test;
 
 class SegmentPacerTest {
 
@@ -30,7 +31,8 @@ class SegmentPacerTest {
 
   @Test
   void slowsDownIfLatenciesAreSpreadButCorrelated() {
-    assertThat(computeIntervalMillis(15_000, index -> 85 + 65 * Math.sin(index / 200.0))).isGreaterThan(4);
+    assertThat(computeIntervalMillis(15_000, index -> 85 + 65 * Math.sin(index / 200.0)))
+        .isGreaterThan(4);
   }
 
   @Test
@@ -38,7 +40,8 @@ class SegmentPacerTest {
     assertThat(new SegmentPacer(() -> MIN_INTERVAL).computeInterval(0)).isEqualTo(MIN_INTERVAL);
   }
 
-  private static double computeIntervalMillis(int recordsPerSecond, IntToDoubleFunction latencyMillis) {
+  private static double computeIntervalMillis(
+      int recordsPerSecond, IntToDoubleFunction latencyMillis) {
     var pacer = new SegmentPacer(() -> MIN_INTERVAL);
     Duration interval = Duration.ZERO;
     for (int index = 0; index < 2_000; index++) {

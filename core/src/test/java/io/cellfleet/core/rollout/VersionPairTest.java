@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -66,6 +67,19 @@ class VersionPairTest {
 
     assertThat(decision.reasons()).hasSize(expectedReasonCount);
     assertThat(decision.regressions()).hasSize(expectedRegressionCount);
+  }
+
+  @Test
+  void opensForIdleCanaryWhoseStartDateIsHoursAhead() {
+    List<Lease> leases =
+        List.of(
+            Lease.newBuilder().setAppVersion("v1").setStartDateSeconds(10).build(),
+            Lease.newBuilder().setAppVersion("v2").setStartDateSeconds(20_000).build());
+
+    VersionPair pair = VersionPair.selectVersions(leases, Optional.empty(), 100).orElseThrow();
+
+    assertThat(pair.evaluateSamples(buildSamples(0, 0, 0), buildSamples(900, 500, 0)).reasons())
+        .isEmpty();
   }
 
   private static List<MethodSamples> buildSamples(
