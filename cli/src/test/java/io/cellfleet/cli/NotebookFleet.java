@@ -32,11 +32,17 @@ final class NotebookFleet implements AutoCloseable {
   private final Path directory;
   private final Path applicationJar;
   private final DevPorts ports;
+  private volatile String bucketUrl = "s3://cellfleet";
 
   NotebookFleet(Path directory, int nodeCount) throws IOException {
     this.directory = directory;
     applicationJar = TestProcesses.writeApplicationJar(directory, NotebookCell.class);
     ports = TestProcesses.findFreePorts(nodeCount);
+  }
+
+  /** Applies to the nodes and commands that start later. */
+  void setBucketUrl(String url) {
+    bucketUrl = url;
   }
 
   void startNodes() {
@@ -93,7 +99,7 @@ final class NotebookFleet implements AutoCloseable {
   /** Points commands at this fleet's bucket and first node. */
   Map<String, String> getEnvironment() {
     return Map.of(
-        "CELLFLEET_BUCKET", "s3://cellfleet",
+        "CELLFLEET_BUCKET", bucketUrl,
         "CELLFLEET_ENDPOINT", store.getEndpoint().toString(),
         "CELLFLEET_ADMIN", ports.getAdminUrl(0).toString());
   }

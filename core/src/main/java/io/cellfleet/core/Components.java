@@ -7,12 +7,14 @@ import io.cellfleet.core.activity.MoveHistory;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.EventLoopMonitor;
 import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.backup.BackupParticipant;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.DeletionQueue;
 import io.cellfleet.core.cell.AdmissionControl;
 import io.cellfleet.core.cell.BacklogBudget;
 import io.cellfleet.core.cell.CellAccess;
 import io.cellfleet.core.cell.CellRunner;
+import io.cellfleet.core.cell.MessageGate;
 import io.cellfleet.core.cell.ResponseGate;
 import io.cellfleet.core.checkpoint.CellLoader;
 import io.cellfleet.core.checkpoint.CheckpointScheduler;
@@ -269,6 +271,7 @@ final class Components {
             scope, clock, horizon, lease, shards, loader, responseGate, orphans::findRedirect);
     // A refusal by the owner has already cost a forward, so its limit exceeds any router's.
     var admission = new AdmissionControl(config, backlog, activity);
+    var messageGate = new MessageGate();
     var runner =
         new CellRunner(
             scope,
@@ -281,6 +284,7 @@ final class Components {
             rollUps,
             horizon,
             clock,
+            messageGate,
             membership::hasOlderRevision);
     var evictor = new CellEvictor(scope, shards, memory, horizon, runner::isBusy, counters);
     var router =
@@ -334,11 +338,12 @@ final class Components {
             scope,
             clock,
             shards,
-            new WakeupRunner(scope, clock, access, router, counters),
+            new WakeupRunner(scope, clock, access, router, messageGate, counters),
             config.tuning().messageLimits(),
             this::isReady,
             counters);
     var wakeupScanner = new WakeupScanner(scope, clock, shards, layers, horizon, memory, config);
+    var backupParticipant = new BackupParticipant(scope, bucket, lease, messageGate, deletions);
     var layerSweeper = new LayerSweeper(bucket, shards, deletions);
     var lateObjectSweeper = new LateObjectSweeper(scope, clock, bucket, leases);
     var incarnationSweeper =
@@ -364,6 +369,7 @@ final class Components {
           checkpoints.startTimers();
           balancer.startTimers();
           offloader.startTimers();
+          backupParticipant.startTimers();
           wakeups.startTimers();
           wakeupScanner.startTimers();
           layerSweeper.startTimers(scope, membership);

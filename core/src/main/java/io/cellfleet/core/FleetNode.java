@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.backup.BackupRequestStore;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.BucketProbe;
 import io.cellfleet.core.cell.CellErrors;
@@ -77,7 +78,10 @@ public final class FleetNode implements Node {
     List<String> cellTypes = SchemaHistory.listCellTypes(config.schema().getMembersList());
     CompletableFuture<Void> compatible =
         new SchemaStore(bucket, config.schema())
-            .recordSchema(new ApplicationCheck(scope, leases, cellTypes).checkFleet());
+            .recordSchema(
+                CompletableFuture.allOf(
+                    new BackupRequestStore(scope, bucket).checkCopyComplete(),
+                    new ApplicationCheck(scope, leases, cellTypes).checkFleet()));
     // The root is created before any lease, so a missing root beside a lease is damage, not a new
     // fleet.
     CompletableFuture<Boolean> initialized = leases.containsAnyLease();

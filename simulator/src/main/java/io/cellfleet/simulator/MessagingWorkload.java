@@ -92,6 +92,13 @@ final class MessagingWorkload {
     process.getLoop().observeFuture(process.getNode().handleClientRequest(request), check);
   }
 
+  /** Runs one backup after another. The result prevents further ones. */
+  Runnable startBackups() {
+    var backups = new BackupWorkload(world, history);
+    backups.scheduleBackup();
+    return backups::stopBackups;
+  }
+
   /** Checks that the bucket of a fleet without processes holds exactly what will be recovered. */
   void checkStoredCells() {
     history.checkStates(readCells());

@@ -156,6 +156,8 @@ public final class Simulation {
     SeededRandom random = world.random();
     var workload = new MessagingWorkload(world, scriptCell);
     clients.setAttemptListener(workload::drawRequest);
+    Runnable stopBackups =
+        random.drawChoice(Choice.BACKUPS, 0.4) ? workload.startBackups() : () -> {};
     runActions();
     if (!scenario.faultKinds().isEmpty() && random.drawChoice(Choice.DELIVERY_FAULT, 0.3)) {
       fleet
@@ -165,6 +167,7 @@ public final class Simulation {
     checkConvergence();
     clients.stopTraffic();
     clients.setAttemptListener(_ -> {});
+    stopBackups.run();
     if (random.drawChoice(Choice.FULL_RESTART, 0.5) && !random.isForced(Choice.NO_RESTART)) {
       if (random.nextBoolean(0.3)) {
         stopEveryNode();

@@ -70,19 +70,26 @@ final class StoredCells {
             }
           }
         };
+    var store = new SimulatedStore(world, loop, writeDetector);
+    TaskScope scope = createScope(world, host, loop, store);
+    return new BucketReader(scope, createClient(scope, store));
+  }
+
+  /** Returns the scope of a process that has only a store. */
+  static TaskScope createScope(World world, Host host, EventLoop loop, SimulatedStore store) {
     var environment =
         new NodeEnvironment(
             host.clock(),
             loop,
             world.random(),
-            new SimulatedStore(world, loop, writeDetector),
+            store,
             (_, _, _, _) -> CompletableFuture.failedFuture(new UnsupportedOperationException()),
             (_, _) -> CompletableFuture.failedFuture(new UnsupportedOperationException()),
             new NoUnexpectedException(world.queue(), host.name()));
-    var scope = new TaskScope(environment, environment.invariantViolationHandler());
-    return new BucketReader(
-        scope,
-        new io.cellfleet.core.bucket.Bucket(
-            scope, environment.store(), new StoreClock(scope), new Counters()));
+    return new TaskScope(environment, environment.invariantViolationHandler());
+  }
+
+  static io.cellfleet.core.bucket.Bucket createClient(TaskScope scope, SimulatedStore store) {
+    return new io.cellfleet.core.bucket.Bucket(scope, store, new StoreClock(scope), new Counters());
   }
 }

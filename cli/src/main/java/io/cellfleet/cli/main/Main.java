@@ -10,6 +10,7 @@ import io.cellfleet.cli.converter.DurationConverter;
 import io.cellfleet.cli.converter.SocketAddressConverter;
 import io.cellfleet.cli.dev.DevCommand;
 import io.cellfleet.cli.node.NodeCommand;
+import io.cellfleet.cli.operator.BackupCommand;
 import io.cellfleet.cli.operator.DoctorCommand;
 import io.cellfleet.cli.operator.DrainCommand;
 import io.cellfleet.cli.operator.InspectCommand;
@@ -44,6 +45,7 @@ import picocli.CommandLine.ScopeType;
       RolloutCommand.class,
       InspectCommand.class,
       DoctorCommand.class,
+      BackupCommand.class,
       StoreCommand.class,
       BenchCommand.class,
       CheckCommand.class,

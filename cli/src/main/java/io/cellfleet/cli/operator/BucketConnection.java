@@ -5,7 +5,10 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.Futures;
+import io.cellfleet.core.async.Pacer;
 import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.backup.Backup;
+import io.cellfleet.core.backup.BackupRequestStore;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.BucketProbe;
 import io.cellfleet.core.recovery.BucketReader;
@@ -22,8 +25,11 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.net.URI;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,18 +45,20 @@ final class BucketConnection implements AutoCloseable {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
+  /** Per second. The fleet shares the store's request limits with a backup. */
+  private static final int MAX_BACKUP_REQUEST_RATE = 1_000;
+
   private final BucketLocation location;
   private final NodeEventLoop loop = new NodeEventLoop();
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
-  private final S3ObjectStore client;
+  private final List<S3ObjectStore> clients = new CopyOnWriteArrayList<>();
   private final ObjectStore store;
   private final TaskScope scope;
   private final BucketReader reader;
 
   BucketConnection(BucketLocation location, @Nullable URI endpoint, SslContextBuilder tls) {
     this.location = location;
-    client = new S3ObjectStore(loop.getNettyLoop(), location, endpoint, tls);
-    store = new RetryLimitingStore(client, location);
+    store = openStore(location, endpoint, tls);
     var environment =
         new NodeEnvironment(
             System::nanoTime,
@@ -72,6 +80,40 @@ final class BucketConnection implements AutoCloseable {
 
   BucketLocation getLocation() {
     return location;
+  }
+
+  /** Opens a client on this connection's event loop, which {@link #close} closes. */
+  ObjectStore openStore(BucketLocation bucket, @Nullable URI endpoint, SslContextBuilder tls) {
+    var client = new S3ObjectStore(loop.getNettyLoop(), bucket, endpoint, tls);
+    clients.add(client);
+    return new RetryLimitingStore(client, bucket);
+  }
+
+  /** Copies this bucket's fleet to {@code target}, which is a result of {@link #openStore}. */
+  Backup.Progress copyFleet(
+      ObjectStore target,
+      BucketLocation targetLocation,
+      long maxBytesPerSecond,
+      Consumer<Backup.Progress> progressListener) {
+    return callOnLoop(() -> {
+      var pacer = new Pacer(scope, MAX_BACKUP_REQUEST_RATE);
+      return new Backup(
+              scope,
+              createBucket(paceRequests(store, pacer), location),
+              createBucket(paceRequests(target, pacer), targetLocation),
+              maxBytesPerSecond,
+              progressListener)
+          .copyFleet();
+    });
+  }
+
+  private static ObjectStore paceRequests(ObjectStore store, Pacer pacer) {
+    return (request, pool, timeout) ->
+        pacer.acquireUnits(1).thenCompose(_ -> store.send(request, pool, timeout));
+  }
+
+  void checkCopyComplete() {
+    callOnLoop(() -> new BackupRequestStore(scope, createBucket()).checkCopyComplete());
   }
 
   <T> T callReader(Function<BucketReader, CompletableFuture<T>> operation) {
@@ -105,11 +147,15 @@ final class BucketConnection implements AutoCloseable {
   @Override
   public void close() {
     loop.execute(scope::close);
-    client.close();
+    clients.forEach(S3ObjectStore::close);
     loop.close();
   }
 
   private Bucket createBucket() {
+    return createBucket(store, location);
+  }
+
+  private Bucket createBucket(ObjectStore store, BucketLocation location) {
     ObjectStore refusalIsFailure =
         (request, pool, timeout) ->
             store

@@ -26,8 +26,16 @@ final class BucketOptions {
   @Mixin private TrustOptions trust;
 
   BucketConnection openConnection() {
+    return new BucketConnection(BucketLocation.parse(bucket), endpoint, createTlsContext());
+  }
+
+  @Nullable URI getEndpoint() {
+    return endpoint;
+  }
+
+  SslContextBuilder createTlsContext() {
     SslContextBuilder tls = SslContextBuilder.forClient();
     trust.loadTrustManagers().ifPresent(tls::trustManager);
-    return new BucketConnection(BucketLocation.parse(bucket), endpoint, tls);
+    return tls;
   }
 }

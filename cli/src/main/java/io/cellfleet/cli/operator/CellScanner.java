@@ -66,6 +66,7 @@ final class CellScanner {
   CellScanner(BucketConnection connection, RangeHandler handler) {
     this.connection = connection;
     this.handler = handler;
+    connection.checkCopyComplete();
     this.tree = new ShardTree(connection, this::recordDamage);
   }
 

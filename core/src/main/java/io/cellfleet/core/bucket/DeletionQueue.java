@@ -41,6 +41,7 @@ public final class DeletionQueue {
   private int inFlightBatchCount;
   private long throttleNanos;
   private boolean batchScheduled;
+  private boolean retainingLayers;
 
   public DeletionQueue(TaskScope scope, StoreClock clock, Bucket bucket) {
     this.scope = scope;
@@ -50,6 +51,12 @@ public final class DeletionQueue {
 
   public void startTimers() {
     scope.repeat(PERIOD, this::enqueueDueRepeats);
+  }
+
+  /** Postpones or resumes the deletion of layers and roll-ups, which a backup may be reading. */
+  public void setRetainingLayers(boolean retaining) {
+    retainingLayers = retaining;
+    scheduleBatch();
   }
 
   /** Deletes a layer or a roll-up. */
@@ -72,7 +79,7 @@ public final class DeletionQueue {
   public void sendBatch() {
     List<Entry> batch = new ArrayList<>();
     while (batch.size() < Bucket.DELETE_BATCH_SIZE && getBacklogSize() > 0) {
-      batch.add((layers.isEmpty() ? segments : layers).remove());
+      batch.add((retainingLayers || layers.isEmpty() ? segments : layers).remove());
     }
     // A PUT that settles while this delete is in flight may take effect after it.
     List<Entry> unsettled =
@@ -128,6 +135,6 @@ public final class DeletionQueue {
   }
 
   private int getBacklogSize() {
-    return layers.size() + segments.size();
+    return (retainingLayers ? 0 : layers.size()) + segments.size();
   }
 }

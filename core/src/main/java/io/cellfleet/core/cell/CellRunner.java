@@ -50,6 +50,7 @@ public final class CellRunner {
   private final RollUpWriter rollUps;
   private final ExpiryHorizon horizon;
   private final StoreClock clock;
+  private final MessageGate messageGate;
   private final BooleanSupplier hasOlderRevision;
 
   private final Map<CellId, CommandQueue> commandQueues = new HashMap<>();
@@ -65,6 +66,7 @@ public final class CellRunner {
       RollUpWriter rollUps,
       ExpiryHorizon horizon,
       StoreClock clock,
+      MessageGate messageGate,
       BooleanSupplier hasOlderRevision) {
     this.scope = scope;
     this.config = config;
@@ -76,6 +78,7 @@ public final class CellRunner {
     this.rollUps = rollUps;
     this.horizon = horizon;
     this.clock = clock;
+    this.messageGate = messageGate;
     this.hasOlderRevision = hasOlderRevision;
   }
 
@@ -262,6 +265,12 @@ public final class CellRunner {
         "Cell %s changed while a command ran on version=%s",
         cell.getId(),
         write.change().getPreviousVersion());
+    if (messageGate.isBlocked(invocation.request())) {
+      invocation.refuse(
+          CellErrors.buildResponse(
+              ErrorKind.OVERLOADED, "messages_paused", "A backup has paused messages"));
+      return completedFuture(null);
+    }
     long sequence = commitLog.appendRecord(record.setGeneration(shard.getGeneration()));
     shard.applyChange(cell, write.newState(), write.change(), sequence);
     gate.releaseWrite(invocation, sequence, cell, write.response());

@@ -7,7 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The keys of checkpoint layers: {@code layers/<start hash>-<generation>-<random id>}. */
-final class LayerKeys {
+public final class LayerKeys {
   private static final String PREFIX = "layers/";
   private static final int HASH_SHIFT = Long.SIZE - CellId.HASH_BITS;
   private static final Pattern KEY_PATTERN =
@@ -15,7 +15,7 @@ final class LayerKeys {
 
   private LayerKeys() {}
 
-  static String formatKey(ShardId shard, long generation, String randomId) {
+  public static String formatKey(ShardId shard, long generation, String randomId) {
     return PREFIX + formatStartHash(shard) + "-" + generation + "-" + randomId;
   }
 

@@ -15,7 +15,7 @@ import java.util.TreeSet;
  * idle shard would never merge again, and its last replies are in idempotency records. So a
  * deletion schedules a merge of all layers for when those records have expired.
  */
-final class PurgeSchedule {
+public final class PurgeSchedule {
   /** Deletions within one period share a merge. */
   private static final long PERIOD_SECONDS = 300;
 
@@ -44,7 +44,7 @@ final class PurgeSchedule {
   }
 
   /** Adds to {@code record} the purge dates of the deletions among {@code changes}. */
-  static void addDates(
+  public static void addDates(
       OwnershipRecord.Builder record, List<CellChange> changes, ExpiryHorizon horizon) {
     NavigableSet<Long> dates = new TreeSet<>(record.getPurgeDatesSecondsList());
     long stampSeconds = horizon.getStampSeconds();

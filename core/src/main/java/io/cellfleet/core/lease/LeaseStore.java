@@ -35,6 +35,10 @@ public final class LeaseStore {
     return LEASE_PREFIX + incarnation;
   }
 
+  public static String getMarkerKey(String incarnation) {
+    return MARKER_PREFIX + incarnation;
+  }
+
   public static boolean isLeaseKey(String key) {
     return key.startsWith(LEASE_PREFIX);
   }
@@ -64,11 +68,11 @@ public final class LeaseStore {
   }
 
   public CompletableFuture<Void> createMarker(String incarnation) {
-    return bucket.createUnique(MARKER_PREFIX + incarnation, ByteString.EMPTY, Priority.OWNERSHIP);
+    return bucket.createUnique(getMarkerKey(incarnation), ByteString.EMPTY, Priority.OWNERSHIP);
   }
 
   public CompletableFuture<Void> deleteMarker(String incarnation) {
-    return bucket.deleteKeys(List.of(MARKER_PREFIX + incarnation));
+    return bucket.deleteKeys(List.of(getMarkerKey(incarnation)));
   }
 
   /** Returns the incarnations that have a marker. */

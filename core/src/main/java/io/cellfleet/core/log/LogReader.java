@@ -47,10 +47,14 @@ public final class LogReader {
 
   /** Returns the records of {@code incarnation} that the log holds now. Its writer may add more. */
   public CompletableFuture<List<LogRecord>> readUnsealed(String incarnation) {
+    return readUnsealedBatches().thenApply(batches -> selectRecords(batches, incarnation));
+  }
+
+  /** Like {@link #readUnsealed}, for all of the log's clients. */
+  public CompletableFuture<List<LogBatch>> readUnsealedBatches() {
     return readWrittenLog()
         .thenCompose(written -> findExtent(written.getFloorSlot()))
-        .thenCompose(this::readBatches)
-        .thenApply(batches -> selectRecords(batches, incarnation));
+        .thenCompose(this::readBatches);
   }
 
   public static List<LogRecord> selectRecords(List<LogBatch> batches, String incarnation) {

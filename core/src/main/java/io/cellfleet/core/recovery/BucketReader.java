@@ -2,6 +2,8 @@ package io.cellfleet.core.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Range;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
@@ -11,6 +13,7 @@ import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.checkpoint.ShardContent;
 import io.cellfleet.core.config.Tuning;
 import io.cellfleet.core.layer.LayerStore;
+import io.cellfleet.core.layer.LogRecords;
 import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.log.LogReader;
 import io.cellfleet.core.ownership.OwnershipStore;
@@ -29,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -48,6 +52,17 @@ public final class BucketReader {
   /** The records of an incarnation that its shards' ownership records may lack. */
   public record OwnerLog(List<LogRecord> records) {
     public static final OwnerLog EMPTY = new OwnerLog(List.of());
+  }
+
+  /** Like {@link OwnerLog}, with a reference in place of each large change. */
+  public record UnresolvedLog(Lease lease, List<LogRecord> records) {
+    /** Returns the records that follow the inline changes of {@code leaf}. */
+    public List<LogRecord> selectRecords(OwnershipRecord leaf) {
+      ShardId shard = ShardId.of(leaf);
+      return ShardClaimer.selectMissingChanges(leaf, records).stream()
+          .filter(record -> shard.containsHash(LogRecords.getHash(record)))
+          .toList();
+    }
   }
 
   /** What the bucket holds for a range of one shard. */
@@ -131,17 +146,42 @@ public final class BucketReader {
     return Futures.runAll(
             owner.getLogsList(),
             log -> readLog(owner, log).thenAccept(records -> logged.put(log, records)))
-        .thenCompose(_ -> readLease(owner.getIncarnation()))
-        .thenCompose(current ->
-            LeaseStore.hasFinalRecords(current)
-                ? readFinalRecords(current)
-                : LogRecovery.collectRecords(
-                    scope,
-                    layers,
-                    current,
-                    log -> completedFuture(logged.getOrDefault(log, List.of()))))
-        .thenCompose(records -> layers.resolveReferences(records, PRIORITY))
+        .thenCompose(_ -> completeLog(owner, log -> logged.getOrDefault(log, List.of())))
+        .thenCompose(log -> layers.resolveReferences(log.records(), PRIORITY))
         .thenApply(OwnerLog::new);
+  }
+
+  /** Like {@link #readOwnerLog} for each of {@code owners}, but reads a shared log only once. */
+  public CompletableFuture<List<UnresolvedLog>> readUnresolvedLogs(List<Lease> owners) {
+    ListMultimap<Map.Entry<LogDescriptor, String>, LogRecord> logged = ArrayListMultimap.create();
+    return Futures.runAll(
+            owners.stream().flatMap(owner -> owner.getLogsList().stream()).distinct().toList(),
+            log ->
+                new LogReader(bucket, leases, log, PRIORITY)
+                    .readUnsealedBatches()
+                    .thenAccept(batches ->
+                        batches.forEach(batch ->
+                            logged.putAll(
+                                Map.entry(log, batch.getIncarnation()), batch.getRecordsList()))))
+        .thenCompose(_ ->
+            Futures.mapAll(
+                owners,
+                owner ->
+                    completeLog(
+                        owner,
+                        log -> List.copyOf(logged.get(Map.entry(log, owner.getIncarnation()))))));
+  }
+
+  /** Adds to {@code logged}, which has been read, what the current lease of {@code owner} names. */
+  private CompletableFuture<UnresolvedLog> completeLog(
+      Lease owner, Function<LogDescriptor, List<LogRecord>> logged) {
+    return readLease(owner.getIncarnation())
+        .thenCompose(current ->
+            (LeaseStore.hasFinalRecords(current)
+                    ? readFinalRecords(current)
+                    : LogRecovery.collectRecords(
+                        scope, layers, current, log -> completedFuture(logged.apply(log))))
+                .thenApply(records -> new UnresolvedLog(current, records)));
   }
 
   /** Returns the content of a leaf {@code record} that was read after {@code log}. */

@@ -8,6 +8,7 @@ import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.cell.CellAccess;
 import io.cellfleet.core.cell.CellErrors;
+import io.cellfleet.core.cell.MessageGate;
 import io.cellfleet.core.proto.Acknowledgement;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellError;
@@ -65,16 +66,23 @@ public final class WakeupRunner {
   private final StoreClock clock;
   private final CellAccess access;
   private final Router router;
+  private final MessageGate messageGate;
   private final Counters counters;
 
   private int backgroundCommitCount;
 
   public WakeupRunner(
-      TaskScope scope, StoreClock clock, CellAccess access, Router router, Counters counters) {
+      TaskScope scope,
+      StoreClock clock,
+      CellAccess access,
+      Router router,
+      MessageGate messageGate,
+      Counters counters) {
     this.scope = scope;
     this.clock = clock;
     this.access = access;
     this.router = router;
+    this.messageGate = messageGate;
     this.counters = counters;
   }
 
@@ -84,10 +92,14 @@ public final class WakeupRunner {
     long deadline = router.computeDeadline();
     CommandSender sender =
         command ->
-            round
-                .getBudget()
-                .submitCommand(
-                    command.getArgument(), () -> router.routeRequest(command.build(), deadline));
+            messageGate
+                .awaitAdmission(command)
+                .thenCompose(_ ->
+                    round
+                        .getBudget()
+                        .submitCommand(
+                            command.getArgument(),
+                            () -> router.routeRequest(command.build(), deadline)));
     return access
         .readConfirmedState(cell, generation, deadline)
         .thenCompose(state -> {
@@ -239,8 +251,9 @@ public final class WakeupRunner {
 
   private CompletableFuture<CellResponse> commitAcknowledgement(
       CellId cell, Acknowledgement.Builder acknowledgement) {
-    return router.routeRequest(
-        buildCommand(cell.type(), cell.id()).setAcknowledgement(acknowledgement).build());
+    CellRequest command =
+        buildCommand(cell.type(), cell.id()).setAcknowledgement(acknowledgement).build();
+    return messageGate.awaitAdmission(command).thenCompose(_ -> router.routeRequest(command));
   }
 
   private static CellRequest.Builder buildCommand(String type, String id) {

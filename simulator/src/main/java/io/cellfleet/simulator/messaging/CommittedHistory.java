@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
@@ -56,6 +57,11 @@ public final class CommittedHistory {
     // A later cell may have received a message from an execution that an earlier one lacks.
     states.forEach((cell, state) ->
         requireCurrent(cell, scriptCell.observeState(state.data()), getLatestId(cell)));
+  }
+
+  /** Returns the check for the cells of a backup that starts now. */
+  public Consumer<Map<String, CellState>> startBackup() {
+    return new ConsistentBackup(scriptCell, new TreeMap<>(latestIdsByCell))::checkCells;
   }
 
   /** Declares that the executions so far that are not known to be committed never will be. */

@@ -1,0 +1,200 @@
+package io.cellfleet.core.backup;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import io.cellfleet.core.async.ConcurrencyLimiter;
+import io.cellfleet.core.async.Futures;
+import io.cellfleet.core.async.Pacer;
+import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.bucket.Bucket;
+import io.cellfleet.core.bucket.Frames;
+import io.cellfleet.core.bucket.Priority;
+import io.cellfleet.core.checkpoint.LayerKeys;
+import io.cellfleet.core.checkpoint.PurgeSchedule;
+import io.cellfleet.core.checkpoint.ShardContent;
+import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.layer.Batches;
+import io.cellfleet.core.layer.LayerStore;
+import io.cellfleet.core.layer.LogRecords;
+import io.cellfleet.core.ownership.OwnershipStore;
+import io.cellfleet.core.ownership.ShardId;
+import io.cellfleet.core.proto.CellChange;
+import io.cellfleet.core.proto.Layer;
+import io.cellfleet.core.proto.LogRecord;
+import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.proto.SplitState;
+import io.cellfleet.core.state.CellChanges;
+import io.cellfleet.core.time.ExpiryHorizon;
+import io.cellfleet.core.time.StoreClock;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one cut to the target bucket as released shards, which need no recovery. It verifies each
+ * block's checksum, and holds a bounded number of layer bytes in memory.
+ */
+final class CopyWriter {
+  private static final Priority PRIORITY = Priority.RESTORE;
+  private static final int BATCH_BYTES = 8 << 20;
+  private static final long MAX_BUFFERED_BYTES = 96 << 20;
+  private static final int MAX_CONCURRENT_BATCHES = 32;
+
+  private final TaskScope scope;
+  private final Bucket target;
+  private final LayerStore sourceLayers;
+  private final LayerStore targetLayers;
+  private final ExpiryHorizon horizon;
+  private final Pacer pacer;
+  private final List<ShardImage> cut;
+  private final Consumer<Backup.Progress> progressListener;
+  private final ConcurrencyLimiter limiter = new ConcurrencyLimiter(MAX_BUFFERED_BYTES);
+  private final List<String> writtenKeys = new ArrayList<>();
+  private Backup.Progress progress;
+  private @Nullable Throwable firstFailure;
+
+  CopyWriter(Backup backup, List<ShardImage> cut) {
+    this.scope = backup.scope();
+    this.target = backup.target();
+    this.pacer = new Pacer(scope, backup.maxBytesPerSecond());
+    this.sourceLayers = new LayerStore(scope, backup.source(), Tuning.DEFAULT.blockBytes());
+    this.targetLayers = new LayerStore(scope, target, Tuning.DEFAULT.blockBytes());
+    // This clock gets no date, so no idempotency record expires.
+    this.horizon = new ExpiryHorizon(scope, new StoreClock(scope), _ -> {});
+    this.cut = cut;
+    this.progressListener = backup.progressListener();
+    this.progress =
+        new Backup.Progress(0, cut.size(), 0, cut.stream().mapToLong(ShardImage::countBytes).sum());
+  }
+
+  /** Log records are copied first, because those of a node that retires are not retained. */
+  CompletableFuture<Backup.Progress> writeCopy() {
+    progressListener.accept(progress);
+    return Futures.mapAll(
+            cut, image -> copyLaterRecords(image).thenApply(record -> Map.entry(image, record)))
+        .thenCompose(
+            shards -> Futures.mapAll(shards, shard -> copyLayers(shard.getKey(), shard.getValue())))
+        .exceptionallyCompose(failure ->
+            target
+                .deleteKeys(writtenKeys)
+                .thenCompose(_ -> CompletableFuture.failedFuture(failure)))
+        .thenCompose(this::writeShardTree)
+        .thenApply(_ -> progress);
+  }
+
+  /** Returns the shard's record in the copy, so far without the older layers. */
+  private CompletableFuture<OwnershipRecord.Builder> copyLaterRecords(ShardImage image) {
+    OwnershipRecord.Builder record =
+        OwnershipRecord.newBuilder()
+            .setShard(image.record().getShard())
+            .setGeneration(image.record().getGeneration())
+            .addAllPurgeDatesSeconds(image.record().getPurgeDatesSecondsList());
+    return Futures.flatMapAll(
+            Batches.partitionByBytes(
+                image.laterRecords(),
+                logged -> Math.toIntExact(LogRecords.getChangeBytes(logged)),
+                BATCH_BYTES),
+            batch ->
+                copyBatch(
+                    record, LogRecords.sumChangeBytes(batch), () -> mergeRecords(batch, record)))
+        .thenApply(record::addAllLayers);
+  }
+
+  private CompletableFuture<List<CellChange>> mergeRecords(
+      List<LogRecord> batch, OwnershipRecord.Builder record) {
+    return sourceLayers
+        .resolveReferences(batch, PRIORITY)
+        .thenCompose(resolved -> {
+          List<CellChange> changes = Lists.transform(resolved, LogRecord::getChange);
+          PurgeSchedule.addDates(record, changes, horizon);
+          return scope.compute(() -> CellChanges.mergeByCell(changes, 0));
+        });
+  }
+
+  private CompletableFuture<OwnershipRecord> copyLayers(
+      ShardImage image, OwnershipRecord.Builder record) {
+    var content = new ShardContent(image.record().getLayersList(), List.of());
+    List<Layer> newerLayers = List.copyOf(record.getLayersList());
+    return Futures.flatMapAll(
+            content.splitRange(ShardId.of(image.record()).getHashRange(), BATCH_BYTES),
+            range ->
+                copyBatch(
+                    record,
+                    LayerStore.countBytes(content.layers(), range),
+                    () -> content.readMerged(scope, sourceLayers, range, horizon, PRIORITY)))
+        .thenApply(layers -> {
+          progress = progress.addShard(image.countBytes());
+          progressListener.accept(progress);
+          return record.clearLayers().addAllLayers(layers).addAllLayers(newerLayers).build();
+        });
+  }
+
+  private CompletableFuture<List<Layer>> copyBatch(
+      OwnershipRecord.Builder record,
+      long bytes,
+      Supplier<CompletableFuture<List<CellChange>>> reader) {
+    return limiter.submit(
+        Math.max(bytes, MAX_BUFFERED_BYTES / MAX_CONCURRENT_BATCHES),
+        () -> {
+          if (firstFailure != null) {
+            return CompletableFuture.failedFuture(firstFailure);
+          }
+          return pacer
+              .acquireUnits(bytes)
+              .thenCompose(_ -> reader.get())
+              .thenCompose(changes -> writeLayer(record, changes))
+              .whenComplete((_, failure) -> {
+                if (firstFailure == null) {
+                  firstFailure = failure;
+                }
+              });
+        });
+  }
+
+  private CompletableFuture<List<Layer>> writeLayer(
+      OwnershipRecord.Builder record, List<CellChange> changes) {
+    if (changes.isEmpty()) {
+      return completedFuture(List.of());
+    }
+    String key =
+        LayerKeys.formatKey(
+            new ShardId(record.getShard()), record.getGeneration(), scope.generateId());
+    writtenKeys.add(key);
+    return targetLayers
+        .writeIndexed(key, changes.stream().map(LogRecords::wrapChange).toList(), PRIORITY)
+        .thenApply(List::of);
+  }
+
+  private CompletableFuture<Void> writeShardTree(List<OwnershipRecord> leaves) {
+    Map<ShardId, OwnershipRecord> records = new LinkedHashMap<>();
+    for (OwnershipRecord leaf : leaves) {
+      ShardId shard = ShardId.of(leaf);
+      records.put(shard, leaf);
+      while (!shard.equals(ShardId.ROOT)) {
+        shard = shard.getParent();
+        records.putIfAbsent(
+            shard,
+            OwnershipRecord.newBuilder()
+                .setShard(shard.bits())
+                .setGeneration(1)
+                .setSplitState(SplitState.SPLIT_COMPLETE)
+                .build());
+      }
+    }
+    OwnershipRecord root = requireNonNull(records.remove(ShardId.ROOT));
+    return Futures.runAll(records.values(), this::createRecord)
+        .thenCompose(_ -> createRecord(root));
+  }
+
+  private CompletableFuture<Void> createRecord(OwnershipRecord record) {
+    String key = OwnershipStore.getKey(ShardId.of(record));
+    return target.createUnique(key, Frames.encode(key, record), PRIORITY);
+  }
+}

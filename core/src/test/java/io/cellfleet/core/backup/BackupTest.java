@@ -1,0 +1,119 @@
+package io.cellfleet.core.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.FleetNode;
+import io.cellfleet.core.async.Counters;
+import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.bucket.Bucket;
+import io.cellfleet.core.bucket.Frames;
+import io.cellfleet.core.proto.BackupRequest;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.spi.ObjectStore;
+import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.spi.StoreResponse;
+import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.core.testing.TestEnvironment;
+import io.cellfleet.core.time.StoreClock;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class BackupTest {
+  private final TestEnvironment source = new TestEnvironment(1);
+  private final TestEnvironment target = new TestEnvironment(2);
+
+  @BeforeEach
+  void startFleet() {
+    FleetNode node = source.startNode(1L << 30, source.services.executor());
+    source.scope.spawn(
+        node.handleClientRequest(
+            CellRequest.newBuilder()
+                .setType("cart")
+                .setId("alice")
+                .setMethod("set")
+                .setCommand(true)
+                .build()));
+    source.loop.runFor(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void nodeRefusesCopyThatLacksOnlyItsLastWrite() {
+    target.store.handler =
+        request ->
+            request instanceof StoreRequest.Replace
+                ? new StoreResult.Indeterminate("lost")
+                : target.store.applyRequest(request);
+    var backup = startBackup(source.scope);
+    source.loop.runFor(Duration.ofMinutes(1));
+    assertThat(backup).isNotDone();
+    assertThat(target.store.objects).containsKey("shards/s");
+    target.store.handler = target.store::applyRequest;
+
+    var started = new FleetNode(TestEnvironment.createConfig(), target.services).start();
+    target.loop.runFor(Duration.ofSeconds(10));
+
+    assertThat(started.exceptionNow()).hasMessageContaining("incomplete backup");
+  }
+
+  @Test
+  void failsInsteadOfOmittingWritesOfOwnerWithoutMarker() {
+    source.store.objects.keySet().removeIf(key -> key.startsWith("members/"));
+
+    var backup = startBackup(source.scope);
+    source.loop.runFor(Duration.ofMinutes(1));
+
+    assertThat(backup.exceptionNow()).hasMessageContaining("members/");
+  }
+
+  @Test
+  void nodeRevokesPauseOfCrashedBackup() {
+    var scope = new TaskScope(source.services, source.invariantViolations::add);
+    scope.spawn(startBackup(scope));
+    scope.spawn(scope.waitUntil(this::isPauseRequested).thenRun(scope::close));
+    source.loop.runFor(Duration.ofSeconds(12));
+    assertThat(isPauseRequested()).isTrue();
+
+    source.loop.runFor(BackupRequestStore.TTL);
+
+    assertThat(isPauseRequested()).isFalse();
+  }
+
+  @Test
+  void refusesToRunBesideAnotherBackup() {
+    source.scope.spawn(new BackupRequester(source.scope, source.createBucket()).announceBackup());
+    source.loop.runFor(Duration.ofSeconds(1));
+
+    var backup = startBackup(source.scope);
+    source.loop.runFor(Duration.ofMinutes(1));
+
+    assertThat(backup.exceptionNow()).hasMessageContaining("Another backup");
+  }
+
+  private boolean isPauseRequested() {
+    ByteString frame = source.store.objects.get(BackupRequestStore.KEY);
+    return frame != null
+        && Frames.decode(BackupRequestStore.KEY, frame, BackupRequest.parser()).getMessagesPaused();
+  }
+
+  private CompletableFuture<Backup.Progress> startBackup(TaskScope scope) {
+    ObjectStore targetStore =
+        (request, _, _) ->
+            source.loop.compute(() ->
+                new StoreResponse(
+                    target.store.handler.apply(request), source.store.getDateSeconds()));
+    return new Backup(
+            scope,
+            createBucket(scope, source.store),
+            createBucket(scope, targetStore),
+            Backup.DEFAULT_BYTES_PER_SECOND,
+            _ -> {})
+        .copyFleet();
+  }
+
+  private static Bucket createBucket(TaskScope scope, ObjectStore store) {
+    return new Bucket(scope, store, new StoreClock(scope), new Counters());
+  }
+}
