@@ -117,10 +117,10 @@ public final class FleetNode implements Node {
   }
 
   @Override
-  public CompletableFuture<ByteString> handlePeerRequest(ByteString request) {
+  public CompletableFuture<ByteString> handlePeerRequest(ByteString request, long waitedNanos) {
     return incarnation == null
         ? completedFuture(ByteString.EMPTY)
-        : incarnation.dispatcher().handleRequest(request);
+        : incarnation.dispatcher().handleRequest(request, waitedNanos);
   }
 
   @Override

@@ -35,7 +35,12 @@ public interface Node {
   void recordQueueingDelay(long delayNanos);
 
   /** Serves an authenticated peer's request. Always completes normally. */
-  CompletableFuture<ByteString> handlePeerRequest(ByteString request);
+  default CompletableFuture<ByteString> handlePeerRequest(ByteString request) {
+    return handlePeerRequest(request, 0);
+  }
+
+  /** Serves a peer's request that has waited {@code waitedNanos} for the event loop. */
+  CompletableFuture<ByteString> handlePeerRequest(ByteString request, long waitedNanos);
 
   /** Returns the current incarnation's address and secret. They change when the node rejoins. */
   Optional<PeerAddress> getPeerAddress();

@@ -93,7 +93,7 @@ final class PeerRequestDispatcher {
     this.reporter = reporter;
   }
 
-  CompletableFuture<ByteString> handleRequest(ByteString bytes) {
+  CompletableFuture<ByteString> handleRequest(ByteString bytes, long waitedNanos) {
     var response = new CompletableFuture<ByteString>();
     long requestNumber = ++requestCount;
     pendingResponses.put(requestNumber, response);
@@ -103,7 +103,7 @@ final class PeerRequestDispatcher {
             : scope.compute(() -> parseRequest(bytes));
     scope.spawn(
         parsed
-            .thenCompose(this::dispatchIfAuthorized)
+            .thenCompose(request -> dispatchIfAuthorized(request, waitedNanos))
             .thenAccept(body -> {
               pendingResponses.keySet().remove(requestNumber);
               response.complete(body.build().toByteString());
@@ -116,19 +116,24 @@ final class PeerRequestDispatcher {
     List.copyOf(pendingResponses.values()).forEach(response -> response.complete(ByteString.EMPTY));
   }
 
-  private CompletableFuture<PeerResponse.Builder> dispatchIfAuthorized(PeerRequest request) {
+  private CompletableFuture<PeerResponse.Builder> dispatchIfAuthorized(
+      PeerRequest request, long waitedNanos) {
     CompletableFuture<Boolean> authorization =
         request.getReceiver().equals(lease.getIncarnation())
             ? authorizer.authorizeRequest(request)
             : completedFuture(false);
     return authorization.thenCompose(authorized ->
-        authorized ? dispatchRequest(request) : completedFuture(PeerResponse.newBuilder()));
+        authorized
+            ? dispatchRequest(request, waitedNanos)
+            : completedFuture(PeerResponse.newBuilder()));
   }
 
-  private CompletableFuture<PeerResponse.Builder> dispatchRequest(PeerRequest request) {
+  private CompletableFuture<PeerResponse.Builder> dispatchRequest(
+      PeerRequest request, long waitedNanos) {
     PeerResponse.Builder response = PeerResponse.newBuilder();
     return switch (request.getBodyCase()) {
-      case FORWARD -> runner.handleAttempt(request.getForward()).thenApply(response::setForward);
+      case FORWARD ->
+          runner.handleAttempt(request.getForward(), waitedNanos).thenApply(response::setForward);
       case STATUS ->
           completedFuture(
               response.setStatus(statuses.handleStatus(request.getSender(), request.getStatus())));

@@ -12,6 +12,7 @@ import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.FatalErrors;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.s3.S3ObjectStore;
+import io.cellfleet.server.trace.ProcessMonitor;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +53,8 @@ public record FleetNodeFactory(
             violation -> {
               FatalErrors.escalateIfFatal(violation);
               LOG.error("Invariant violation; the node will rejoin", violation);
-            });
+            },
+            ProcessMonitor.getInstance());
     return new NodeServer.HostedNode(
         new FleetNode(configForPorts.apply(ports), environment),
         application,

@@ -9,6 +9,7 @@ import io.cellfleet.core.spi.PeerTransport;
 import io.cellfleet.executor.Application;
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.AdmissionQueue;
+import io.cellfleet.server.eventloop.LagProbe;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.http.AdminApi;
@@ -21,6 +22,8 @@ import io.cellfleet.server.http.RefusalLog;
 import io.cellfleet.server.metrics.NodeMetrics;
 import io.cellfleet.server.peer.PeerServer;
 import io.cellfleet.server.peer.TcpPeerTransport;
+import io.cellfleet.server.trace.ProcessMonitor;
+import io.cellfleet.server.trace.RequestTracer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -162,7 +165,16 @@ public final class NodeServer implements AutoCloseable {
             ports);
     metrics = metricsFuture.join();
     nodeFuture.complete(hosted.node());
-    cellApi.complete(new CellApi(hosted.node(), hosted.application(), loop, config.apiToken()));
+    ProcessMonitor process = ProcessMonitor.getInstance();
+    LagProbe.startProbing(
+        loop,
+        lagNanos -> {
+          metrics.recordEventLoopLag(lagNanos);
+          process.pollCollectors();
+        });
+    var tracer = new RequestTracer(loop, process, metrics::recordStages);
+    cellApi.complete(
+        new CellApi(hosted.node(), hosted.application(), loop, config.apiToken(), tracer));
   }
 
   public InetSocketAddress getCellAddress() {

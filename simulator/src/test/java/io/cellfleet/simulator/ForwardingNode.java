@@ -42,8 +42,8 @@ class ForwardingNode implements Node {
   }
 
   @Override
-  public CompletableFuture<ByteString> handlePeerRequest(ByteString request) {
-    return delegate.handlePeerRequest(request);
+  public CompletableFuture<ByteString> handlePeerRequest(ByteString request, long waitedNanos) {
+    return delegate.handlePeerRequest(request, waitedNanos);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.cellfleet.core.async;
 
+import io.cellfleet.core.spi.JvmMonitor;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.Scheduler;
 import java.time.Duration;
@@ -47,6 +48,10 @@ public final class TaskScope {
 
   public boolean hasElapsed(long sinceNanos, Duration duration) {
     return readNanos() - sinceNanos >= duration.toNanos();
+  }
+
+  public JvmMonitor getJvmMonitor() {
+    return environment.jvmMonitor();
   }
 
   public RandomGenerator getRandom() {

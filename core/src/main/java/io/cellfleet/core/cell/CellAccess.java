@@ -18,6 +18,8 @@ import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.time.ExpiryHorizon;
 import io.cellfleet.core.time.StoreClock;
+import io.cellfleet.core.trace.OwnerTimer;
+import io.cellfleet.core.trace.Stage;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -73,7 +75,10 @@ public final class CellAccess {
             .setGeneration(generation)
             .setDeadlineDateSeconds(deadlineDateSeconds)
             .build();
-    var invocation = new Invocation(cellId, attempt, scope.readNanos(), new CompletableFuture<>());
+    long nowNanos = scope.readNanos();
+    var invocation =
+        new Invocation(
+            cellId, attempt, nowNanos, new OwnerTimer(scope, nowNanos), new CompletableFuture<>());
     var observed = new CompletableFuture<Optional<CellState>>();
     scope.spawn(
         accessCell(
@@ -111,13 +116,16 @@ public final class CellAccess {
       return completedFuture(null);
     }
     if (shard.isFrozen()) {
+      invocation.timer().startStage(Stage.HANDOFF);
       return shard.awaitRemoval().thenCompose(_ -> accessCell(invocation, step));
     }
     if (!lease.isLive() || clock.isStale()) {
+      invocation.timer().startStage(Stage.RECOVERY);
       return lease.awaitRenewal().thenCompose(_ -> accessCell(invocation, step));
     }
     ResidentCell cell = shard.getCache().findCell(invocation.cellId());
     if (cell == null) {
+      invocation.timer().startStage(Stage.LOAD);
       // A successor may have deleted the layer, so even this error needs ownership to be confirmed.
       return CorruptObjectException.handleWith(
           loader
@@ -133,7 +141,9 @@ public final class CellAccess {
               gate.releaseObservation(
                   invocation, 0, CellErrors.buildCorruptionResponse(corruption)));
     }
-    cell.recordAccess(scope.readNanos());
+    long nowNanos = scope.readNanos();
+    cell.recordAccess(nowNanos);
+    invocation.timer().startStage(Stage.CODE, nowNanos);
     return step.run(shard, cell);
   }
 }

@@ -24,6 +24,8 @@ import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.state.IdempotencyRecords;
 import io.cellfleet.core.time.ExpiryHorizon;
 import io.cellfleet.core.time.StoreClock;
+import io.cellfleet.core.trace.OwnerTimer;
+import io.cellfleet.core.trace.Stage;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -82,10 +84,14 @@ public final class CellRunner {
     this.hasOlderRevision = hasOlderRevision;
   }
 
-  public CompletableFuture<ForwardResponse> handleAttempt(ForwardRequest attempt) {
+  /** Serves an attempt that has waited {@code waitedNanos} for the event loop. */
+  public CompletableFuture<ForwardResponse> handleAttempt(
+      ForwardRequest attempt, long waitedNanos) {
     CellRequest request = attempt.getRequest();
     var cellId = new CellId(attempt.getCellHash(), request.getType(), request.getId());
-    var invocation = new Invocation(cellId, attempt, scope.readNanos(), new CompletableFuture<>());
+    long nowNanos = scope.readNanos();
+    var timer = new OwnerTimer(scope, nowNanos - waitedNanos);
+    var invocation = new Invocation(cellId, attempt, nowNanos, timer, new CompletableFuture<>());
     CommandQueue queue = commandQueues.get(cellId);
     if (!admission.admitInvocation(invocation, queue != null && queue.isFull())) {
       return invocation.response();
@@ -196,7 +202,7 @@ public final class CellRunner {
             invocation,
             write.change().getSerializedSize(),
             () ->
-                prepareRecord(write.change())
+                prepareRecord(invocation, write.change())
                     .thenCompose(record -> appendIfOwned(invocation, write, record)));
       }
     }
@@ -280,11 +286,14 @@ public final class CellRunner {
   /**
    * A large change is uploaded before it gets a sequence number, so it delays only its own cell.
    */
-  private CompletableFuture<LogRecord.Builder> prepareRecord(CellChange change) {
-    return change.getSerializedSize() <= config.tuning().largeRecordBytes()
-        ? completedFuture(LogRecord.newBuilder().setChange(change))
-        : rollUps
-            .writeLargeChange(change)
-            .thenApply(reference -> LogRecord.newBuilder().setReference(reference));
+  private CompletableFuture<LogRecord.Builder> prepareRecord(
+      Invocation invocation, CellChange change) {
+    if (change.getSerializedSize() <= config.tuning().largeRecordBytes()) {
+      return completedFuture(LogRecord.newBuilder().setChange(change));
+    }
+    invocation.timer().startStage(Stage.UPLOAD);
+    return rollUps
+        .writeLargeChange(change)
+        .thenApply(reference -> LogRecord.newBuilder().setReference(reference));
   }
 }

@@ -9,6 +9,7 @@ import io.cellfleet.core.proto.ForwardRequest;
 import io.cellfleet.core.proto.ForwardResponse;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.state.CellId;
+import io.cellfleet.core.trace.OwnerTimer;
 import java.util.concurrent.CompletableFuture;
 
 /** One attempt of a request at the cell's owner, from its arrival to its response. */
@@ -16,6 +17,7 @@ record Invocation(
     CellId cellId,
     ForwardRequest attempt,
     long arrivalNanos,
+    OwnerTimer timer,
     CompletableFuture<ForwardResponse> response) {
   CellRequest request() {
     return attempt.getRequest();
@@ -23,7 +25,8 @@ record Invocation(
 
   /** Answers that this attempt has not run and never will. */
   void refuse(CellResponse error) {
-    response.complete(ForwardResponse.newBuilder().setResponse(error).build());
+    response.complete(
+        ForwardResponse.newBuilder().setResponse(error).setStages(timer.finishAttempt()).build());
   }
 
   /** Returns the response for {@code result}, from the cell at {@code version}. */

@@ -6,6 +6,8 @@ import io.cellfleet.core.log.CommitLog;
 import io.cellfleet.core.ownership.ResidentCell;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ForwardResponse;
+import io.cellfleet.core.proto.RequestStages;
+import io.cellfleet.core.trace.Stage;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -35,22 +37,31 @@ public final class ResponseGate {
             .awaitCommit(sequence)
             .thenRun(() -> {
               cell.advanceCommittedState(sequence);
-              sendResponse(invocation, response, true);
+              sendResponse(
+                  invocation,
+                  response,
+                  true,
+                  invocation.timer().finishWrite(commitLog.getLatestTiming()));
             }));
   }
 
   /** Repeats the reply of an earlier write, found in the state at {@code observedSequence}. */
   void releaseRepeat(Invocation invocation, long observedSequence, CellResponse response) {
-    scope.spawn(
-        awaitConfirmation(observedSequence)
-            .thenRun(() -> sendResponse(invocation, response, true)));
+    sendAfterConfirmation(invocation, observedSequence, response, /* recorded= */ true);
   }
 
   /** Answers a request that wrote nothing and saw the state at {@code observedSequence}. */
   void releaseObservation(Invocation invocation, long observedSequence, CellResponse response) {
+    sendAfterConfirmation(invocation, observedSequence, response, /* recorded= */ false);
+  }
+
+  private void sendAfterConfirmation(
+      Invocation invocation, long observedSequence, CellResponse response, boolean recorded) {
+    invocation.timer().startStage(Stage.READ_CHECK);
     scope.spawn(
         awaitConfirmation(observedSequence)
-            .thenRun(() -> sendResponse(invocation, response, false)));
+            .thenRun(() ->
+                sendResponse(invocation, response, recorded, invocation.timer().finishAttempt())));
   }
 
   private CompletableFuture<Void> awaitConfirmation(long observedSequence) {
@@ -59,7 +70,8 @@ public final class ResponseGate {
         .thenCompose(_ -> commitLog.awaitCommit(observedSequence));
   }
 
-  private static void sendResponse(Invocation invocation, CellResponse response, boolean recorded) {
+  private static void sendResponse(
+      Invocation invocation, CellResponse response, boolean recorded, RequestStages stages) {
     invocation
         .response()
         .complete(
@@ -67,6 +79,7 @@ public final class ResponseGate {
                 .setResponse(response)
                 .setGeneration(invocation.attempt().getGeneration())
                 .setRecorded(recorded)
+                .setStages(stages)
                 .build());
   }
 }

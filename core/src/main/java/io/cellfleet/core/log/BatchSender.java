@@ -8,6 +8,7 @@ import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.proto.AppendRequest;
 import io.cellfleet.core.proto.LogBatch;
 import io.cellfleet.core.proto.LogDescriptor;
+import io.cellfleet.core.trace.CommitTiming;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -60,6 +61,7 @@ public final class BatchSender {
   private final Map<LogDescriptor, Queue<Long>> unansweredCalls = new HashMap<>();
 
   private boolean writerThrottled;
+  private CommitTiming latestTiming = CommitTiming.NONE;
 
   public BatchSender(
       TaskScope scope,
@@ -89,7 +91,8 @@ public final class BatchSender {
 
   /** Returns whether {@code batch}, which has no records, reaches the bucket in one attempt. */
   CompletableFuture<Boolean> sendBarrier(LogBatch batch) {
-    return callWriter(listTargetLogs().getLast(), batch).thenApply(AppendOutcome.DURABLE::equals);
+    return callWriter(listTargetLogs().getLast(), batch, scope.readNanos())
+        .thenApply(AppendOutcome.DURABLE::equals);
   }
 
   /** Returns how long the oldest unconfirmed batch has waited. */
@@ -97,6 +100,11 @@ public final class BatchSender {
     return pendingBatches.isEmpty()
         ? Duration.ZERO
         : Duration.ofNanos(scope.readNanos() - pendingBatches.element().sendNanos());
+  }
+
+  /** Describes the latest answer of a log, which is the one that a confirmation's callback sees. */
+  CommitTiming getLatestTiming() {
+    return latestTiming;
   }
 
   /** Returns the logs up to the first that is not overdue. */
@@ -145,7 +153,7 @@ public final class BatchSender {
     pending.logs().add(log);
     selector.recordUse(log, pending.batch());
     scope.spawn(
-        callWriter(log, pending.batch())
+        callWriter(log, pending.batch(), pending.sendNanos())
             .thenAccept(outcome -> {
               if (outcome == AppendOutcome.DURABLE) {
                 confirmBatch(pending);
@@ -165,7 +173,8 @@ public final class BatchSender {
     }
   }
 
-  private CompletableFuture<AppendOutcome> callWriter(LogDescriptor log, LogBatch batch) {
+  private CompletableFuture<AppendOutcome> callWriter(
+      LogDescriptor log, LogBatch batch, long firstSendNanos) {
     Long sendNanos = scope.readNanos();
     Queue<Long> calls = unansweredCalls.computeIfAbsent(log, _ -> new ArrayDeque<>());
     calls.add(sendNanos);
@@ -183,7 +192,12 @@ public final class BatchSender {
           if (calls.isEmpty()) {
             unansweredCalls.remove(log);
           }
-          response.ifPresent(answer -> writerThrottled = answer.getThrottled());
+          response.ifPresent(answer -> {
+            writerThrottled = answer.getThrottled();
+            latestTiming =
+                new CommitTiming(
+                    sendNanos - firstSendNanos, scope.readNanos() - sendNanos, answer.getTiming());
+          });
           return response
               .map(answer -> answer.getDurable() ? AppendOutcome.DURABLE : AppendOutcome.REFUSED)
               .orElse(AppendOutcome.UNANSWERED);

@@ -6,6 +6,7 @@ import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.async.Watermark;
 import io.cellfleet.core.proto.LogBatch;
 import io.cellfleet.core.proto.LogRecord;
+import io.cellfleet.core.trace.CommitTiming;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -98,6 +99,13 @@ public final class CommitLog {
   /** Returns about how many bytes a recovery reads if it starts at {@code sequence}. */
   public long countBytesFrom(long sequence) {
     return volume.countBytesFrom(sequence);
+  }
+
+  /**
+   * In a callback of {@link #awaitCommit}, describes the confirmation that committed the record.
+   */
+  public CommitTiming getLatestTiming() {
+    return sender.getLatestTiming();
   }
 
   public long getPendingBytes() {

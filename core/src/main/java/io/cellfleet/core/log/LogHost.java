@@ -19,6 +19,7 @@ import io.cellfleet.core.proto.LogBatch;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.WrittenLog;
+import io.cellfleet.core.trace.CommitTiming;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -148,12 +149,16 @@ public final class LogHost {
     LogBatch batch = request.getBatch();
     HostedLog log = logs.get(request.getLogNumber());
     log.releaseRecords(batch.getIncarnation(), request.getReleasedSequence());
-    lastAppendNanos = scope.readNanos();
+    long appendNanos = scope.readNanos();
+    lastAppendNanos = appendNanos;
     return appendToLog(log, request)
         .thenApply(outcome ->
             AppendResponse.newBuilder()
                 .setDurable(outcome == AppendOutcome.DURABLE)
                 .setThrottled(bucket.isThrottled())
+                .setTiming(
+                    CommitTiming.measureWriter(
+                        scope, lease.getPublishedLease().getNodeId(), appendNanos))
                 .build());
   }
 

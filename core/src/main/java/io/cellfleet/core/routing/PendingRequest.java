@@ -7,8 +7,10 @@ import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.ForwardRequest;
 import io.cellfleet.core.proto.ForwardResponse;
+import io.cellfleet.core.proto.RequestStages;
 import io.cellfleet.core.proto.Route;
 import io.cellfleet.core.state.CellId;
+import io.cellfleet.core.trace.RoutingTimer;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,8 @@ final class PendingRequest {
   /** The time from the socket to {@link #arrivalNanos}. */
   final long waitedNanos;
 
+  final RoutingTimer timer;
+
   private final ForwardRequest.Builder template;
 
   /** Whether the client chose the idempotency key, and so may send attempts through other nodes. */
@@ -50,7 +54,9 @@ final class PendingRequest {
       boolean hasClientKey,
       long arrivalNanos,
       long waitedNanos,
-      long deadlineDateSeconds) {
+      long deadlineDateSeconds,
+      RoutingTimer timer) {
+    this.timer = timer;
     this.hasClientKey = hasClientKey;
     this.arrivalNanos = arrivalNanos;
     this.waitedNanos = waitedNanos;
@@ -79,9 +85,13 @@ final class PendingRequest {
   }
 
   ForwardRequest startAttempt(Route route) {
+    if (attemptRoute != null) {
+      timer.recordFailure();
+    }
     endAttempt(true);
     attemptRoute = route;
     attemptCount++;
+    timer.recordAttemptStart();
     return template
         .setGeneration(route.getGeneration())
         .setSoleAttempt(!hasClientKey && !hasUncertainAttempt())
@@ -102,6 +112,7 @@ final class PendingRequest {
   void recordRedirect(ForwardResponse redirect) {
     endAttempt(false);
     metHandoff |= redirect.getMetHandoff();
+    timer.recordRedirect();
   }
 
   /**
@@ -116,11 +127,15 @@ final class PendingRequest {
             && answer.getResponse().getError().getKind() != ErrorKind.DATA_CORRUPT)) {
       uncertainGeneration = 0;
     }
-    completeWithResponse(answer.getResponse());
+    completeWithStages(answer.getResponse(), timer.finishAnswered(answer.getStages()));
   }
 
   /** Responds with {@code definiteResponse}, or with 504 if any attempt's outcome is unknown. */
   void completeWithResponse(CellResponse definiteResponse) {
+    completeWithStages(definiteResponse, timer.finishUnanswered());
+  }
+
+  private void completeWithStages(CellResponse definiteResponse, RequestStages stages) {
     endAttempt(true);
     CellResponse outcome =
         !hasUncertainAttempt()
@@ -129,6 +144,6 @@ final class PendingRequest {
                 ErrorKind.OUTCOME_UNKNOWN,
                 "outcome_unknown",
                 "The command may have been applied; retry it with the same Idempotency-Key");
-    response.complete(metHandoff ? outcome.toBuilder().setMetHandoff(true).build() : outcome);
+    response.complete(outcome.toBuilder().setMetHandoff(metHandoff).setStages(stages).build());
   }
 }

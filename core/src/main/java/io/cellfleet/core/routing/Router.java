@@ -15,6 +15,7 @@ import io.cellfleet.core.proto.ForwardResponse;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.Route;
 import io.cellfleet.core.time.StoreClock;
+import io.cellfleet.core.trace.RoutingTimer;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -100,13 +101,15 @@ public final class Router {
 
   private CompletableFuture<CellResponse> startRequest(
       CellRequest request, long waitedNanos, long deadlineDateSeconds) {
+    long nowNanos = scope.readNanos();
     var pending =
         new PendingRequest(
             prepareRequest(request),
             !request.getIdempotencyKey().isEmpty(),
-            scope.readNanos(),
+            nowNanos,
             waitedNanos,
-            deadlineDateSeconds);
+            deadlineDateSeconds,
+            new RoutingTimer(scope, nowNanos));
     pendingRequests.add(pending);
     scope.runGuarded(() -> startAttempt(pending));
     return pending.response;
@@ -137,7 +140,7 @@ public final class Router {
     if (route.getOwner().equals(membership.getOwnIncarnation())) {
       scope.spawn(
           localRunner
-              .handleAttempt(pending.startAttempt(route))
+              .handleAttempt(pending.startAttempt(route), /* waitedNanos= */ 0)
               .thenAccept(answer -> handleAnswer(pending, attemptNumber, route, answer)));
     } else if (owner != null && owner.isReachable()) {
       scope.spawn(
@@ -152,11 +155,13 @@ public final class Router {
                   handleAnswer(pending, attemptNumber, route, reply.response().getForward());
                 } else if (pending.getAttemptCount() == attemptNumber) {
                   pending.endAttempt(reply.possiblyDelivered());
+                  pending.timer.recordFailure();
                 }
               }));
     } else if (fleetDrained.getAsBoolean()) {
       failRequest(pending, FLEET_DRAINED);
     } else {
+      pending.timer.recordFailure();
       reportWaitingRequest(pending, route);
     }
   }

@@ -18,4 +18,25 @@ public record NodeEnvironment(
     ObjectStore store,
     PeerTransport transport,
     CellExecutor executor,
-    Consumer<Throwable> invariantViolationHandler) {}
+    Consumer<Throwable> invariantViolationHandler,
+    JvmMonitor jvmMonitor) {
+  /** Creates the environment of a simulated node, which has no JVM of its own. */
+  public NodeEnvironment(
+      Clock clock,
+      Scheduler scheduler,
+      RandomGenerator random,
+      ObjectStore store,
+      PeerTransport transport,
+      CellExecutor executor,
+      Consumer<Throwable> invariantViolationHandler) {
+    this(
+        clock,
+        scheduler,
+        random,
+        store,
+        transport,
+        executor,
+        invariantViolationHandler,
+        JvmMonitor.NONE);
+  }
+}

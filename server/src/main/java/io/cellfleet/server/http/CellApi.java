@@ -15,6 +15,8 @@ import io.cellfleet.executor.CellMethod;
 import io.cellfleet.executor.MethodKind;
 import io.cellfleet.executor.Names;
 import io.cellfleet.executor.codec.PercentEncoding;
+import io.cellfleet.server.trace.RequestTracer;
+import io.cellfleet.server.trace.TraceParent;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
@@ -39,6 +41,8 @@ public final class CellApi implements HttpApi {
   private static final int MAX_IDEMPOTENCY_KEY_BYTES = 256;
 
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
+  private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
+  private static final AsciiString SERVER_TIMING = AsciiString.cached("Server-Timing");
   private static final AsciiString CELL_VERSION = AsciiString.cached("Cell-Version");
   private static final AsciiString CELL_GENERATION = AsciiString.cached("Cell-Generation");
   private static final AsciiString CELL_OWNER = AsciiString.cached("Cell-Owner");
@@ -70,13 +74,20 @@ public final class CellApi implements HttpApi {
   private final Supplier<byte[]> openApiJson;
   private final Scheduler scheduler;
   private final BearerToken token;
+  private final RequestTracer tracer;
 
-  public CellApi(Node node, Application application, Scheduler scheduler, BearerToken token) {
+  public CellApi(
+      Node node,
+      Application application,
+      Scheduler scheduler,
+      BearerToken token,
+      RequestTracer tracer) {
     this.node = node;
     this.application = application;
     this.openApiJson = Suppliers.memoize(() -> OpenApiDocument.encodeDocument(application));
     this.scheduler = scheduler;
     this.token = token;
+    this.tracer = tracer;
   }
 
   @Override
@@ -93,19 +104,21 @@ public final class CellApi implements HttpApi {
     }
 
     var target = RequestTarget.parse(request.uri());
+    if (target.path().equals("/v1/ping")) {
+      return routeGet(request, target, new Route.Ping());
+    }
     if (target.path().equals("/v1/routes")) {
-      return routeGet(request, target, _ -> listRoutes());
+      return routeGet(request, target, (Route.Endpoint) _ -> listRoutes());
     }
     if (target.path().equals("/v1/openapi.json")) {
-      return routeGet(request, target, _ -> encodeInBackground(openApiJson));
+      return routeGet(request, target, (Route.Endpoint) _ -> encodeInBackground(openApiJson));
     }
     return routeCell(request, target);
   }
 
-  private static Route routeGet(
-      HttpRequest request, RequestTarget target, Route.Endpoint endpoint) {
+  private static Route routeGet(HttpRequest request, RequestTarget target, Route route) {
     return request.method().equals(HttpMethod.GET)
-        ? endpoint
+        ? route
         : Problem.forWrongMethod(target.path(), request.method(), HttpMethod.GET);
   }
 
@@ -154,6 +167,8 @@ public final class CellApi implements HttpApi {
       return new Problem(
           HttpResponseStatus.BAD_REQUEST, "invalid_id", String.valueOf(e.getMessage()));
     }
+    TraceParent.parseTraceId(request.headers().getAll(TRACEPARENT))
+        .ifPresent(cellRequest::setTraceId);
     return routeMethod(request, cellRequest, target.query());
   }
 
@@ -217,11 +232,23 @@ public final class CellApi implements HttpApi {
     CellRequest request = cellRequest.setArgument(argument).build();
     return new Call(
         /* needsAdmission= */ true,
-        waitedNanos ->
-            node.handleClientRequest(request, waitedNanos)
-                .thenApply(response ->
-                    new Call.Result(
-                        response.getReply().getBody().size(), () -> encodeResponse(response))));
+        waitedNanos -> {
+          long startNanos = System.nanoTime() - waitedNanos;
+          return node.handleClientRequest(request, waitedNanos)
+              .thenApply(response ->
+                  new Call.Result(
+                      response.getReply().getBody().size(),
+                      () -> encodeTracedResponse(request, response, startNanos)));
+        });
+  }
+
+  private FullHttpResponse encodeTracedResponse(
+      CellRequest request, CellResponse cellResponse, long startNanos) {
+    FullHttpResponse response = encodeResponse(cellResponse);
+    tracer
+        .finishRequest(request, cellResponse, startNanos, System.nanoTime())
+        .ifPresent(timing -> response.headers().add(SERVER_TIMING, timing));
+    return response;
   }
 
   private static FullHttpResponse encodeResponse(CellResponse cellResponse) {

@@ -80,7 +80,8 @@ public final class Dashboard {
               case Problem problem -> _ -> completedFuture(problem.toResponse());
               case ProblemResponse shared -> _ -> completedFuture(shared.problem.toResponse());
               case Route.Endpoint served -> served;
-              case Route.Handler _ -> throw new IllegalArgumentException("Expected an admin route");
+              case Route.Handler _, Route.Ping _ ->
+                  throw new IllegalArgumentException("Expected an admin route");
             };
     return (Route.Endpoint)
         body -> endpoint.serve(body).thenApply(response -> addCorsHeaders(response, origin));

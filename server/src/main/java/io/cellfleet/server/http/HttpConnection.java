@@ -1,8 +1,11 @@
 package io.cellfleet.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cellfleet.server.eventloop.FatalErrors;
 import io.cellfleet.server.eventloop.Listener;
 import io.cellfleet.server.eventloop.TlsChannels;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -11,6 +14,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.NotSslRecordException;
@@ -225,6 +229,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       switch (exchange.getRoute()) {
         case Problem problem -> sendResponse(exchange, problem.toResponse());
 
+        case Route.Ping _ ->
+            sendResponse(
+                exchange,
+                Responses.createJson(HttpResponseStatus.OK, Unpooled.copiedBuffer("{}", UTF_8)));
         case ProblemResponse response -> sendResponse(exchange, response.retain());
         case Route.Handler _ when exchange.equals(receiving) -> {
           sendContinueIfAwaited(exchange);

@@ -48,8 +48,10 @@ final class ResponseWriter {
   void sendResponse(Exchange exchange, FullHttpResponse response, boolean isLast) {
     recordProgress();
     int status = response.status().code();
-    server.observer.recordResponse(
-        exchange.method, status, lastProgressNanos - exchange.startNanos);
+    if (!(exchange.getRoute() instanceof Route.Ping)) {
+      server.observer.recordResponse(
+          exchange.method, status, lastProgressNanos - exchange.startNanos);
+    }
     if (response instanceof ProblemResponse refusal && refusal.problem.isRetryable()) {
       server.observer.recordRefusal(status, refusal.problem.code(), refusal.problem.detail());
     }

@@ -5,7 +5,10 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.concurrent.CompletableFuture;
 
 /** What answers a request: a {@link Problem}, which needs no body, or a {@link Handler}. */
-public sealed interface Route permits Problem, ProblemResponse, Route.Handler {
+public sealed interface Route permits Problem, ProblemResponse, Route.Ping, Route.Handler {
+  /** Answered on the I/O loop, so its latency is that of the network and the machine alone. */
+  record Ping() implements Route {}
+
   /** A route that needs the request's body and the event loop. */
   non-sealed interface Handler extends Route {
     /** Called on the connection's I/O loop. */

@@ -3,6 +3,7 @@ package io.cellfleet.server.metrics;
 import static io.cellfleet.server.metrics.MetricDefinition.PREFIX;
 
 import io.cellfleet.core.NodeReport;
+import io.cellfleet.core.trace.StageDurations;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MultiGauge;
@@ -40,6 +41,13 @@ public final class NodeMetrics implements AutoCloseable {
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final MethodMeters methodMeters = new MethodMeters(registry);
+  private final StageMeters stageMeters =
+      new StageMeters(registry.getPrometheusRegistry(), LATENCY_BUCKETS);
+  private final Timer eventLoopLag =
+      Timer.builder(PREFIX + "event_loop_lag")
+          .description("How late the event loop ran a periodic timer")
+          .serviceLevelObjectives(LATENCY_BUCKETS)
+          .register(registry);
   private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
   private final MultiGauge nodeState =
       MultiGauge.builder(PREFIX + "node_state")
@@ -65,6 +73,14 @@ public final class NodeMetrics implements AutoCloseable {
   public void recordResponse(HttpMethod method, int status, long durationNanos) {
     String kind = method.equals(HttpMethod.POST) ? "command" : "query";
     getRequestTimer(new RequestLabels(kind, status)).record(durationNanos, TimeUnit.NANOSECONDS);
+  }
+
+  public void recordStages(boolean isCommand, StageDurations durations) {
+    stageMeters.recordStages(isCommand, durations);
+  }
+
+  public void recordEventLoopLag(long lagNanos) {
+    eventLoopLag.record(lagNanos, TimeUnit.NANOSECONDS);
   }
 
   /** Returns all meters, with the values in {@code report}, in the Prometheus text format. */

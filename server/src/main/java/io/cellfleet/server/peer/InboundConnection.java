@@ -151,14 +151,14 @@ final class InboundConnection extends FramedConnection {
     }
   }
 
-  private void deliverRequest(Frame request, String authenticatedIncarnation) {
+  private void deliverRequest(Frame request, String authenticatedIncarnation, long waitedNanos) {
     long callId = request.callId();
     PeerAddress current = node.getPeerAddress().orElse(null);
     if (current == null || !current.incarnation().equals(authenticatedIncarnation)) {
       sendFrame(new Frame(Frame.Type.GONE, callId, ByteString.EMPTY));
       return;
     }
-    node.handlePeerRequest(request.payload())
+    node.handlePeerRequest(request.payload(), waitedNanos)
         .whenComplete((response, failure) -> {
           if (failure != null) {
             closeAfterFailure(failure);
@@ -186,6 +186,7 @@ final class InboundConnection extends FramedConnection {
   private final class InboundRequest implements AdmissionQueue.Request {
     private final Frame frame;
     private final String incarnation;
+    private final long receivedNanos = System.nanoTime();
 
     InboundRequest(Frame frame, String incarnation) {
       this.frame = frame;
@@ -194,7 +195,8 @@ final class InboundConnection extends FramedConnection {
 
     @Override
     public void start() {
-      pauseDetector.dispatchUnlessPaused(channel, () -> deliverRequest(frame, incarnation));
+      pauseDetector.dispatchUnlessPaused(
+          channel, () -> deliverRequest(frame, incarnation, System.nanoTime() - receivedNanos));
     }
 
     @Override

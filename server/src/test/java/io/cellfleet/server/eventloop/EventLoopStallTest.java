@@ -10,7 +10,6 @@ import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.spi.PeerTransport.Channel;
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.http.BearerToken;
-import io.cellfleet.server.http.CellApi;
 import io.cellfleet.server.http.HttpLimits;
 import io.cellfleet.server.http.HttpServer;
 import io.cellfleet.server.peer.PeerServer;
@@ -49,7 +48,7 @@ final class EventLoopStallTest {
           pausedNanos = isMonotonicClockStopped ? 0 : Duration.ofMinutes(3).toNanos();
           return pauseAndReturn(FakeNode.createReply(ByteString.EMPTY));
         };
-    var api = new CellApi(node, FakeNode.APPLICATION, loop, BearerToken.NONE);
+    var api = node.createCellApi(loop, BearerToken.NONE);
     var server =
         new HttpServer(
             loop,
@@ -86,7 +85,7 @@ final class EventLoopStallTest {
           backlogFilled.join();
           return pauseAndReturn(FakeNode.createReply(ByteString.EMPTY));
         };
-    var api = new CellApi(node, FakeNode.APPLICATION, loop, BearerToken.NONE);
+    var api = node.createCellApi(loop, BearerToken.NONE);
     var server =
         new HttpServer(
             loop,

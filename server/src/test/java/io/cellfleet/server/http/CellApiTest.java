@@ -130,7 +130,7 @@ final class CellApiTest extends HttpServerFixture {
 
   @Test
   void checksFleetIdBeforeToken() {
-    var api = new CellApi(node, FakeNode.APPLICATION, loop, new BearerToken("secret"));
+    var api = node.createCellApi(loop, new BearerToken("secret"));
     var request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/v1/routes");
 
     request.headers().set("Cell-Fleet", "fleet2");

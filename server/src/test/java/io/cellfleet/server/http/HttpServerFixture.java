@@ -49,7 +49,7 @@ abstract class HttpServerFixture {
                 loop, () -> queueClockNanos.addAndGet(queueingDelay.toNanos()), _ -> {}),
             RawHttpClient.ANY_PORT,
             certificate,
-            new CellApi(node, FakeNode.APPLICATION, loop, token),
+            node.createCellApi(loop, token),
             limits,
             resultBudget,
             (_, _, _) -> {});

@@ -19,8 +19,13 @@ import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.rollout.GateDecision;
 import io.cellfleet.core.rollout.GateQuery;
+import io.cellfleet.core.spi.JvmMonitor;
 import io.cellfleet.core.spi.PeerAddress;
+import io.cellfleet.core.spi.Scheduler;
 import io.cellfleet.executor.Application;
+import io.cellfleet.server.http.BearerToken;
+import io.cellfleet.server.http.CellApi;
+import io.cellfleet.server.trace.RequestTracer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -55,6 +60,15 @@ public final class FakeNode implements Node {
     var reply =
         CellReply.newBuilder().setBody(body).setVersion(7).setGeneration(3).setOwnerNodeId("n1");
     return CellResponse.newBuilder().setReply(reply).build();
+  }
+
+  public CellApi createCellApi(Scheduler scheduler, BearerToken token) {
+    return new CellApi(
+        this,
+        APPLICATION,
+        scheduler,
+        token,
+        new RequestTracer(scheduler, JvmMonitor.NONE, (_, _) -> {}));
   }
 
   /** Declares the routes of the cell API. The node never runs its methods. */
@@ -92,7 +106,7 @@ public final class FakeNode implements Node {
   public void recordQueueingDelay(long delayNanos) {}
 
   @Override
-  public CompletableFuture<ByteString> handlePeerRequest(ByteString request) {
+  public CompletableFuture<ByteString> handlePeerRequest(ByteString request, long waitedNanos) {
     var handler = peerHandler;
     peerRequests.add(request);
     return handler.apply(request);
