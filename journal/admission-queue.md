@@ -1,6 +1,6 @@
 # One admission queue
 
-**Decision:** client requests and forwarded requests wait for the event loop in `AdmissionQueue`, which refuses them by their
+**Decision.** Client requests and forwarded requests wait for the event loop in `AdmissionQueue`, which refuses them by their
 queueing delay (29a73ca). It replaces the two shedders and the sweep's lag monitor of [overload.md](overload.md) and
 [response-deadline.md](response-deadline.md), which estimated capacity from late timers. `RequestDeadline` derives the request's
 timeouts from one deadline that starts at the socket.

@@ -1,5 +1,11 @@
 # Alarms and messages in the cell API
 
+**Decision.** An alarm or message names its target by a method reference, so a mistake fails the sender. One with an argument
+field that the receiver does not know waits instead of losing that field.
+
+**Since replaced in part.** List elements are matched by [`@ElementKey`](new-user-trial.md), and the window of 64 entries [is now
+1,024](messages.md).
+
 ## Naming the target
 
 An alarm or message runs long after the call that made it, and a failing one is retried without end. A mistake therefore has to

@@ -1,7 +1,12 @@
 # The baseline
 
-Commit `b4c78e2`, tagged `baseline`, is the first whole version: a log per node with overlapping segments every 25 ms, reads confirmed
-by a GET of the lease, G1, and no warm-up. Later changes are measured against it.
+**Decision.** Later changes are measured against commit `b4c78e2`, tagged `baseline`.
+
+**Since replaced.** Its [commit path](commit-path.md), [read check](read-barrier.md) and [collector](garbage-collector.md) are no
+longer in use.
+
+It is the first whole version: a log per node with overlapping segments every 25 ms, reads confirmed
+by a GET of the lease, G1, and no warm-up.
 
 ## Figures
 

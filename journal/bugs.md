@@ -1,5 +1,13 @@
 # Bugs, and the layer that found each
 
+**Result.** Real processes found the bugs of CPU, heap and bandwidth, the simulator the rare interleavings, and independent audits
+those of time and of stopping. This entry covers the first release.
+
+**Since replaced in part.** Later reproductions did find lost writes and wrong answers: see [store responses](store-responses.md),
+[fleet identity](fleet-identity.md), [replies without a write](replies-without-writes.md), [reads](read-barrier.md) and [the
+stored schema](stored-schema.md). [The admission queue](admission-queue.md), [placement](placement.md) and [cell
+time](cell-time.md) replaced several of the fixes, and the last table describes the first release.
+
 No layer found a lost write or a stale read in the protocol. The findings in bold could apply a command twice under a wrong store
 date, or lose data in a codec; the rest cost time, memory or availability. "Reading" is a model's inspection of code that it had not written.
 

@@ -1,5 +1,11 @@
 # The cell API and its stored format
 
+**Decision.** A cell is a plain class, instantiated per request, that opens its state by name. Values are JSON, and a write keeps
+the members that its version does not know.
+
+**Since replaced in part.** List elements now have an identity, [`@ElementKey`](new-user-trial.md). Start-up also [checks the
+stored names and types](stored-schema.md).
+
 ## Problem
 
 A cell should read as a plain class. A small write to a 20 MB cell must stay small, a failed command must leave nothing behind,

@@ -1,11 +1,14 @@
 # Isolating cell code
 
+**Decision.** Cell classes get cancellation checks when they load, and run on platform threads under one watchdog tick. A method
+or type may occupy only a share of the workers.
+
 ## Problem
 
 A cell that loops, blocks or allocates without limit must not delay its neighbours, the lease or a drain. Java cannot kill a
 thread, and a normal call takes a few microseconds, so the protection must cost almost nothing per call.
 
-## Decisions
+## Design
 
 | Decision | Alternative, and why not |
 | --- | --- |

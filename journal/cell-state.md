@@ -1,11 +1,13 @@
 # A cell's state in memory
 
+**Decision.** A cell's state is an immutable B+ tree of byte arrays, in the encoding that the log, checkpoints and handoffs share.
+
 ## Problem
 
 Commands need rollback, queries need the committed state while later writes are in flight, cell code runs on another thread, and a
 handoff streams a shard that is still being written. A cell may hold 20 MB, and accounted bytes must track the real heap.
 
-## Decision
+## Design
 
 The state is an immutable B+ tree whose leaves are byte arrays of up to 4 KiB, in the encoding that the log, the checkpoints and the
 handoff also use. Each of the four needs is then a reference to a version, and a transfer concatenates pages.

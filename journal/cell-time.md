@@ -1,8 +1,6 @@
 # The time that cell code sees
 
-## Decision
-
-`StoreClock` estimates the store's time as an interval. Alarms fire and idempotency records expire by its earliest time. Cell code
+**Decision.** `StoreClock` estimates the store's time as an interval. Alarms fire and idempotency records expire by its earliest time. Cell code
 reads its latest time, rounded up. While a jump of the `Date` is unconfirmed, the interval spans both sides, and methods that read
 the time get 503 `time_unavailable`. No stored or transmitted date has changed its meaning.
 

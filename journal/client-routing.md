@@ -1,5 +1,9 @@
 # Routing in the Java client
 
+**Decision.** The client fetches the shard table, and sends to an owner only after a background probe has reached it.
+
+**Since replaced in part.** A rejection [now records its key](replies-without-writes.md), so a recorded 409 is a definite outcome.
+
 With N nodes behind a load balancer, (N-1)/N of all requests are forwarded. A client that knows the owner saves that hop, but it
 must not do worse where the nodes' addresses are unreachable, or when a deploy replaces all of them.
 
@@ -16,7 +20,21 @@ records no idempotency key, so the delayed attempt can still apply. It is now an
 
 ## Figures
 
-Four nodes and the client on eight cores of a shared machine; the table is in `docs/java-client.md`. For small queries, p50:
+Open-loop queries to four local nodes that share eight cores with the client, on a machine with other load. Each range covers three
+alternating rounds of 3 s.
+
+| Result, rate | Client | p50, ms | p99, ms | Client CPU per query, ms |
+| --- | --- | --- | --- | --- |
+| 100 bytes, 3,000/s | The JDK's `HttpClient`, to a random node | 0.64-0.72 | 2.5-4.1 | 0.28-0.35 |
+| | `FleetClient`, `routeToOwner(false)` | 0.51-0.57 | 2.5-3.1 | 0.13-0.15 |
+| | `FleetClient` | 0.44-0.45 | 2.0-4.4 | 0.13-0.16 |
+| 1 MiB, 50/s | The JDK's `HttpClient`, to a random node | 12.1-15.4 | 23-32 | 6.8-9.4 |
+| | `FleetClient` | 13.3-13.4 | 24 | 8.3-9.3 |
+
+[`ClientBenchmark`](../client/src/test/java/io/cellfleet/client/ClientBenchmark.java) prints these, given the nodes' URLs.
+`bench --route-to-owner` uses the same routing under a full workload.
+
+For small queries, each change by itself:
 
 | Change | p50 in three rounds, ms |
 | --- | --- |

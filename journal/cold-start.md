@@ -1,5 +1,10 @@
 # A cold start under load
 
+**Decision.** In a cold start a node reports ready only once it and its peers have restored their shards, for at most 8 s, and
+answers 503 meanwhile. The scenario still missed its 10 s in about one run of six on 30 VMs.
+
+**Since replaced in part.** The admission limits that are compared here gave way to [one queue](admission-queue.md).
+
 `DrainScenarios` drains four nodes at once and restarts them under 2,000 requests/s, with 28,000 cells. Every probe cell must
 accept a write within 10 s of the last join. The nodes, store and generator share a VM of 8 cores.
 

@@ -1,5 +1,8 @@
 # The commit path
 
+**Decision.** Owners send their records to a few shared logs. A log starts a PUT every 2 ms, and each segment repeats all
+unconfirmed records, so the fastest PUT commits.
+
 ## Problem
 
 A write must be in a bucket that takes 20-150 ms, and the fleet may spend 0.07 PUTs on it. One plain PUT has a p50 / p99 of

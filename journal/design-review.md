@@ -1,5 +1,7 @@
 # Design review
 
+**Result.** A review of `d154ebd` found no violation of promises 1 to 3, and four other bugs, of which three were fixed.
+
 A model that wrote none of the code reviewed `d154ebd` for readability, duplication and protocol bugs.
 
 ## Method

@@ -1,5 +1,10 @@
 # Pacing drains, placing shards and gating a rollout
 
+**Decision.** A drain streams state to an upgraded peer before ownership moves, under limits on moves and bytes. Balancing uses
+each shard's share of the hash space, and backlogs close the rollout gate.
+
+**Since replaced in part.** [One capacity weight](placement.md) took over the separate rules for young targets.
+
 ## Problem
 
 Sixty drains in a row must not stack their work, move a cell more than about once, or make shards oscillate between full nodes.

@@ -19,3 +19,19 @@ These were compared by reasoning, not measured.
   that simulator seeds keep their traces.
 - A copy button needs the clipboard API, which a plain HTTP page lacks. The table instead pauses while an id is selected.
 - Two comma-separated tokens in one variable would split an existing token that contains a comma, so each has its own variable.
+
+## On real processes
+
+One run of four nodes with six closed-loop clients, read from a browser once a second.
+
+| Fault | The page |
+| --- | --- |
+| The store refuses everything | Names it after 4 s. Errors appear after 9 s, when the first requests time out |
+| SIGKILL | Lists the node as failed after 1 s |
+| SIGSTOP to all nodes | Is stale after 4 s, and leaves a gap in the charts |
+
+Such clients' errors arrive 7.5 s apart, so the first design's window of five polls would show none between them. Rates now span
+twelve polls, at the price that a change takes 11 s to show in full.
+
+One flaw remains. A node that resumes from a pause has a lapsed lease until its next renewal, and the page blamed the store for
+that in one poll.

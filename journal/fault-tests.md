@@ -1,5 +1,8 @@
 # Fault tests on real processes
 
+**Decision.** JUnit scenarios drive real processes through `bench` as a library, add clock, network and corruption faults, and
+assert deadlines that the history checker cannot.
+
 ## Problem
 
 The simulator runs neither the server, the JVM nor the kernel, and its tasks take no time or memory. `bench` runs real
@@ -17,7 +20,7 @@ processes, but has no clock, network or corruption faults, and its verdict has g
 | A 503 after an unknown outcome of the same key may have been applied | Probes are never repeated |
 | Without a read-back, promise 1 is still reported as kept | Every scenario reads back |
 
-## Decision
+## Design
 
 JUnit classes use `bench` as a library, with a wrapper script as its launcher. A preloaded C library changes a running node's
 clocks, and gives its peer connections a source address, so that a loopback proxy can cut one direction. Network namespaces

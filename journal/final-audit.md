@@ -1,5 +1,8 @@
 # Final audit
 
+**Result.** Each round checked the promises on real processes and is recorded below, the latest last. The checklist of rounds 1 to
+11 missed the lost writes and wrong answers that [the list of bugs](bugs.md) links to.
+
 Language models that wrote none of the product checked its promises with real node processes, on one shared machine with the local
 store. All verdicts are model-labelled. `bin/test-faults promises` repeats the new scenarios of round 12; the cell types, client, TCP
 proxies and checker of the earlier rounds are not in this repository.

@@ -1,5 +1,10 @@
 # What a node does in its first seconds
 
+**Decision.** Lower inlining limits, a young collection every 4 s and a warm-up of 2 s. They shortened the tail of reads on a new
+node, and not that of handoffs.
+
+**Since replaced in part.** Reads in these runs used [the witness](witness-reads.md), which is no longer the default.
+
 ## Problem
 
 Despite the warm-up (`jvm-warm-up.md`), read p99 on `tenth` rose from 5-9 ms to 24-36 ms in a deploy.

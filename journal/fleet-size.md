@@ -1,5 +1,8 @@
 # Fleet size
 
+**Decision.** Work that grows with the fleet is paced: splits, discovery, claims and lease polls. In simulation, write p99 then
+rises from 86 ms at 60 nodes to 117 ms at 600. [Real machines](real-machines.md) did worse.
+
 The store's throttle does not grow with the fleet, and several protocols involve every pair of nodes. `simulator/scale` looks
 for what breaks between 60 and 1,000 nodes. Every figure here is simulated, from one seed, and was taken while the fixes
 below were being made.

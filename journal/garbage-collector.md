@@ -1,5 +1,9 @@
 # The collector, and running out of memory
 
+**Decision.** Nodes run ZGC. An `OutOfMemoryError` in cell code fails only that call; anywhere else it ends the process.
+
+**Since replaced in part.** Its default schedule and sizes were [later changed](tail-latency.md).
+
 ## Problem
 
 A read takes a few milliseconds, so any longer pause is in the tail. A new node is the worst case for a copying pause: everything
@@ -43,7 +47,7 @@ The comparison at 2 GB per node failed, because after the first restart the shar
 That first restart used ZGC and a heap limit of 8 GiB: it received 74 shards within 9 s, with a read p99 of 88 ms and a longest
 safepoint of 26 ms. G1 received 33 shards, with 145 and 77 ms. Serial and Parallel have no valid measurement.
 
-## Decision
+## Design
 
 ZGC with default sizes. It costs no more CPU here, and a warm node stays out of the tail. It starts about 1 s later than G1: in
 JDK 25 its AOT cache holds no heap objects, and classes load on demand. G1 with a small young generation matched it on a new node,

@@ -1,5 +1,8 @@
 # The harness at 600 nodes
 
+**Decision.** Store processes share one throttle by reporting to partition 0 every 20 ms. The first generator alone probes the
+nodes and times the steps.
+
 `growth` needs more store bandwidth than one machine's link has (about 350 MB/s), and about 30 generators. All figures below
 are single runs on one shared 32-core machine.
 

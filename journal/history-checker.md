@@ -1,5 +1,10 @@
 # Checking histories by version
 
+**Decision.** Record every request, sort each cell's responses by `Cell-Version`, and verify that order against real time and a
+model, instead of searching for one.
+
+**Since replaced in part.** Rejections [are now remembered](replies-without-writes.md), so a recorded 409 does resolve a command.
+
 ## Problem
 
 A ten-minute run at 30,000 requests/s has 18 million operations, and the hottest cell has about 200 of them in flight at any

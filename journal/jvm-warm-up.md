@@ -1,5 +1,11 @@
 # Warming up a new node
 
+**Decision.** A new node runs a temporary fleet with a built-in cell type before it joins, and starts from an AOT cache. The
+largest gain came from accepting more connections per iteration.
+
+**Since replaced in part.** The warm-up [now lasts 2 s](first-seconds.md), and the listener [accepts its whole
+backlog](response-deadline.md).
+
 ## Problem
 
 In a deploy, each new JVM receives a whole node's shards (70 MB) and its share of the clients in its first second. From cold, CPU

@@ -1,5 +1,8 @@
 # Scaling the load generator
 
+**Decision.** Every generator draws the whole schedule from one seed, and sends only its own cells' requests. Reports merge
+histograms.
+
 One machine could not send 30,000 requests/s with a clean tail, and `growth` needs 300,000. The figures are single runs on 6 cores
 of a busy machine, against a single-threaded mock server unless stated otherwise.
 

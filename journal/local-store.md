@@ -1,9 +1,12 @@
 # A local store that stays out of the latency tail
 
+**Decision.** The store keeps bodies off the heap, injects latency with timers and runs ZGC, so that it stays out of the measured
+tail.
+
 The benchmark's figure is a p99.9, so any pause of the store would be reported as the fleet's. The store must hold
 10,000 requests/s and 10 GB while adding only the latency that it was told to add.
 
-## Decisions
+## Design
 
 - **Bodies in pooled direct buffers.** Heap arrays would make the collector copy hundreds of MB of survivors per
   second; that variant was not built. A body is copied once from the socket buffer into blocks of at most 256 KiB, and

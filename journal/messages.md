@@ -1,5 +1,10 @@
 # Exactly-once messages without unbounded receipts
 
+**Decision.** A receiver keeps a receipt per message until the sender releases it, and the release leaves an idempotency record.
+Due cells are found by a date in each change and block. A deletion is one range tombstone.
+
+**Since replaced in part.** Cell time is now [an interval around the `Date`](cell-time.md).
+
 An inventory cell hears from 400,000 carts, and a sender may be down or paused for days. The options for recognising a
 repeated delivery, compared on paper:
 

@@ -1,5 +1,7 @@
 # Modelling the protocol as built
 
+**Decision.** Spin models describe the protocol as it is built, and each safety rule has a variant without it that must fail.
+
 The core departs from the first design in four ways, each of which had only an argument in a comment.
 The [models](../spec/README.md) were written from the code to check them. All four hold at the
 models' bounds.

@@ -1,5 +1,8 @@
 # A trial from the release archive
 
+**Decision.** Records in stored lists need `@ElementKey`, because a trial of the release archive lost a field in a rollback. It
+also led to the smaller changes in the last table.
+
 A language model ran this trial, with only the unpacked archive and its manual, before reading the runtime's source. No person
 has tried the product. The figures are from one run on a shared machine.
 

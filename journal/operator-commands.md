@@ -1,5 +1,10 @@
 # Operator commands: where each gets its facts
 
+**Decision.** Commands that act on a running fleet ask one node, and commands that diagnose its data read only the bucket.
+
+**Since replaced in part.** The gate now [compares versions by method](version-comparison.md), instead of `rollout` comparing
+error rates.
+
 `status`, `rollout` and the dashboard ask one node, which asks its peers. `inspect` and `doctor` read only the bucket, because they
 are needed most when no node runs.
 

@@ -1,5 +1,9 @@
 # Useful work under overload
 
+**Decision.** Refusals are made cheap, and an overloaded node admits what it completed in the last 200 ms.
+
+**Since replaced.** [One admission queue](admission-queue.md) took the place of that limit.
+
 `OverloadScenarios` measures what two nodes on one core sustain, sends twice that, and expects refusals within 1 s at p99 and at
 least half of the sustainable rate served. It failed on the fastest VM tried; [the last section](#the-cores-speed-and-new-connections) has the latest results.
 The test is unchanged.

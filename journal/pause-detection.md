@@ -1,5 +1,7 @@
 # Pause detection
 
+**Decision.** After a pause of over 20 s, a node closes its connections without running the requests that waited in them.
+
 ## Problem
 
 The kernel accepts connections and buffers requests for a stopped process. The client times out and
@@ -7,7 +9,7 @@ retries elsewhere, and the command is applied. If the process resumes after the 
 expired and runs the buffered copy, the command is applied twice. An HTTP request carries no
 deadline, so the node must bound the request's age itself.
 
-## Decision
+## Design
 
 A heartbeat on the event loop records the monotonic and the wall clock every 250 ms. The heartbeat
 and every dispatch compare both clocks with that record. Above 20 s on either, the node closes all

@@ -1,12 +1,15 @@
 # Peer encryption
 
+**Decision.** Peers always use TLS 1.3 with a self-signed certificate, which the lease's secret authenticates. There is nothing to
+configure.
+
 ## Problem
 
 Peer connections were authenticated, but their frames were plaintext without a MAC. They carry cell data and leases' secrets. The
 fix may need no setting, and must be cheap on a cold JVM: at 600 nodes, a new process opens 600 connections and accepts 600 in
 about 2 s.
 
-## Decision
+## Design
 
 TLS 1.3 by BoringSSL (netty-tcnative), with one self-signed P-256 certificate per process. The existing HMAC handshake runs inside
 it and now covers the certificate's hash. Where the native library does not load, the JDK's provider speaks the same protocol.

@@ -1,12 +1,16 @@
 # Peer transport
 
+**Decision.** Peers exchange length-prefixed frames over TCP, so that a node knows whether a failed call can still arrive.
+
+**Since replaced in part.** The frames are now [encrypted](peer-encryption.md), and a new node [warms up](jvm-warm-up.md).
+
 ## Problem
 
 In a fleet of 60, 59 of 60 requests are forwarded, and the goal of 10,000 requests/s per core leaves
 100 µs of CPU for a request on both nodes together. The core also needs to know whether a failed
 call can still arrive: it answers 503 ("never applied") only if it cannot.
 
-## Decision
+## Design
 
 Length-prefixed frames on TCP, on the event loop that runs the core. gRPC and HTTP/2 were considered
 and not built. The reason is the second requirement: whether a request has left the process would

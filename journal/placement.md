@@ -1,8 +1,6 @@
 # One capacity weight and one placement policy
 
-## Decision
-
-Each node has one weight: `sqrt(age / 80 s)` between 0.2 and 1, times 0.4 while it is slower than its peers. `PlacementPolicy` is a
+**Decision.** Each node has one weight: `sqrt(age / 80 s)` between 0.2 and 1, times 0.4 while it is slower than its peers. `PlacementPolicy` is a
 pure function of weights, shares and request rates. Log writers and witnesses are ordered by the weight capped at 0.5, so the rest of
 a slow start moves no role. 9fe86a9 publishes both inputs, so a mixed fleet needs no negotiation.
 

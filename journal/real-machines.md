@@ -1,5 +1,10 @@
 # Faults and growth on real machines
 
+**Result.** No run of up to 600 nodes lost a write or served a stale read. Write p99 at 600 nodes was 3.0 times that at 60,
+against a target of 1.5.
+
+**Since replaced in part.** [The faster takeover](takeover.md) and [one placement policy](placement.md) came after these runs.
+
 [The simulation](fleet-size.md) predicted a write p99 of 117 ms at 600 nodes, 1.36 times that at 60. These runs tested that on VMs
 behind user-space network tunnels, whose processors differ by up to a factor of two. Latencies are in ms; each row is one run.
 

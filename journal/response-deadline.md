@@ -1,5 +1,10 @@
 # The 10 s deadline on a node that is out of CPU
 
+**Decision.** A request's deadline counts from its arrival at the socket, and the listener accepts its whole backlog at once.
+
+**Since replaced in part.** [One admission queue](admission-queue.md) took the place of the admission limit and of the starved
+sweep's refusals.
+
 ## Problem
 
 The core's deadline starts when a request is dispatched. Before that, the request can wait in the accept backlog, in its socket and

@@ -1,6 +1,6 @@
 # The memory of results
 
-One `ResultBudget` per node, an eighth of the heap, covers a large result from the first state that its method reads until its last
+**Decision.** One `ResultBudget` per node, an eighth of the heap, covers a large result from the first state that its method reads until its last
 byte is in a socket. A reservation grows only while at least its own size stays free, and the excess gets 429.
 
 ## Problem

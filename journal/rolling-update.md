@@ -1,5 +1,7 @@
 # Making a Kubernetes rolling update wait for the gate
 
+**Decision.** A new pod's readiness probe requires an open gate until its first success.
+
 The Deployment controller does not count terminating pods, so it starts the next step while the previous pod still drains. Its only
 input is the readiness of new pods. The rejected options below were reasoned about, not built.
 

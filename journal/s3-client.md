@@ -1,5 +1,10 @@
 # A Netty S3 client instead of the SDK's
 
+**Decision.** Nodes use their own Netty client with the SDK's signer and credentials, because a cold SDK client needs four to five
+times the CPU.
+
+**Since replaced in part.** [Which responses count](store-responses.md) has stricter rules for results, timeouts and connections.
+
 A log writer sends about 200 PUTs of 100 KB per second, and during a deploy some node always runs on a cold JVM. So the
 cost of the first few thousand requests matters as much as the warm cost.
 

@@ -1,5 +1,7 @@
 # Why an ownership record covers a shard
 
+**Decision.** One ownership record covers a range of cell hashes, so a drain costs about 16 store writes instead of 7,000.
+
 ## Problem
 
 A node owns 7,000 cells and must give them up within 40 s, 60 times per deploy, on a bucket that allows 3,500 writes/s and may

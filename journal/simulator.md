@@ -1,5 +1,8 @@
 # How the simulator checks the core
 
+**Decision.** Each write stores a hash of its cell's history, so one reply reveals the whole order. Faults target protocol steps,
+and removing each safety rule must make a seed fail.
+
 The simulator has to find a lost write or a stale read without trusting the core's own account, and
 has to be cheap enough for 100,000 seeds. [The manual](../docs/simulation.md) describes the result.
 

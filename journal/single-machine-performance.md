@@ -1,5 +1,11 @@
 # Performance on one machine
 
+**Decision.** Workers are woken once per event loop iteration, and start a hot cell's next query themselves. Eviction weighs idle
+time by size.
+
+**Since replaced in part.** HTTP now runs on [I/O threads](threads.md), and admission is [one queue](admission-queue.md). Reads in
+these runs used the witness.
+
 What one core, one hot cell, one large cell and a full node can do, and what limits each.
 
 The machine is a 32-core EPYC VM. Each experiment had 5 to 11 cores for its nodes, store and generator, while other jobs used the

@@ -1,5 +1,8 @@
 # Backing off when the store is slow, not only when it throttles
 
+**Decision.** Each node limits its bytes in flight to the store, and halves that limit when requests are slow, not only when they
+are throttled.
+
 ## Problem
 
 The request scheduler first reacted only to `503 SlowDown`. That was a wrong guess about how a store fails. Preloading 4.3 GB into

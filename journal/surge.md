@@ -1,6 +1,6 @@
 # Surge deploys
 
-Decision: after the canary, several successors start ahead of their turn, and the next drain begins when the previous node is
+**Decision.** After the canary, several successors start ahead of their turn, and the next drain begins when the previous node is
 drained, not when it has exited.
 
 Sixty nodes in 180 s leave 3 s for each. A start took 4.6 s and an exit 2.7 s at the median, so neither can be serial. A drain took 0.76 s.

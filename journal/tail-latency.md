@@ -1,5 +1,11 @@
 # Where the tail of a deploy comes from
 
+**Decision.** The heap grows during the warm-up and is collected on a schedule, because first touches of memory stalled the event
+loop.
+
+**Since replaced in part.** [One placement policy](placement.md) took over the rules for hot shards and slow nodes, including the
+10 s rule.
+
 ## Problem
 
 With shared logs and witness reads, `rumbold` on 60 VMs had a write p99.9 of 210-220 ms, and warm nodes, not new ones, owned over 70% of

@@ -1,6 +1,6 @@
 # I/O threads around one protocol loop
 
-**Decision:** with four cores or more, client sockets, HTTP and their TLS run on I/O threads, and store requests on a thread of
+**Decision.** With four cores or more, client sockets, HTTP and their TLS run on I/O threads, and store requests on a thread of
 their own (29a73ca). The protocol and the peer sockets stay on one event loop. A node of 8 cores serves about 38,000 requests/s
 instead of 15,000, which **misses the target of 80,000**.
 

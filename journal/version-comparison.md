@@ -1,6 +1,6 @@
 # Comparing versions in the rollout gate
 
-Decision: the gate samples at most one recent response per cell and method, and compares the new version with the fleet's oldest by
+**Decision.** The gate samples at most one recent response per cell and method, and compares the new version with the fleet's oldest by
 Fisher's exact test with a tolerated odds ratio. The first new node is observed for 5 s. No later node is waited for.
 
 ## Problem

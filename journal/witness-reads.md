@@ -1,5 +1,10 @@
 # Confirming reads without the bucket
 
+**Decision.** The owner and one peer on another machine confirm a read, in one network round trip.
+
+**Since replaced.** Two machines that were suspended together served a stale read, so the default is now [a barrier in the
+log](read-barrier.md). The witness remains as `--read-check witness`.
+
 ## Problem
 
 A read must not come from a node that has been succeeded, even if that node was paused with its clock stopped. A GET of the lease

@@ -1,5 +1,8 @@
 # Configuring workerd for the comparison
 
+**Decision.** workerd runs the same cells as Durable Objects, with its default eviction and stop timeout and its share of the
+cores, and its answers are checked too.
+
 A comparison means something only if workerd does the same work and is not slowed by its settings. The settings come from single trial runs of
 workerd 1.20270101.1, with 6 nodes, the store and the generator on 6 cores of a busy machine. The comparison
 is in the last three sections. Latencies are in milliseconds. No run broke a checked rule.

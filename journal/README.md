@@ -1,0 +1,92 @@
+# Design journal
+
+Each entry starts with its decision, or with its result if it records a review or a measurement. The problem, the options and the
+failures follow, as they were written at the time; a note at the top says what a later entry replaced. The
+[manual](../README.md#documentation) describes the product as it is, and [performance](../docs/performance.md) has the current figures.
+
+## Writes and reads
+
+- [The commit path](commit-path.md)
+- [Reads without a clock](read-barrier.md)
+- [Confirming reads without the bucket](witness-reads.md), replaced by [read-barrier.md](read-barrier.md)
+- [Replies without a write](replies-without-writes.md)
+- [Pause detection](pause-detection.md)
+- [A cell's state in memory](cell-state.md)
+
+## Ownership and failover
+
+- [Why an ownership record covers a shard](shard-ownership.md)
+- [Pacing drains, placing shards and gating a rollout](drain-pacing.md)
+- [One capacity weight and one placement policy](placement.md)
+- [Takeover in about a second](takeover.md)
+- [A cold start under load](cold-start.md)
+- [Telling a bucket from its copy](fleet-identity.md)
+- [Fleet size](fleet-size.md)
+
+## The store
+
+- [A Netty S3 client instead of the SDK's](s3-client.md)
+- [Which store responses count](store-responses.md)
+- [Backing off when the store is slow, not only when it throttles](store-congestion.md)
+- [Paced deletes and bounded sweeps](paced-deletes.md)
+- [Budgets from a change to its recovery](storage-budgets.md)
+
+## Cells
+
+- [The cell API and its stored format](cell-api.md)
+- [Isolating cell code](cell-isolation.md)
+- [Stored schema](stored-schema.md)
+- [The time that cell code sees](cell-time.md)
+- [Alarms and messages in the cell API](alarms-and-messages-api.md)
+- [Exactly-once messages without unbounded receipts](messages.md)
+- [Limits of messages and wakeups](message-limits.md)
+
+## A node under load
+
+- [I/O threads around one protocol loop](threads.md)
+- [One admission queue](admission-queue.md)
+- [Useful work under overload](overload.md), replaced by [admission-queue.md](admission-queue.md)
+- [The 10 s deadline on a node that is out of CPU](response-deadline.md)
+- [The memory of results](result-budget.md)
+- [Peer transport](peer-transport.md)
+- [Peer encryption](peer-encryption.md)
+- [The collector, and running out of memory](garbage-collector.md)
+- [Warming up a new node](jvm-warm-up.md)
+- [What a node does in its first seconds](first-seconds.md)
+- [Where the tail of a deploy comes from](tail-latency.md)
+
+## Clients
+
+- [Routing in the Java client](client-routing.md)
+- [Hedging in the Java client](client-hedging.md)
+- [The fleet id that clients check](client-fleet-id.md)
+
+## Operations
+
+- [Stopping without losing a request](graceful-stop.md)
+- [Surge deploys](surge.md)
+- [Comparing versions in the rollout gate](version-comparison.md)
+- [Making a Kubernetes rolling update wait for the gate](rolling-update.md)
+- [Operator commands: where each gets its facts](operator-commands.md)
+- [Showing failures to operators](failure-visibility.md)
+
+## Verification
+
+- [How the simulator checks the core](simulator.md)
+- [Modelling the protocol as built](models.md)
+- [Checking histories by version](history-checker.md)
+- [Fault tests on real processes](fault-tests.md)
+- [Bugs, and the layer that found each](bugs.md)
+- [Final audit](final-audit.md)
+- [Design review](design-review.md)
+- [A trial from the release archive](new-user-trial.md)
+
+## Measurement
+
+- [The baseline](baseline.md)
+- [Performance on one machine](single-machine-performance.md)
+- [Faults and growth on real machines](real-machines.md)
+- [Configuring workerd for the comparison](workerd.md)
+- [A local store that stays out of the latency tail](local-store.md)
+- [Scaling the load generator](load-generator.md)
+- [The harness at 600 nodes](harness-at-scale.md)
