@@ -26,7 +26,13 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ScopeType;
 
-/** The root command. The exit code is 0 on success, 1 on failure and 2 on a usage error. */
+/**
+ * The root command. The exit code is 0 on success, 1 on failure and 2 on a usage error.
+ *
+ * <p>A subcommand inherits {@code --help}, the {@code CELLFLEET_*} defaults and the conversion of
+ * durations and addresses, and any exception becomes a one-line error. One that must shut down in
+ * order waits for {@code Termination.interceptSignals()}.
+ */
 @Command(
     name = "cellfleet",
     description = "Runs small stateful programs (cells) on a fleet of nodes and an S3 bucket.",

@@ -24,8 +24,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /**
- * Each test writes one archive that {@link StorageFormatTest} opens. {@code docs/storage-format.md}
- * gives the command. It never overwrites an archive, because each stands for buckets that exist.
+ * Each test writes one archive that {@link StorageFormatTest} opens. It never overwrites an
+ * archive, because each stands for buckets that exist. The secrets in the leases belong to no
+ * fleet.
+ *
+ * <pre>
+ * ./mvnw -pl server -am test -Dtest='FixtureGenerator#writeRevisionOneArchive' \
+ *   -Dsurefire.failIfNoSpecifiedTests=false -Dfixture.output="$PWD/bucket.zip"
+ * </pre>
  */
 @EnabledIfSystemProperty(named = "fixture.output", matches = ".+")
 final class FixtureGenerator {
@@ -61,6 +67,11 @@ final class FixtureGenerator {
   @AutoClose private FixtureFleet fleet;
   private int commandCount;
 
+  /**
+   * Has an unrecovered shared log and own logs, roll-ups, a large record, split shards, several
+   * layers, inline changes, a retired lease, idempotency records, a pending alarm, undelivered
+   * messages, deleted cells and a value of every type.
+   */
   @Test
   void writeBaseArchive() throws IOException, InterruptedException {
     fleet = new FixtureFleet(START_DATE, TUNING);
@@ -87,6 +98,10 @@ final class FixtureGenerator {
     crashAndWriteArchive();
   }
 
+  /**
+   * Has the schema, records of rejections and of commands without a write, an unclaimed recovery
+   * result with a reference, a spilled layer, an erased slot and a sweep marker.
+   */
   @Test
   void writeRevisionOneArchive() throws IOException, InterruptedException {
     fleet = new FixtureFleet(START_DATE, TUNING);
