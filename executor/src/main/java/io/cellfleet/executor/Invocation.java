@@ -33,6 +33,7 @@ final class Invocation {
   private final Work work;
   private final CellRequest request;
   private final MemoryMeter meter;
+  private final Watchdog.Usage usage = new Watchdog.Usage();
   private final CompletableFuture<ExecutionResult> future = new CompletableFuture<>();
 
   private volatile @Nullable ExecutionResult methodResult;
@@ -62,6 +63,11 @@ final class Invocation {
 
   MemoryMeter getMeter() {
     return meter;
+  }
+
+  /** Only for the event loop. */
+  Watchdog.Usage getUsage() {
+    return usage;
   }
 
   boolean isCommand() {

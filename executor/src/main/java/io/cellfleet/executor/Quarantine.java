@@ -58,6 +58,9 @@ final class Quarantine {
   }
 
   @Nullable ExecutionResult findRefusal(Scope scope) {
+    if (refusals.size() == 0) {
+      return null;
+    }
     ExecutionResult refusal = refusals.getIfPresent(scope);
     return refusal != null || scope.handler() == null
         ? refusal

@@ -1,6 +1,9 @@
 package io.cellfleet.executor;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sun.management.ThreadMXBean;
+import io.cellfleet.core.async.PendingList;
 import io.cellfleet.core.spi.ExecutionResult;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -51,7 +54,9 @@ final class Watchdog {
       Set<Quarantine.Scope> unresponsiveScopes,
       StuckWorkers stuckWorkers) {}
 
-  private static final class Usage {
+  /** What the ticks have observed of one invocation. */
+  static final class Usage {
+    PendingList<Invocation>.@Nullable Entry entry;
     int queuedTicks;
     int runningTicks;
     long queuedNanos;
@@ -64,7 +69,7 @@ final class Watchdog {
   }
 
   private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-  private final Map<Invocation, Usage> pending = new LinkedHashMap<>();
+  private final PendingList<Invocation> pending = new PendingList<>();
   private final ExecutionLimits limits;
   private long previousTickNanos;
 
@@ -73,20 +78,20 @@ final class Watchdog {
   }
 
   void addInvocation(Invocation invocation) {
-    pending.put(invocation, new Usage());
+    invocation.getUsage().entry = pending.add(invocation);
   }
 
   /** Called when {@code invocation} has left its worker, which may be long after it timed out. */
   void removeInvocation(Invocation invocation) {
-    pending.remove(invocation);
+    requireNonNull(invocation.getUsage().entry).remove();
   }
 
   int getPendingCount() {
-    return pending.size();
+    return pending.getSize();
   }
 
   List<Invocation> listInvocations() {
-    return List.copyOf(pending.keySet());
+    return pending.listElements();
   }
 
   /** An invocation's time in a state counts from the first tick that finds it in that state. */
@@ -99,9 +104,8 @@ final class Watchdog {
     var stuckWorkers = new StuckWorkers();
     Set<Quarantine.Scope> unresponsiveScopes = new HashSet<>();
     Map<Invocation, ExecutionResult> violations = new LinkedHashMap<>();
-    for (Map.Entry<Invocation, Usage> entry : pending.entrySet()) {
-      Invocation invocation = entry.getKey();
-      Usage usage = entry.getValue();
+    for (Invocation invocation : pending.listElements()) {
+      Usage usage = invocation.getUsage();
       WorkerThread worker = invocation.getWorker();
       if (worker == null) {
         usage.queuedNanos += ++usage.queuedTicks > 1 ? countedNanos : 0;

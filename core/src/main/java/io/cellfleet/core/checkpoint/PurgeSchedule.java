@@ -39,7 +39,7 @@ public final class PurgeSchedule {
               .toList();
       record.clearPurgeDatesSeconds().addAllPurgeDatesSeconds(laterDates);
     }
-    addDates(record, shard.listUncheckpointedChanges(Long.MAX_VALUE), horizon);
+    addDates(record, shard.listUncheckpointedDeletions(), horizon);
     return record.build();
   }
 

@@ -1,21 +1,18 @@
 package io.cellfleet.core.membership;
 
+import io.cellfleet.core.async.PendingList;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.NodeStatus;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.time.StoreClock;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** A peer whose lease was live when this node last read it. */
 public final class Member {
-  private record PendingCall(CompletableFuture<PeerResult> result) {}
 
   private final PeerAddress address;
-  private final Set<PendingCall> pendingCalls = new LinkedHashSet<>();
+  private final PendingList<CompletableFuture<PeerResult>> pendingCalls = new PendingList<>();
   Lease lease;
   NodeStatus status = NodeStatus.getDefaultInstance();
   boolean reachable = true;
@@ -114,15 +111,14 @@ public final class Member {
 
   /** Returns the result of {@code call}, or an indeterminate one as soon as the peer is fenced. */
   CompletableFuture<PeerResult> trackCall(CompletableFuture<PeerResult> call) {
-    var pending = new PendingCall(call);
-    pendingCalls.add(pending);
-    return call.whenComplete((_, _) -> pendingCalls.remove(pending));
+    var entry = pendingCalls.add(call);
+    return call.whenComplete((_, _) -> entry.remove());
   }
 
   void abandonCalls() {
-    List.copyOf(pendingCalls)
-        .forEach(
-            call -> call.result().complete(new PeerResult.Indeterminate("The peer is fenced")));
+    pendingCalls
+        .listElements()
+        .forEach(call -> call.complete(new PeerResult.Indeterminate("The peer is fenced")));
   }
 
   PeerAddress getAddress() {

@@ -7,6 +7,7 @@ import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class CellCache {
   private final ShardId shardId;
   private final NavigableMap<CellId, ResidentCell> cells = new TreeMap<>();
+
+  /** The same cells. A search of the tree costs a request about twenty cache misses. */
+  private final Map<CellId, ResidentCell> cellsById = new HashMap<>();
+
   private final RangeSet<Long> unloadedHashes;
 
   /** Loads in progress, by disjoint hash range. */
@@ -43,7 +48,7 @@ public final class CellCache {
 
   /** Returns the cell, which is empty if it is new, or null if it must be loaded first. */
   public @Nullable ResidentCell findCell(CellId id) {
-    ResidentCell cell = cells.get(id);
+    ResidentCell cell = cellsById.get(id);
     return cell != null || unloadedHashes.contains(id.hash()) ? cell : addCell(id, CellState.EMPTY);
   }
 
@@ -99,6 +104,7 @@ public final class CellCache {
   public void evictCell(ResidentCell cell) {
     CellId id = cell.getId();
     cells.remove(id);
+    cellsById.remove(id);
     heapBytes -= cell.getHeapBytes();
     // Marking the whole gap between the neighbours keeps the set no larger than the resident cells.
     CellId lower = cells.lowerKey(id);
@@ -128,6 +134,7 @@ public final class CellCache {
         CellState remaining = cell.getAppliedState();
         if (remaining.version() == 0 && remaining.replies().getEncodedBytes() == 0) {
           iterator.remove();
+          cellsById.remove(cell.getId());
           heapBytes -= cell.getHeapBytes();
         }
       }
@@ -174,6 +181,7 @@ public final class CellCache {
 
   private void insertCell(ResidentCell cell) {
     cells.put(cell.getId(), cell);
+    cellsById.put(cell.getId(), cell);
     wakeups.setWakeup(cell);
     heapBytes += cell.getHeapBytes();
   }

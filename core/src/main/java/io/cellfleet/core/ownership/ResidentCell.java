@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  * commits. Queries see the committed state, so they do not wait for writes in flight.
  */
 public final class ResidentCell {
-  /** The objects around a cell's pages: this one, its id, its state and its entry in the shard. */
-  private static final int OVERHEAD_BYTES = 280;
+  /**
+   * The objects around a cell's pages: this one, its id, its state and its entries in the shard.
+   */
+  private static final int OVERHEAD_BYTES = 320;
 
   private record UncommittedState(long sequence, CellState state) {}
 

@@ -8,9 +8,9 @@ import io.cellfleet.core.bucket.Versioned;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.state.CellChanges;
 import io.cellfleet.core.state.CellState;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,13 +26,12 @@ import java.util.stream.Stream;
  * handoffs do not depend on residency, and eviction does not wait for a checkpoint.
  */
 public final class Shard {
-  private record LoggedChange(long sequence, CellChange change) {}
 
   private final ShardId id;
   private final CellCache cache;
-  private final Deque<LoggedChange> loggedChanges = new ArrayDeque<>();
+  private final LoggedChanges loggedChanges = new LoggedChanges();
   private Versioned<OwnershipRecord> record;
-  private long uncheckpointedBytes;
+  private long inlineBytes;
   private final RequestRate requestRate = new RequestRate();
   private boolean busy;
   private final Set<String> damagedKeys = new HashSet<>();
@@ -42,7 +41,7 @@ public final class Shard {
     this.id = ShardId.of(record.value());
     this.record = record;
     this.cache = cache;
-    recountUncheckpointedBytes();
+    recountInlineBytes();
   }
 
   public ShardId getId() {
@@ -66,11 +65,11 @@ public final class Shard {
   }
 
   public long getUncheckpointedBytes() {
-    return uncheckpointedBytes;
+    return inlineBytes + loggedChanges.getHeapBytes();
   }
 
   public long getHeapBytes() {
-    return cache.getHeapBytes() + uncheckpointedBytes;
+    return cache.getHeapBytes() + getUncheckpointedBytes();
   }
 
   /**
@@ -79,17 +78,21 @@ public final class Shard {
    */
   public void applyChange(ResidentCell cell, CellState state, CellChange change, long sequence) {
     cache.updateCell(cell, () -> cell.addUncommittedState(sequence, state));
-    loggedChanges.add(new LoggedChange(sequence, change));
-    uncheckpointedBytes += estimateHeapBytes(change);
+    loggedChanges.addChange(sequence, change);
   }
 
   /** Returns the changes that no layer holds, in order, up to {@code maxSequence}. */
   public List<CellChange> listUncheckpointedChanges(long maxSequence) {
+    List<CellChange> changes = new ArrayList<>(record.value().getInlineChangesList());
+    changes.addAll(loggedChanges.getChangesUpTo(maxSequence));
+    return changes;
+  }
+
+  /** Returns those of the changes that no layer holds that delete their cell. */
+  public List<CellChange> listUncheckpointedDeletions() {
     return Stream.concat(
-            record.value().getInlineChangesList().stream(),
-            loggedChanges.stream()
-                .takeWhile(logged -> logged.sequence() <= maxSequence)
-                .map(LoggedChange::change))
+            record.value().getInlineChangesList().stream().filter(CellChanges::deletesCell),
+            loggedChanges.getDeletions().stream())
         .toList();
   }
 
@@ -101,9 +104,8 @@ public final class Shard {
   /** Adopts the record that a checkpoint has published. */
   public void adoptCheckpoint(Versioned<OwnershipRecord> checkpointed) {
     record = checkpointed;
-    loggedChanges.removeIf(
-        logged -> logged.sequence() <= checkpointed.value().getCheckpointSequence());
-    recountUncheckpointedBytes();
+    loggedChanges.removeChangesUpTo(checkpointed.value().getCheckpointSequence());
+    recountInlineBytes();
   }
 
   /** Returns whether a checkpoint, split or handoff is in progress. */
@@ -158,29 +160,22 @@ public final class Shard {
   }
 
   public long getFirstUncheckpointedSequence() {
-    return loggedChanges.isEmpty() ? Long.MAX_VALUE : loggedChanges.getFirst().sequence();
+    return loggedChanges.getFirstSequence();
   }
 
   Shard extractChild(Versioned<OwnershipRecord> childRecord) {
     var child = new Shard(childRecord, cache.extractChild(ShardId.of(childRecord.value())));
-    loggedChanges.stream()
-        .filter(logged -> child.id.containsHash(logged.change().getHash()))
-        .forEach(child.loggedChanges::add);
-    child.adoptCheckpoint(childRecord);
+    loggedChanges.copyChangesTo(
+        child.loggedChanges, child.id, childRecord.value().getCheckpointSequence());
     // No block handle has the wakeup of a cell that changed during the split and was then evicted.
-    child.loggedChanges.forEach(logged -> child.cache.replayChange(logged.change()));
+    child.loggedChanges.getChangesUpTo(Long.MAX_VALUE).forEach(child.cache::replayChange);
     return child;
   }
 
-  private void recountUncheckpointedBytes() {
-    uncheckpointedBytes =
-        listUncheckpointedChanges(Long.MAX_VALUE).stream()
-            .mapToLong(Shard::estimateHeapBytes)
+  private void recountInlineBytes() {
+    inlineBytes =
+        record.value().getInlineChangesList().stream()
+            .mapToLong(LoggedChanges::estimateHeapBytes)
             .sum();
-  }
-
-  private static long estimateHeapBytes(CellChange change) {
-    long objectOverheadBytes = 240;
-    return objectOverheadBytes + change.getSerializedSize();
   }
 }

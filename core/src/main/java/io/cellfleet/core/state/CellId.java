@@ -3,6 +3,7 @@ package io.cellfleet.core.state;
 import com.google.common.hash.Hashing;
 import io.cellfleet.core.proto.CellChange;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Identifies a cell. Cells are ordered by hash, so the cells of a shard are contiguous.
@@ -19,6 +20,19 @@ public record CellId(long hash, String type, String id) implements Comparable<Ce
 
   public static CellId of(CellChange change) {
     return new CellId(change.getHash(), change.getType(), change.getId());
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(hash);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof CellId cell
+        && hash == cell.hash
+        && type.equals(cell.type)
+        && id.equals(cell.id);
   }
 
   @Override
