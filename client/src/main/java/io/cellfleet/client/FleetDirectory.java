@@ -31,8 +31,7 @@ final class FleetDirectory implements AutoCloseable {
 
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
 
-  /** A stopping node need not wait for the next request of a connection that has this header. */
-  private static final String MONITORS_IDLE = "Cell-Monitors-Idle";
+  
 
   private static final System.Logger LOG = System.getLogger(FleetDirectory.class.getName());
 
@@ -250,8 +249,7 @@ final class FleetDirectory implements AutoCloseable {
 
   private static Map<String, String> createHeaders(String fleetId) {
     return fleetId.isEmpty()
-        ? Map.of(MONITORS_IDLE, "true")
-        : Map.of(MONITORS_IDLE, "true", "Cell-Fleet", fleetId);
+        ? Map.of() : Map.of("Cell-Fleet", fleetId);
   }
 
   private record FixedSelector(InetSocketAddress address, Map<String, String> headers)

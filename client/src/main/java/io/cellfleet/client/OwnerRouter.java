@@ -65,13 +65,11 @@ public final class OwnerRouter implements AutoCloseable {
       directory.refreshIfOlderThan(FleetDirectory.MAX_TABLE_AGE);
       routes = directory.getRoutes();
       expectedOwner = routes.table().findOwner(cellHash);
-      // A table omits draining nodes, whereas the seeds may include them.
-      Optional<Endpoint> preferred =
-          expectedOwner == null
-              ? Endpoint.selectReachable(routes.endpoints().values(), this::isUnused)
-              : Optional.ofNullable(routes.endpoints().get(expectedOwner))
-                  .filter(owner -> isUnused(owner) && owner.checkReachable());
-      Endpoint selected = preferred.orElseGet(this::selectEntry);
+      Endpoint selected =
+          Optional.ofNullable(expectedOwner)
+              .map(routes.endpoints()::get)
+              .filter(owner -> isUnused(owner) && owner.checkReachable())
+              .orElseGet(this::selectEntry);
       busyEndpoints.add(selected);
       return selected.address;
     }
@@ -115,11 +113,12 @@ public final class OwnerRouter implements AutoCloseable {
     }
 
     /**
-     * Prefers an unused, reachable seed, then such a node, then a reachable seed, then any seed.
+     * Prefers an unused, reachable node, then such a seed, then a reachable seed, then any seed. A
+     * table omits the nodes that drain or start, whereas the seeds may include them.
      */
     private Endpoint selectEntry() {
-      return Endpoint.selectReachable(directory.seeds, this::isUnused)
-          .or(() -> Endpoint.selectReachable(routes.endpoints().values(), this::isUnused))
+      return Endpoint.selectReachable(routes.endpoints().values(), this::isUnused)
+          .or(() -> Endpoint.selectReachable(directory.seeds, this::isUnused))
           .or(() -> Endpoint.selectReachable(directory.seeds, _ -> true))
           .orElseGet(() -> Endpoint.selectRandom(directory.seeds));
     }

@@ -1,5 +1,6 @@
 package io.cellfleet.server;
 
+import io.cellfleet.server.http.ReadinessCheck;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -64,6 +65,8 @@ public final class NodeServer implements AutoCloseable {
   private static final Duration REQUEST_DEADLINE = Duration.ofMillis(36_500);
   private static final Duration STOP_DEADLINE = Duration.ofSeconds(38);
 
+  private static final Duration TRAFFIC_POLL_INTERVAL = Duration.ofMillis(20);
+
   /** Lets the last responses to peers and to a drain request reach their sockets. */
   private static final Duration FLUSH_DELAY = Duration.ofMillis(20);
 
@@ -76,6 +79,11 @@ public final class NodeServer implements AutoCloseable {
   private final HttpServer adminServer;
   private final HttpServer cellServer;
   private final RefusalLog refusalLog;
+  private final ReadinessCheck readiness;
+  private final HttpApi cellApi;
+
+  /** Completes with {@link #cellApi} when the node has started, or is stopping. */
+  private final CompletableFuture<HttpApi> availableCellApi = new CompletableFuture<>();
 
   /** Binds the listeners and creates the node, which joins the fleet in {@link #startNode}. */
   public static NodeServer bind(ServerConfig config, NodeFactory nodeFactory) throws IOException {
@@ -132,12 +140,12 @@ public final class NodeServer implements AutoCloseable {
         PeerServer.listen(
                 loop, detector, admissionQueue, config.peerAddress(), nodeFuture, resultBudget)
             .getPort();
-    var cellApi = new CompletableFuture<HttpApi>();
+    readiness = adminApi.getReadinessCheck();
     refusalLog =
         new RefusalLog(
             loop,
             (method, status, durationNanos) -> {
-              if (cellApi.isDone()) {
+              if (nodeFuture.isDone()) {
                 nodeFuture.resultNow().countResponse(status);
                 metricsFuture.resultNow().recordResponse(method, status, durationNanos);
               }
@@ -150,7 +158,7 @@ public final class NodeServer implements AutoCloseable {
             admissionQueue,
             config.cellAddress(),
             config.certificate(),
-            new DeferredApi(cellApi),
+            new DeferredApi(availableCellApi),
             HttpLimits.DEFAULT,
             resultBudget,
             refusalLog);
@@ -173,7 +181,7 @@ public final class NodeServer implements AutoCloseable {
           process.pollCollectors();
         });
     var tracer = new RequestTracer(loop, process, metrics::recordStages);
-    cellApi.complete(
+cellApi = readiness.addRoutes(
         new CellApi(hosted.node(), hosted.application(), loop, config.apiToken(), tracer));
   }
 
@@ -185,9 +193,9 @@ public final class NodeServer implements AutoCloseable {
     return adminServer.getAddress();
   }
 
-  /** Returns the outcome of {@link Node#start}, without blocking. */
+  /** Returns the outcome of {@link Node#start}, without blocking. Cell connections are held until then. */
   public CompletableFuture<Void> startNode() {
-    return loop.submit(hosted.node()::start);
+    return loop.submit(hosted.node()::start).thenRun(() -> availableCellApi.complete(cellApi));
   }
 
   /** Returns the outcome of {@link Node#stop}, without blocking and without a deadline. */
@@ -201,12 +209,12 @@ public final class NodeServer implements AutoCloseable {
    */
   public void stopGracefully() {
     long startNanos = System.nanoTime();
-    runShutdownStep("drain", startNanos, DRAIN_DEADLINE, this::drainForAtLeastShutdownDelay);
+    runShutdownStep("drain and await the end of traffic", startNanos, DRAIN_DEADLINE, this::drainAndServeRemainingTraffic);
     runShutdownStep(
         "finish requests",
         startNanos,
         REQUEST_DEADLINE,
-        () -> cellServer.stop(config.shutdownDelay()).thenRun(refusalLog::flushCounts));
+        () -> cellServer.stop().thenRun(refusalLog::flushCounts));
     runShutdownStep("end lease", startNanos, STOP_DEADLINE, hosted.node()::stop);
     Uninterruptibles.sleepUninterruptibly(FLUSH_DELAY);
   }
@@ -219,12 +227,31 @@ public final class NodeServer implements AutoCloseable {
     metrics.close();
   }
 
-  private CompletableFuture<Void> drainForAtLeastShutdownDelay() {
-    cellServer.disableKeepAlive();
+  /**
+   * A load balancer that polls the readiness stops sending by itself. Any other needs a refused
+   * connection, so only its open connections are waited for.
+   */
+  private CompletableFuture<Void> drainAndServeRemainingTraffic() {
+    availableCellApi.complete(cellApi);
+    cellServer.beginStop(/* awaitsNewConnections= */ readiness.isPolled());
     CompletableFuture<Void> drained = hosted.node().drain();
+    if (config.shutdownDelay().isZero()) {
+      return drained;
+    }
+    var trafficCeased = new CompletableFuture<Void>();
     var delayElapsed = new CompletableFuture<Void>();
     loop.schedule(config.shutdownDelay(), () -> delayElapsed.complete(null));
-    return CompletableFuture.allOf(drained, delayElapsed);
+    return CompletableFuture.allOf(drained, delayElapsed)
+        .thenRun(() -> pollTraffic(trafficCeased))
+        .thenCompose(_ -> trafficCeased);
+  }
+
+  private void pollTraffic(CompletableFuture<Void> trafficCeased) {
+    if (cellServer.hasTrafficCeased()) {
+      trafficCeased.complete(null);
+    } else {
+      loop.schedule(TRAFFIC_POLL_INTERVAL, () -> pollTraffic(trafficCeased));
+    }
   }
 
   private void runShutdownStep(

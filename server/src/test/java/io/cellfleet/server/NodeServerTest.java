@@ -1,5 +1,9 @@
 package io.cellfleet.server;
 
+import java.util.concurrent.TimeUnit;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.proto.CellError;
 import static io.cellfleet.server.testing.RawHttpClient.ANY_PORT;
 import static io.cellfleet.server.testing.RawHttpClient.fetchResponse;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -42,9 +46,9 @@ final class NodeServerTest {
             TestConfigs.createServerConfig(
                 new BearerToken("admin"), SHUTDOWN_DELAY, PauseDetector.DEFAULT_THRESHOLD),
             (eventLoop, _, _, _, _) -> hostNode(eventLoop));
-  }
+ server.startNode().join(); }
 
-  @AfterEach
+ @AfterEach
   void closeServer() {
     server.close();
   }
@@ -212,19 +216,81 @@ final class NodeServerTest {
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(SHUTDOWN_DELAY);
   }
 
+  /**
+   * Node's http.Agent can lose a request to any input on an idle connection. Python's http.client
+   * writes the body separately, which fails if the headers have caused a reset.
+   */
   @Test
-  void waitsAnotherShutdownDelayForRecentlyUsedConnection() throws IOException {
+  void servesNextRequestOfRecentlyUsedConnectionAfterShutdownDelay() throws Exception {
     node.drained.complete(null);
+    CompletableFuture<Void> stopped;
     try (var client = new RawHttpClient(server.getCellAddress())) {
       assertThat(client.sendRequest(COMMAND, "").readResponse().status()).isEqualTo(200);
-      long startNanos = System.nanoTime();
 
-      var stopped = CompletableFuture.runAsync(server::stopGracefully);
+      stopped = CompletableFuture.runAsync(server::stopGracefully);
+      Thread.sleep(SHUTDOWN_DELAY.multipliedBy(3));
 
-      assertThat(client.readResponse().status()).isEqualTo(503);
-      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-          .isGreaterThan(SHUTDOWN_DELAY.multipliedBy(2));
-      stopped.join();
+      assertThat(client.hasUnreadInput()).isFalse();
+      Response response = client.sendRequest(COMMAND, "").readResponse();
+      assertThat(response.status()).isEqualTo(200);
+      assertThat(response.headers()).containsEntry("Connection", "close");
+    }
+    stopped.join();
+  }
+
+  @Test
+  void acceptsConnectionsUntilTrafficCeasesIfReadinessIsPolled() throws Exception {
+    CompletableFuture<Void> stopped = startStopAfterChecks(2);
+
+    for (int index = 0; index < 10; index++) {
+      assertThat(fetchStatus(server.getCellAddress(), COMMAND)).isEqualTo(200);
+      assertThat(fetchStatus(server.getCellAddress(), "GET /")).isEqualTo(503);
+      Thread.sleep(SHUTDOWN_DELAY.dividedBy(3));
+    }
+
+    assertThat(stopped).isNotDone();
+    stopped.get(NodeServer.DRAIN_DEADLINE.toSeconds() - 2, TimeUnit.SECONDS);
+  }
+
+  @Test
+  void refusesConnectionsDespiteTrafficIfReadinessIsNotPolled() throws Exception {
+    sendCommandsUntilRefused(startStopAfterChecks(1));
+  }
+
+  @Test
+  void doesNotWaitForTrafficThatItCannotServe() throws Exception {
+    var unavailable = CellError.newBuilder().setKind(ErrorKind.UNAVAILABLE).setCode("no_owner");
+    node.clientHandler =
+        _ -> completedFuture(CellResponse.newBuilder().setError(unavailable).build());
+
+    sendCommandsUntilRefused(startStopAfterChecks(2));
+  }
+
+  @Test
+  void answersDefaultChecksOfLoadBalancersOnCellListener() throws IOException {
+    for (String check : List.of("GET /", "OPTIONS /", "GET /readyz")) {
+      node.state = "ready";
+      assertThat(fetchStatus(server.getCellAddress(), check)).isEqualTo(200);
+      node.state = "draining";
+      assertThat(fetchStatus(server.getCellAddress(), check)).isEqualTo(503);
+    }
+    assertThat(callAdmin("GET /metrics").body()).doesNotContain("status=\"503\"");
+  }
+
+  @Test
+  void holdsRequestUntilNodeHasStartedOrHoldTimesOut() throws Exception {
+    server.close();
+    server =
+        NodeServer.bind(
+            createConfig(ANY_PORT, ANY_PORT), (eventLoop, _, _, _, _) -> hostNode(eventLoop));
+    assertThat(fetchResponse(server.getCellAddress(), COMMAND, "").body()).contains("not_ready");
+
+    try (var client = new RawHttpClient(server.getCellAddress()).sendRequest(COMMAND, "")) {
+      Thread.sleep(200);
+      assertThat(node.clientRequests).isEmpty();
+      server.startNode().join();
+
+      assertThat(client.readResponse().status()).isEqualTo(200);
     }
   }
 
@@ -246,6 +312,28 @@ final class NodeServerTest {
             () -> NodeServer.bind(config, (eventLoop, _, _, _, _) -> hostNode(eventLoop)))
         .hasMessageContaining("Cannot listen on")
         .hasMessageContaining(":" + server.getCellAddress().getPort());
+  }
+
+  private CompletableFuture<Void> startStopAfterChecks(int checkCount) throws IOException {
+    for (int index = 0; index < checkCount; index++) {
+      assertThat(fetchStatus(server.getAdminAddress(), "GET /readyz")).isEqualTo(200);
+    }
+    assertThat(fetchStatus(server.getCellAddress(), COMMAND)).isIn(200, 503);
+    node.drained.complete(null);
+    var stopped = CompletableFuture.runAsync(server::stopGracefully);
+    await().pollDelay(Duration.ZERO).until(() -> !node.isReady());
+    return stopped;
+  }
+
+  /** Fails if only the drain's deadline closes the listener. */
+  private void sendCommandsUntilRefused(CompletableFuture<Void> stopped) {
+    await()
+        .atMost(NodeServer.DRAIN_DEADLINE.minusSeconds(2))
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> fetchStatus(server.getCellAddress(), COMMAND))
+                    .isInstanceOf(ConnectException.class));
+    stopped.join();
   }
 
   private NodeServer.HostedNode hostNode(NodeEventLoop eventLoop) {

@@ -83,8 +83,8 @@ final class NodeCommand implements Callable<Integer> {
       CompletableFuture.anyOf(joinTimer, warmUp.getCompletion(), signal).join();
       heapPreallocated.join();
       if (signal.isDone()) {
-        return;
-      }
+ server.stopGracefully(); // Answers the held requests.
+ return; }
       log.info(
           "Node {} is joining {}: listen={} adminListen={}",
           node.nodeId,

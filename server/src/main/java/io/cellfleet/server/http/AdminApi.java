@@ -27,12 +27,13 @@ import tools.jackson.databind.node.ObjectNode;
  * event loop.
  */
 public final class AdminApi implements HttpApi {
-  private static final String PLAIN_TEXT = "text/plain; charset=utf-8";
+  static final String PLAIN_TEXT = "text/plain; charset=utf-8";
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
 
   private final Future<Node> nodeFuture;
   private final Function<NodeReport, String> metricsFormatter;
   private final Scheduler scheduler;
+  private final ReadinessCheck readiness;
   private final BearerToken token;
   private final BearerToken metricsToken;
   private final Dashboard dashboard;
@@ -46,11 +47,16 @@ public final class AdminApi implements HttpApi {
       BearerToken metricsToken,
       Dashboard dashboard) {
     this.nodeFuture = nodeFuture;
+    this.readiness = new ReadinessCheck(nodeFuture);
     this.metricsFormatter = metricsFormatter;
     this.scheduler = scheduler;
     this.token = token;
     this.metricsToken = metricsToken;
     this.dashboard = dashboard;
+  }
+
+  public ReadinessCheck getReadinessCheck() {
+    return readiness;
   }
 
   @Override
@@ -79,7 +85,7 @@ public final class AdminApi implements HttpApi {
     }
     return switch (path) {
       case "/livez" -> (Route.Endpoint) _ -> completedFuture(createOk(PLAIN_TEXT, "ok\n"));
-      case "/readyz" -> createEndpoint(AdminApi::checkReadiness);
+      case "/readyz" -> readiness;
       case "/metrics" -> createEndpoint(this::scrapeMetrics);
       case "/v1/node" -> createEndpoint(this::describeNode);
       case "/v1/node/drain" ->
@@ -131,10 +137,7 @@ public final class AdminApi implements HttpApi {
             : completedFuture(describeNotReady("starting"));
   }
 
-  private static CompletableFuture<FullHttpResponse> checkReadiness(Node node) {
-    return completedFuture(
-        node.isReady() ? createOk(PLAIN_TEXT, "ok\n") : describeNotReady(node.getReport().state()));
-  }
+  
 
   private CompletableFuture<FullHttpResponse> scrapeMetrics(Node node) {
     NodeReport report = node.getReport();
@@ -174,9 +177,7 @@ public final class AdminApi implements HttpApi {
   }
 
   private static FullHttpResponse describeNotReady(String state) {
-    return new Problem(
-            HttpResponseStatus.SERVICE_UNAVAILABLE, "not_ready", "The node's state is " + state)
-        .toResponse();
+    return ReadinessCheck.describeNotReady(state).toResponse();
   }
 
   private static FullHttpResponse createOk(String contentType, String body) {

@@ -116,8 +116,13 @@ public final class CellApi implements HttpApi {
     return routeCell(request, target);
   }
 
+  /** HEAD is served as GET, whose body the connection then omits. */
+  private static HttpMethod getRoutedMethod(HttpRequest request) {
+    return request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
+  }
+
   private static Route routeGet(HttpRequest request, RequestTarget target, Route route) {
-    return request.method().equals(HttpMethod.GET)
+    return getRoutedMethod(request).equals(HttpMethod.GET)
         ? route
         : Problem.forWrongMethod(target.path(), request.method(), HttpMethod.GET);
   }
@@ -185,7 +190,7 @@ public final class CellApi implements HttpApi {
     }
     boolean isCommand = kind.get() == MethodKind.COMMAND;
     HttpMethod allowed = isCommand ? HttpMethod.POST : HttpMethod.GET;
-    if (!request.method().equals(allowed)) {
+    if (!getRoutedMethod(request).equals(allowed)) {
       return Problem.forWrongMethod(type + "." + method, request.method(), allowed);
     }
     if (isCommand) {

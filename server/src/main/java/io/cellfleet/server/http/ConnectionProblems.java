@@ -17,6 +17,9 @@ final class ConnectionProblems {
   static final Problem INCOMPLETE_BODY =
       new Problem(BAD_REQUEST, "malformed_request", "The body is incomplete");
 
+  static final Problem INVALID_HOST =
+      new Problem(BAD_REQUEST, "malformed_request", "Expected exactly one Host header in HTTP/1.1");
+
   static final Problem OVERLOADED =
       new Problem(
           TOO_MANY_REQUESTS,

@@ -1,16 +1,26 @@
 package io.cellfleet.server.http;
 
+import java.util.concurrent.CompletableFuture;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.concurrent.Future;
 
-/** Answers 503 until {@code api} is complete, so that a port can be bound before its API exists. */
-public record DeferredApi(Future<HttpApi> api) implements HttpApi {
+/**
+ * Lets a port be bound before its API can serve. Until {@code api} is complete, connections are
+ * held, and then get 503.
+ */
+public record DeferredApi(CompletableFuture<HttpApi> api) implements HttpApi {
   static final Problem STARTING =
       new Problem(HttpResponseStatus.SERVICE_UNAVAILABLE, "not_ready", "The node is starting");
 
   @Override
   public Route findRoute(HttpRequest request) {
     return api.isDone() ? api.resultNow().findRoute(request) : STARTING;
+  }
+
+
+  @Override
+  public CompletableFuture<?> getAvailability() {
+    return api;
   }
 }

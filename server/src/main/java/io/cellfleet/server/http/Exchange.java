@@ -53,6 +53,10 @@ final class Exchange {
     return route;
   }
 
+  boolean isCellRequest() {
+    return route instanceof Route.Handler && !(route instanceof Route.Endpoint);
+  }
+
   ByteString getBody() {
     return body;
   }

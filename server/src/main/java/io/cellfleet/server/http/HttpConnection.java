@@ -2,6 +2,10 @@ package io.cellfleet.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpVersion;
+import com.google.common.collect.Iterators;
 import io.cellfleet.server.eventloop.FatalErrors;
 import io.cellfleet.server.eventloop.Listener;
 import io.cellfleet.server.eventloop.TlsChannels;
@@ -50,11 +54,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   /** Many connection pools do not read their idle connections, and so never close them. */
   private static final Duration IDLE_LINGER_TIMEOUT = Duration.ofMillis(50);
 
-  /** A stop expects another request on a connection that has been idle for less than this. */
-  static final Duration REUSE_WINDOW = Duration.ofSeconds(5);
+  /**
+   * Replaces {@link HttpLimits#idleTimeout} after an authorized cell request. It exceeds Envoy's
+   * hour, the longest default among load balancers, so that they close first.
+   */
+  private static final Duration KEEP_ALIVE_TIMEOUT = Duration.ofMinutes(65);
 
-  /** With {@code true}, a client declares that it handles a response on an idle connection. */
-  private static final AsciiString CELL_MONITORS_IDLE = AsciiString.cached("Cell-Monitors-Idle");
+  /** How long after its accept a connection may send its first request during a stop. */
+  private static final Duration FIRST_REQUEST_TIMEOUT = Duration.ofSeconds(1);
 
   private final HttpServer server;
   private final ConnectionGroup group;
@@ -67,8 +74,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   private boolean acceptsRequests = true;
   private boolean isFirstRead = true;
-  private boolean clientMonitorsIdle;
-  private boolean refusesNextRequest;
+  private boolean hasResponded;
+  private boolean hasServedCell;
   private Duration lingerTimeout = LINGER_TIMEOUT;
 
   HttpConnection(HttpServer server, ConnectionGroup group, DuplexChannel channel) {
@@ -104,17 +111,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   }
 
   /**
-   * Refuses the next request of an idle connection. Only a response that follows its request is
-   * safe with every client, so a likely request is awaited, until {@code reuseDeadlineNanos} at the
-   * latest. Then the refusal is sent in advance. A request that is in transit, for however long,
-   * takes that response for its own.
+   * Refuses the next request of an idle connection in advance. A request that is in transit, for
+   * however long, takes that response for its own. A new connection may still send one request.
    */
-  void advanceStop(long nowNanos, long reuseDeadlineNanos) {
+  void advanceStop(long nowNanos) {
     if (isIdle()) {
-      refusesNextRequest = true;
-      if (clientMonitorsIdle
-          || nowNanos - reuseDeadlineNanos >= 0
-          || nowNanos - writer.getLastProgressNanos() >= REUSE_WINDOW.toNanos()) {
+      if (hasResponded
+          || nowNanos - writer.getLastProgressNanos() >= FIRST_REQUEST_TIMEOUT.toNanos()) {
         acceptsRequests = false;
         lingerTimeout = IDLE_LINGER_TIMEOUT;
         writer.sendUnsolicitedResponse(ConnectionProblems.NODE_STOPPING.toResponse());
@@ -132,7 +135,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     } else if (writer.hasUnsentResponses()) {
       writer.closeIfStalled(nowNanos, transferTimeout);
     } else if (isIdle()) {
-      writer.closeIfStalled(nowNanos, server.limits.idleTimeout());
+      writer.closeIfStalled(nowNanos, hasServedCell ? KEEP_ALIVE_TIMEOUT : server.limits.idleTimeout());
     } else if (receiving == null && unanswered.isEmpty()) {
       writer.closeAfterLinger(nowNanos, lingerTimeout);
     }
@@ -141,8 +144,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
     if (message instanceof HttpRequest request && acceptsRequests) {
-      clientMonitorsIdle =
-          request.headers().contains(CELL_MONITORS_IDLE, "true", /* ignoreCase= */ true);
+      
       receiving = new Exchange(request, findRoute(request), server.limits, server.budget);
       unanswered.add(receiving);
       acceptsRequests = HttpUtil.isKeepAlive(request) && unanswered.size() < MAX_PIPELINE_DEPTH;
@@ -210,7 +212,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     if (!request.decoderResult().isSuccess()) {
       return ConnectionProblems.describeMalformedInput(request);
     }
-    return refusesNextRequest ? ConnectionProblems.NODE_STOPPING : server.findRoute(request);
+    if (request.protocolVersion().equals(HttpVersion.HTTP_1_1) && !hasOneHost(request)) {
+      return ConnectionProblems.INVALID_HOST;
+    }
+    return server.findRoute(request);
+  }
+
+  private static boolean hasOneHost(HttpRequest request) {
+    var hosts = request.headers().valueCharSequenceIterator(HttpHeaderNames.HOST);
+    return Iterators.size(hosts) == 1;
   }
 
   /** Reads no more, and refuses the incomplete request, if any, with {@code problem}. */
@@ -312,6 +322,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     if (server.isStopping()) {
       acceptsRequests = false;
     }
+    // A node that has no peer left to forward to gains nothing by waiting for more requests.
+    if (exchange.isCellRequest() && !response.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+      server.recordTraffic(/* isReusedConnection= */ hasResponded);
+      hasServedCell = true;
+    }
+    hasResponded = true;
     writer.sendResponse(exchange, response, /* isLast= */ !acceptsRequests && unanswered.isEmpty());
   }
 

@@ -1,5 +1,6 @@
 package io.cellfleet.server.http;
 
+import java.util.concurrent.TimeUnit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -10,6 +11,7 @@ import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.eventloop.TlsChannels;
 import io.netty.channel.Channel;
+import io.cellfleet.core.cell.RequestDeadline;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -45,6 +47,10 @@ public final class HttpServer {
   /** How long a stop waits for a client that is in a handshake, or has packets in transit. */
   static final Duration ROUND_TRIP_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Leaves time to start a held request before {@link RequestDeadline#SOCKET_TIMEOUT}. */
+  static final Duration HOLD_TIMEOUT =
+      RequestDeadline.SOCKET_TIMEOUT.minus(RequestDeadline.QUEUE_TIMEOUT);
+
   private static final Duration STOP_SWEEP_INTERVAL = Duration.ofMillis(10);
 
   private static final HttpDecoderConfig DECODER_CONFIG =
@@ -66,6 +72,8 @@ public final class HttpServer {
   private final @Nullable ApiCertificate certificate;
   private final Listener listener;
   private final Map<EventLoop, ConnectionGroup> groups;
+  private final TrafficMonitor traffic = new TrafficMonitor();
+  private volatile boolean countsNewConnections = true;
   private volatile boolean stopping;
 
   /**
@@ -95,6 +103,7 @@ public final class HttpServer {
     this.groups =
         Maps.toMap(ioLoops, ioLoop -> new ConnectionGroup(loop, ioLoop, limits.idleTimeout()));
     this.listener = new Listener(loop, ioLoops, pauseDetector, address, this::installHandlers);
+    loop.scheduleRepeating(TrafficMonitor.INTERVAL, traffic::endInterval);
   }
 
   /** Returns the bound address. Thread-safe. */
@@ -102,23 +111,39 @@ public final class HttpServer {
     return listener.getAddress();
   }
 
-  /** Goes on serving, but ends each connection with its next response. */
-  public void disableKeepAlive() {
+  /**
+   * Goes on serving, but ends each connection with its next response.
+   *
+   * @param awaitsNewConnections whether requests on new connections count for {@link
+   *     #hasTrafficCeased}. They cease only if their sender can learn of the stop
+   */
+  public void beginStop(boolean awaitsNewConnections) {
+    countsNewConnections = awaitsNewConnections;
     stopping = true;
+  }
+
+  /** Returns whether no further cell request is expected after {@link #beginStop}. */
+  public boolean hasTrafficCeased() {
+    return traffic.hasTrafficCeased()
+        || (!countsNewConnections && listener.getConnectionCount() == 0);
   }
 
   /**
    * Stops accepting, and completes once every connection is closed. Each ends with a response that
    * has {@code Connection: close}, so that no request in transit is left with an unknown outcome.
-   *
-   * @param reuseTimeout the longest wait for the next request of a recently used connection
    */
-  public CompletableFuture<Void> stop(Duration reuseTimeout) {
-    disableKeepAlive();
+  public CompletableFuture<Void> stop() {
+    stopping = true;
     var stopped = new CompletableFuture<Void>();
-    long reuseDeadlineNanos = System.nanoTime() + reuseTimeout.toNanos();
-    sweepUntilDisconnected(listener.stopAccepting(ROUND_TRIP_TIMEOUT), reuseDeadlineNanos, stopped);
+    sweepUntilDisconnected(listener.stopAccepting(ROUND_TRIP_TIMEOUT), stopped);
     return stopped;
+  }
+
+  /** Notes that a cell request was served. Thread-safe. */
+  void recordTraffic(boolean isReusedConnection) {
+    if (isReusedConnection || countsNewConnections) {
+      traffic.recordRequest();
+    }
   }
 
   boolean isStopping() {
@@ -131,25 +156,26 @@ public final class HttpServer {
 
   private void sweepUntilDisconnected(
       CompletableFuture<Void> listenerClosed,
-      long reuseDeadlineNanos,
       CompletableFuture<Void> stopped) {
     groups.forEach((ioLoop, group) ->
         NodeEventLoop.runOnLoop(
             ioLoop,
             () ->
-                group.sweepConnections((connection, nowNanos) ->
-                    connection.advanceStop(nowNanos, reuseDeadlineNanos))));
+                group.sweepConnections(HttpConnection::advanceStop)));
     if (listenerClosed.isDone() && listener.getConnectionCount() == 0) {
       stopped.complete(null);
     } else {
       loop.schedule(
           STOP_SWEEP_INTERVAL,
-          () -> sweepUntilDisconnected(listenerClosed, reuseDeadlineNanos, stopped));
+          () -> sweepUntilDisconnected(listenerClosed, stopped));
     }
   }
 
   private void installHandlers(Channel channel) {
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    if (!api.getAvailability().isDone()) {
+ holdConnection(channel);
+}
     ConnectionGroup group = requireNonNull(groups.get(channel.eventLoop()));
     var connection = new HttpConnection(this, group, (DuplexChannel) channel);
     group.addConnection(connection, channel);
@@ -169,5 +195,16 @@ public final class HttpServer {
     if (certificate != null) {
       TlsChannels.installHandler(channel, certificate.createHandler(channel));
     }
+  }
+
+
+  /** Leaves the input in the socket, where the usual limits on a request's age apply to it. */
+  private void holdConnection(Channel channel) {
+    channel.config().setAutoRead(false);
+    var _ =
+        api.getAvailability()
+            .copy()
+            .completeOnTimeout(null, HOLD_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+            .thenRunAsync(() -> channel.config().setAutoRead(true), channel.eventLoop());
   }
 }

@@ -1,6 +1,9 @@
 package io.cellfleet.server.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.DateFormatter;
+import java.util.Date;
+import java.time.Instant;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -13,11 +16,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class ResponseEncoder {
   private static final AsciiString VERSION = AsciiString.cached("HTTP/1.1 ");
-  private static final int COLON_AND_SPACE = ':' << 8 | ' ';
+  private static final AsciiString DATE = AsciiString.cached("Date");
+private static final int COLON_AND_SPACE = ':' << 8 | ' ';
   private static final int CRLF = '\r' << 8 | '\n';
 
   /** The buffer grows for longer headers. */
   private static final int USUAL_HEAD_BYTES = 256;
+
+  private record DateValue(long epochSeconds, AsciiString text) {}
+
+  private static volatile DateValue latestDate = formatDate(0);
 
   private ResponseEncoder() {}
 
@@ -42,7 +50,8 @@ final class ResponseEncoder {
       var header = headers.next();
       writeHeader(output, header.getKey(), header.getValue());
     }
-    if (connectionOption != null) {
+    writeHeader(output, DATE, getCurrentDate());
+if (connectionOption != null) {
       writeHeader(output, "Connection", connectionOption);
     }
     output.writeShort(CRLF).writeBytes(body, body.readerIndex(), bodyBytes);
@@ -54,5 +63,21 @@ final class ResponseEncoder {
     ByteBufUtil.writeAscii(output, name);
     ByteBufUtil.writeAscii(output.writeShort(COLON_AND_SPACE), value);
     output.writeShort(CRLF);
+  }
+
+
+  private static AsciiString getCurrentDate() {
+    long epochSeconds = System.currentTimeMillis() / 1_000;
+    DateValue date = latestDate;
+    if (date.epochSeconds() != epochSeconds) {
+      date = formatDate(epochSeconds);
+      latestDate = date;
+    }
+    return date.text();
+  }
+
+  private static DateValue formatDate(long epochSeconds) {
+    String text = DateFormatter.format(Date.from(Instant.ofEpochSecond(epochSeconds)));
+    return new DateValue(epochSeconds, AsciiString.of(text));
   }
 }

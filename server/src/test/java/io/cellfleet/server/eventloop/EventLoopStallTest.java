@@ -63,7 +63,7 @@ final class EventLoopStallTest {
             (_, _, _) -> {});
 
     try (var client = new RawHttpClient(server.getAddress())) {
-      client.sendText("POST /v1/cells/cart/c1/add HTTP/1.1\r\n\r\n".repeat(2));
+      client.sendText("POST /v1/cells/cart/c1/add HTTP/1.1\r\nHost: localhost\r\n\r\n".repeat(2));
 
       assertThat(client.readResponse().status()).isEqualTo(200);
       if (isMonotonicClockStopped) {
@@ -98,7 +98,7 @@ final class EventLoopStallTest {
             HttpLimits.DEFAULT,
             ResultBudget.createForHeap(),
             (_, _, _) -> {});
-    String request = "POST /v1/cells/cart/c1/add HTTP/1.1\r\n\r\n";
+    String request = "POST /v1/cells/cart/c1/add HTTP/1.1\r\nHost: localhost\r\n\r\n";
 
     try (var accepted = new RawHttpClient(server.getAddress())) {
       accepted.sendText(request.repeat(2));

@@ -10,6 +10,9 @@ import io.cellfleet.server.testing.RawHttpClient;
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +23,7 @@ import org.junit.jupiter.api.Test;
 final class HttpConnectionTest extends HttpServerFixture {
   private static final Duration SHORT = Duration.ofMillis(200);
   private static final Duration LONG = Duration.ofMinutes(5);
-  private static final String HEAD = COMMAND + " HTTP/1.1\r\n";
+  private static final String HEAD = COMMAND + " HTTP/1.1\r\nHost: localhost\r\n";
 
   private final CompletableFuture<CellResponse> heldReply = new CompletableFuture<>();
 
@@ -35,7 +38,7 @@ final class HttpConnectionTest extends HttpServerFixture {
         };
     RawHttpClient client = openConnection();
 
-    client.sendText((HEAD + "\r\nGET /other HTTP/1.1\r\n\r\n").repeat(100));
+    client.sendText((HEAD + "\r\nGET /other HTTP/1.1\r\nHost: localhost\r\n\r\n").repeat(100));
 
     for (int index = 0; index < 100; index++) {
       assertThat(client.readResponse().body()).isEqualTo(Integer.toString(index));
@@ -243,10 +246,11 @@ final class HttpConnectionTest extends HttpServerFixture {
     await().until(() -> resultBudget.getReservedBytes() == 0);
   }
 
-  @Test
-  void closesIdleConnectionButNotOneWithRequestInProgress() throws IOException {
+  @Test void closesIdleConnectionUnlessItHasHadCellRequest() throws IOException {
     startServer(
         new HttpLimits(100, 9, 1000, LONG, LONG, LONG, Duration.ofSeconds(1)), BearerToken.NONE);
+    RawHttpClient used = openConnection();
+    assertThat(used.sendRequest(COMMAND, "").readResponse().status()).isEqualTo(200);
     node.clientHandler = _ -> heldReply;
     RawHttpClient busy = openConnection().sendRequest(COMMAND, "");
 
@@ -254,6 +258,35 @@ final class HttpConnectionTest extends HttpServerFixture {
 
     releaseReplies();
     assertThat(busy.readResponse().status()).isEqualTo(200);
+    assertThat(used.sendRequest(COMMAND, "").readResponse().status()).isEqualTo(200);
+  }
+
+  @Test
+  void requiresExactlyOneHostHeaderExceptInHttp10() throws IOException {
+    RawHttpClient client = openConnection();
+
+    client.sendText(COMMAND + " HTTP/1.1\r\n\r\n");
+    client.sendText(HEAD + "Host: localhost\r\n\r\n");
+    client.sendText(COMMAND + " HTTP/1.0\r\n\r\n");
+
+    assertProblem(client.readResponse(), 400, "malformed_request");
+    assertProblem(client.readResponse(), 400, "malformed_request");
+    assertThat(client.readResponse().status()).isEqualTo(200);
+  }
+
+  @Test
+  void answersHeadLikeGetWithDateAndWithoutBody() throws IOException {
+    Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+
+    // The client reads up to the end of the connection, so it would see a body.
+    var response = fetchResponse("HEAD /v1/cells/cart/c1/get?sku=a", "", "Connection: close");
+
+    assertThat(response.status()).isEqualTo(200);
+    assertThat(response.body()).isEmpty();
+    assertThat(response.headers()).containsEntry("Content-Length", "5");
+    assertThat(DateTimeFormatter.RFC_1123_DATE_TIME.parse(response.headers().get("Date"), Instant::from))
+        .isBetween(start, Instant.now());
+    assertThat(fetchResponse("HEAD /v1/cells/cart/c1/add", "", "Connection: close").status()).isEqualTo(405);
   }
 
   @Test

@@ -28,7 +28,8 @@ abstract class HttpServerFixture {
   private final List<RawHttpClient> clients = new ArrayList<>();
   private final AtomicLong queueClockNanos = new AtomicLong();
   volatile Duration queueingDelay = Duration.ZERO;
-  HttpServer server;
+  CompletableFuture<Void> availability = CompletableFuture.completedFuture(null);
+HttpServer server;
   ApiCertificate certificate;
 
   @AfterEach
@@ -49,14 +50,13 @@ abstract class HttpServerFixture {
                 loop, () -> queueClockNanos.addAndGet(queueingDelay.toNanos()), _ -> {}),
             RawHttpClient.ANY_PORT,
             certificate,
-            node.createCellApi(loop, token),
+new DeferredApi(availability.thenApply(_ -> node.createCellApi(loop, token))),
             limits,
             resultBudget,
             (_, _, _) -> {});
   }
 
-  CompletableFuture<Void> stopServer(Duration reuseTimeout) {
-    return loop.submit(() -> server.stop(reuseTimeout));
+  CompletableFuture<Void> stopServer() { return loop.submit(server::stop);
   }
 
   /** Opens a connection, after starting a default server if none is running. */

@@ -17,8 +17,7 @@ import org.junit.jupiter.api.Timeout;
 /** Every request that races with {@link HttpServer#stop} gets a response. */
 @Timeout(60)
 final class HttpServerStopTest extends HttpServerFixture {
-  /** Longer than a test may take. */
-  private static final Duration LONG_REUSE_TIMEOUT = Duration.ofMinutes(5);
+  
 
   @BeforeEach
   void startDefaultServer() throws IOException {
@@ -32,7 +31,7 @@ final class HttpServerStopTest extends HttpServerFixture {
       assertThat(client.sendRequest(COMMAND, "{}").readResponse().status()).isEqualTo(200);
       proxy.delay = Duration.ofSeconds(1);
 
-      stopServer(Duration.ZERO).get();
+      stopServer().get();
       client.sendRequest(COMMAND, "{}");
 
       assertProblem(client.readResponse(), 503, "node_stopping");
@@ -45,7 +44,7 @@ final class HttpServerStopTest extends HttpServerFixture {
     RawHttpClient client = openUsedConnection();
     client.sendText(COMMAND + " HTTP/1.1\r\n");
 
-    var stopped = stopServer(Duration.ZERO);
+    var stopped = stopServer();
     RawHttpClient.Response response = client.readResponse();
     client.sendText("Host: localhost\r\nContent-Length: 2\r\n\r\n{}").shutdownOutput();
     stopped.get();
@@ -55,46 +54,18 @@ final class HttpServerStopTest extends HttpServerFixture {
     assertThat(node.clientRequests).hasSize(1);
   }
 
-  /**
-   * Node's http.Agent can lose a request to any input on an idle connection. Python's http.client
-   * writes the body separately, which fails if the headers have caused a reset.
-   */
   @Test
-  void sendsNothingOnRecentlyUsedConnectionUntilItsNextRequest() throws Exception {
-    RawHttpClient client = openUsedConnection();
-    RawHttpClient monitoringClient = openUsedConnection("Cell-Monitors-Idle: true");
+  void refusesConnectionThatNeverSendsRequest() throws Exception {
+    RawHttpClient client = openConnection();
+    openUsedConnection(); // Accepted after the other one.
 
-    var stopped = stopServer(LONG_REUSE_TIMEOUT);
-    // Without its header, this connection would be refused no earlier than the older one.
-    assertProblem(monitoringClient.readResponse(), 503, "node_stopping");
-    Thread.sleep(200); // Exceeds the linger after an unsolicited response.
-    assertThat(client.hasUnreadInput()).isFalse();
-    assertThat(stopped).isNotDone();
+    stopServer().get();
 
-    String body = " ".repeat(256 << 10);
-    client.sendText(COMMAND + " HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n");
-    RawHttpClient.Response response = client.sendText(body).readResponse();
-    stopped.get();
-
-    assertProblem(response, 503, "node_stopping");
-    assertThat(response.headers()).containsEntry("Connection", "close");
-    assertThat(node.clientRequests).hasSize(2);
-  }
-
-  @Test
-  void refusesInAdvanceAfterReuseWindow() throws Exception {
-    long startNanos = System.nanoTime();
-    RawHttpClient client = openUsedConnection();
-
-    stopServer(LONG_REUSE_TIMEOUT).get();
-
-    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-        .isGreaterThan(HttpConnection.REUSE_WINDOW);
     assertProblem(client.readResponse(), 503, "node_stopping");
   }
 
   @Test
-  void answersRequestsInAcceptBacklog() throws Exception {
+  void servesRequestsInAcceptBacklog() throws Exception {
     assumeTrue(Epoll.isAvailable());
     var clients = new ArrayList<RawHttpClient>();
 
@@ -106,7 +77,7 @@ final class HttpServerStopTest extends HttpServerFixture {
               for (int index = 0; index < 20; index++) {
                 clients.add(openConnection().sendRequest(COMMAND, "{}"));
               }
-              var _ = server.stop(Duration.ZERO).thenAccept(stopped::complete);
+              var _ = server.stop().thenAccept(stopped::complete);
               return null;
             })
             .get();
@@ -117,13 +88,12 @@ final class HttpServerStopTest extends HttpServerFixture {
       client.close();
     }
     stopped.get();
-    assertThat(statuses).isSubsetOf(200, 503);
-    assertThat(statuses).filteredOn(status -> status == 200).hasSameSizeAs(node.clientRequests);
+    assertThat(statuses).containsOnly(200).hasSameSizeAs(node.clientRequests);
   }
 
-  private RawHttpClient openUsedConnection(String... headers) throws IOException {
+  private RawHttpClient openUsedConnection() throws IOException {
     RawHttpClient client = openConnection();
-    assertThat(client.sendRequest(COMMAND, "{}", headers).readResponse().status()).isEqualTo(200);
+    assertThat(client.sendRequest(COMMAND, "{}").readResponse().status()).isEqualTo(200);
     return client;
   }
 }

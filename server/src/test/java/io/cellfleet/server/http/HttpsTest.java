@@ -1,5 +1,7 @@
 package io.cellfleet.server.http;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -55,8 +57,19 @@ final class HttpsTest extends HttpServerFixture {
   void refusesNextRequestOfIdleConnectionWhenStopping() throws Exception {
     try (RawHttpClient client = openTlsConnection(original)) {
       assertServed(client);
-      stopServer(Duration.ZERO).get();
+      stopServer().get();
       assertProblem(client.sendRequest(COMMAND, "{}").readResponse(), 503, "node_stopping");
+    }
+  }
+
+  @Test
+  void holdsHandshakeUntilApiIsAvailable() throws Exception {
+    availability = new CompletableFuture<>();
+    startServer(HttpLimits.DEFAULT, BearerToken.NONE);
+
+    try (RawHttpClient client = openTlsConnection(original)) {
+      var _ = availability.completeOnTimeout(null, 500, TimeUnit.MILLISECONDS);
+      assertServed(client);
     }
   }
 

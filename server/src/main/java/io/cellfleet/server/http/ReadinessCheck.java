@@ -1,0 +1,76 @@
+package io.cellfleet.server.http;
+
+import io.netty.handler.codec.http.FullHttpResponse;
+import com.google.protobuf.ByteString;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.time.Duration;
+import io.netty.buffer.Unpooled;
+import java.util.Set;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.cellfleet.core.Node;
+import java.util.concurrent.CompletableFuture;
+import io.netty.handler.codec.http.HttpRequest;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.concurrent.Future;
+
+/**
+ * Answers health checks on both listeners, and detects whether anything polls them.
+ *
+ * <p>Not thread-safe. The event loop owns each instance.
+ */
+public final class ReadinessCheck implements Route.Endpoint {
+  /** Holds two checks at 30 s, the longest default interval of the usual load balancers. */
+  private static final Duration POLL_WINDOW = Duration.ofSeconds(65);
+
+  /** The empty path is {@code /}, which most load balancers check by default. */
+  private static final Set<String> CELL_LISTENER_PATHS = Set.of("", "/readyz");
+
+  /** HAProxy's default check has the method OPTIONS. */
+  private static final Set<HttpMethod> METHODS =
+      Set.of(HttpMethod.GET, HttpMethod.HEAD, HttpMethod.OPTIONS);
+
+  private final Future<Node> nodeFuture;
+  private long lastSuccessNanos = System.nanoTime() - POLL_WINDOW.toNanos();
+  private long previousSuccessNanos = lastSuccessNanos;
+
+  ReadinessCheck(Future<Node> nodeFuture) {
+    this.nodeFuture = nodeFuture;
+  }
+
+  static Problem describeNotReady(String state) {
+    return new Problem(
+        HttpResponseStatus.SERVICE_UNAVAILABLE, "not_ready", "The node's state is " + state);
+  }
+
+  /** Returns {@code cellApi} with the health check routes, which need no token. Thread-safe. */
+  public HttpApi addRoutes(HttpApi cellApi) {
+    return request ->
+        !request.uri().startsWith("/v1/") && isHealthCheck(request)
+            ? this
+            : cellApi.findRoute(request);
+  }
+
+  /** One success is not enough, because a script that waits for a node's start also gets one. */
+  public boolean isPolled() {
+    return System.nanoTime() - previousSuccessNanos < POLL_WINDOW.toNanos();
+  }
+
+  @Override
+  public CompletableFuture<FullHttpResponse> serve(ByteString body) {
+    if (!nodeFuture.isDone() || !nodeFuture.resultNow().isReady()) {
+      String state = nodeFuture.isDone() ? nodeFuture.resultNow().getReport().state() : "starting";
+      return completedFuture(describeNotReady(state).toResponse());
+    }
+    previousSuccessNanos = lastSuccessNanos;
+    lastSuccessNanos = System.nanoTime();
+    return completedFuture(
+        Responses.create(
+            HttpResponseStatus.OK, AdminApi.PLAIN_TEXT, Unpooled.copiedBuffer("ok\n", UTF_8)));
+  }
+
+  private static boolean isHealthCheck(HttpRequest request) {
+    return METHODS.contains(request.method())
+        && CELL_LISTENER_PATHS.contains(RequestTarget.parse(request.uri()).path());
+  }
+}
