@@ -31,8 +31,6 @@ final class FleetDirectory implements AutoCloseable {
 
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
 
-  
-
   private static final System.Logger LOG = System.getLogger(FleetDirectory.class.getName());
 
   /**
@@ -248,8 +246,7 @@ final class FleetDirectory implements AutoCloseable {
   }
 
   private static Map<String, String> createHeaders(String fleetId) {
-    return fleetId.isEmpty()
-        ? Map.of() : Map.of("Cell-Fleet", fleetId);
+    return fleetId.isEmpty() ? Map.of() : Map.of("Cell-Fleet", fleetId);
   }
 
   private record FixedSelector(InetSocketAddress address, Map<String, String> headers)

@@ -57,7 +57,6 @@ class FleetClientTest {
             "{\"sku\":\"a&b\",\"price\":1.50,\"time\":\"1970-01-01T00:00:00Z\",\"ttl\":\"PT1M\"}");
     assertThat(request.headers().getFirst("Authorization")).isEqualTo("Bearer secret");
     assertThat(request.headers().getFirst("Idempotency-Key")).isEqualTo("order-17");
-    
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.cellfleet.server;
 
-import io.cellfleet.server.http.ReadinessCheck;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -19,6 +18,7 @@ import io.cellfleet.server.http.DeferredApi;
 import io.cellfleet.server.http.HttpApi;
 import io.cellfleet.server.http.HttpLimits;
 import io.cellfleet.server.http.HttpServer;
+import io.cellfleet.server.http.ReadinessCheck;
 import io.cellfleet.server.http.RefusalLog;
 import io.cellfleet.server.metrics.NodeMetrics;
 import io.cellfleet.server.peer.PeerServer;
@@ -136,10 +136,7 @@ public final class NodeServer implements AutoCloseable {
             HttpLimits.ADMIN,
             resultBudget,
             (_, _, _) -> {});
-    int peerPort =
-        PeerServer.listen(
-                loop, detector, admissionQueue, config.peerAddress(), nodeFuture, resultBudget)
-            .getPort();
+
     readiness = adminApi.getReadinessCheck();
     refusalLog =
         new RefusalLog(
@@ -162,6 +159,12 @@ public final class NodeServer implements AutoCloseable {
             HttpLimits.DEFAULT,
             resultBudget,
             refusalLog);
+    // After the cell listener, because creating its key is slow, and proxies retry a refused
+    // connection only briefly.
+    int peerPort =
+        PeerServer.listen(
+                loop, detector, admissionQueue, config.peerAddress(), nodeFuture, resultBudget)
+            .getPort();
     var ports =
         new BoundPorts(peerPort, cellServer.getAddress().getPort(), config.certificate() != null);
     hosted =
@@ -181,8 +184,9 @@ public final class NodeServer implements AutoCloseable {
           process.pollCollectors();
         });
     var tracer = new RequestTracer(loop, process, metrics::recordStages);
-cellApi = readiness.addRoutes(
-        new CellApi(hosted.node(), hosted.application(), loop, config.apiToken(), tracer));
+    cellApi =
+        readiness.addRoutes(
+            new CellApi(hosted.node(), hosted.application(), loop, config.apiToken(), tracer));
   }
 
   public InetSocketAddress getCellAddress() {
@@ -193,7 +197,10 @@ cellApi = readiness.addRoutes(
     return adminServer.getAddress();
   }
 
-  /** Returns the outcome of {@link Node#start}, without blocking. Cell connections are held until then. */
+  /**
+   * Returns the outcome of {@link Node#start}, without blocking. Cell connections are held until
+   * then.
+   */
   public CompletableFuture<Void> startNode() {
     return loop.submit(hosted.node()::start).thenRun(() -> availableCellApi.complete(cellApi));
   }
@@ -209,7 +216,11 @@ cellApi = readiness.addRoutes(
    */
   public void stopGracefully() {
     long startNanos = System.nanoTime();
-    runShutdownStep("drain and await the end of traffic", startNanos, DRAIN_DEADLINE, this::drainAndServeRemainingTraffic);
+    runShutdownStep(
+        "drain and await the end of traffic",
+        startNanos,
+        DRAIN_DEADLINE,
+        this::drainAndServeRemainingTraffic);
     runShutdownStep(
         "finish requests",
         startNanos,

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The settings of a node's listeners. Port 0 selects a free port.
  *
  * @param metricsToken is accepted for {@code /metrics} only, beside {@code adminToken}
- * @param shutdownDelay the least time for which the node serves after it stops being ready. With zero, it does not wait for traffic to cease either
+ * @param shutdownDelay the least time for which the node serves after it stops being ready. With
+ *     zero, it does not wait for traffic to cease either
  * @param pauseThreshold a longer pause of the event loop closes all connections
  * @param certificate makes the cell and admin listeners serve HTTPS
  * @param dashboard the page on the admin listener

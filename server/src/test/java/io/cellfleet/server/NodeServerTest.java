@@ -1,17 +1,16 @@
 package io.cellfleet.server;
 
-import java.util.concurrent.TimeUnit;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import io.cellfleet.core.proto.ErrorKind;
-import io.cellfleet.core.proto.CellError;
 import static io.cellfleet.server.testing.RawHttpClient.ANY_PORT;
 import static io.cellfleet.server.testing.RawHttpClient.fetchResponse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
@@ -27,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,9 +46,10 @@ final class NodeServerTest {
             TestConfigs.createServerConfig(
                 new BearerToken("admin"), SHUTDOWN_DELAY, PauseDetector.DEFAULT_THRESHOLD),
             (eventLoop, _, _, _, _) -> hostNode(eventLoop));
- server.startNode().join(); }
+    server.startNode().join();
+  }
 
- @AfterEach
+  @AfterEach
   void closeServer() {
     server.close();
   }
@@ -77,6 +78,7 @@ final class NodeServerTest {
     server =
         NodeServer.bind(
             createConfig(ANY_PORT, ANY_PORT), (eventLoop, _, _, _, _) -> hostNode(eventLoop));
+    server.startNode().join();
     String origin = "Origin: http://unlisted.test";
 
     assertThat(fetchResponse(server.getCellAddress(), COMMAND, "", origin).status()).isEqualTo(403);
@@ -329,10 +331,9 @@ final class NodeServerTest {
   private void sendCommandsUntilRefused(CompletableFuture<Void> stopped) {
     await()
         .atMost(NodeServer.DRAIN_DEADLINE.minusSeconds(2))
-        .untilAsserted(
-            () ->
-                assertThatThrownBy(() -> fetchStatus(server.getCellAddress(), COMMAND))
-                    .isInstanceOf(ConnectException.class));
+        .untilAsserted(() ->
+            assertThatThrownBy(() -> fetchStatus(server.getCellAddress(), COMMAND))
+                .isInstanceOf(ConnectException.class));
     stopped.join();
   }
 

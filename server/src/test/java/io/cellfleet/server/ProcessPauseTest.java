@@ -124,7 +124,7 @@ final class ProcessPauseTest {
           };
       var config = TestConfigs.createServerConfig(BearerToken.NONE, Duration.ZERO, THRESHOLD);
       try (var server = NodeServer.bind(config, factory)) {
-server.startNode().join();
+        server.startNode().join();
         System.out.println(
             "PORTS " + server.getCellAddress().getPort() + " " + node.peerAddress.port());
         System.in.transferTo(System.out);

@@ -64,7 +64,8 @@ final class ListenerOptions extends OptionGroup {
       names = "--shutdown-delay",
       paramLabel = "DURATION",
       defaultValue = "2s",
-      description = "The least time for which the node serves after SIGTERM makes /readyz fail. It then serves until traffic ceases, unless this is 0.")
+      description =
+          "The least time for which the node serves after SIGTERM makes /readyz fail. It then serves until traffic ceases, unless this is 0.")
   Duration shutdownDelay;
 
   @Option(

@@ -2,7 +2,6 @@ package io.cellfleet.cli.node;
 
 import io.cellfleet.cli.Termination;
 import io.cellfleet.cli.logging.Logging;
-import io.cellfleet.executor.Application;
 import io.cellfleet.server.FleetNodeFactory;
 import io.cellfleet.server.NodeServer;
 import io.cellfleet.server.http.ApiCertificate;
@@ -16,7 +15,6 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -71,39 +69,47 @@ final class NodeCommand implements Callable<Integer> {
 
   /** Runs the node until {@code signal}, and calls {@code joinHandler} when joining has ended. */
   public void runNode(CompletableFuture<Void> signal, Runnable joinHandler) throws IOException {
-    Logger log = LoggerFactory.getLogger(NodeCommand.class);
     CompletableFuture<Void> heapPreallocated = HeapPreallocator.preallocateHeap();
-    FleetNodeFactory factory = node.createNodeFactory(listeners);
-    CompletableFuture<Void> joinTimer =
-        new CompletableFuture<Void>()
-            .completeOnTimeout(null, warmUpDuration.toMillis(), TimeUnit.MILLISECONDS);
-    try (ApiCertificate certificate = listeners.loadCertificate();
-        WarmUp warmUp = startWarmUp(factory.application());
-        NodeServer server = NodeServer.bind(listeners.createServerConfig(certificate), factory)) {
-      CompletableFuture.anyOf(joinTimer, warmUp.getCompletion(), signal).join();
-      heapPreallocated.join();
-      if (signal.isDone()) {
- server.stopGracefully(); // Answers the held requests.
- return; }
-      log.info(
-          "Node {} is joining {}: listen={} adminListen={}",
-          node.nodeId,
-          node.bucket,
-          server.getCellAddress(),
-          server.getAdminAddress());
-      CompletableFuture.anyOf(server.startNode(), signal).join();
-      warmUp.close();
-      joinHandler.run();
-      signal.join();
-      log.info("Node {} is shutting down", node.nodeId);
-      server.stopGracefully();
+    // First, so that it overlaps with the loading of the application.
+    try (WarmUp warmUp = startWarmUp()) {
+      CompletableFuture<?> warmedUp =
+          warmUp
+              .getCompletion()
+              .copy()
+              .completeOnTimeout(null, warmUpDuration.toMillis(), TimeUnit.MILLISECONDS);
+      FleetNodeFactory factory = node.createNodeFactory(listeners);
+      warmUp.preloadClasses(factory.application());
+      try (ApiCertificate certificate = listeners.loadCertificate();
+          NodeServer server = NodeServer.bind(listeners.createServerConfig(certificate), factory)) {
+        CompletableFuture.anyOf(warmedUp, signal).join();
+        heapPreallocated.join();
+        if (!signal.isDone()) {
+          logJoin(server);
+          CompletableFuture.anyOf(server.startNode(), signal).join();
+          warmUp.close();
+          joinHandler.run();
+          signal.join();
+          LoggerFactory.getLogger(NodeCommand.class).info("Node {} is shutting down", node.nodeId);
+        }
+        server.stopGracefully();
+      }
     }
   }
 
-  private WarmUp startWarmUp(Application application) {
+  private void logJoin(NodeServer server) {
+    LoggerFactory.getLogger(NodeCommand.class)
+        .info(
+            "Node {} is joining {}: listen={} adminListen={}",
+            node.nodeId,
+            node.bucket,
+            server.getCellAddress(),
+            server.getAdminAddress());
+  }
+
+  private WarmUp startWarmUp() {
     Duration timeout =
         warmUpDuration.isZero() ? Duration.ZERO : warmUpDuration.plus(MAX_WARM_UP_WHILE_JOINING);
-    return WarmUp.start(application, NodeCommand::startTemporaryStore, timeout);
+    return WarmUp.start(NodeCommand::startTemporaryStore, timeout);
   }
 
   private static WarmUp.TemporaryStore startTemporaryStore(String bucketName) throws IOException {

@@ -137,8 +137,6 @@ public final class AdminApi implements HttpApi {
             : completedFuture(describeNotReady("starting"));
   }
 
-  
-
   private CompletableFuture<FullHttpResponse> scrapeMetrics(Node node) {
     NodeReport report = node.getReport();
     return scheduler.compute(() -> createOk(PROMETHEUS_TEXT, metricsFormatter.apply(report)));

@@ -1,9 +1,8 @@
 package io.cellfleet.server.http;
 
-import java.util.concurrent.CompletableFuture;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Lets a port be bound before its API can serve. Until {@code api} is complete, connections are
@@ -17,7 +16,6 @@ public record DeferredApi(CompletableFuture<HttpApi> api) implements HttpApi {
   public Route findRoute(HttpRequest request) {
     return api.isDone() ? api.resultNow().findRoute(request) : STARTING;
   }
-
 
   @Override
   public CompletableFuture<?> getAvailability() {

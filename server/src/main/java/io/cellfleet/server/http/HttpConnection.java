@@ -2,9 +2,6 @@ package io.cellfleet.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpVersion;
 import com.google.common.collect.Iterators;
 import io.cellfleet.server.eventloop.FatalErrors;
 import io.cellfleet.server.eventloop.Listener;
@@ -16,14 +13,15 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import io.netty.util.AsciiString;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -135,7 +133,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     } else if (writer.hasUnsentResponses()) {
       writer.closeIfStalled(nowNanos, transferTimeout);
     } else if (isIdle()) {
-      writer.closeIfStalled(nowNanos, hasServedCell ? KEEP_ALIVE_TIMEOUT : server.limits.idleTimeout());
+      writer.closeIfStalled(
+          nowNanos, hasServedCell ? KEEP_ALIVE_TIMEOUT : server.limits.idleTimeout());
     } else if (receiving == null && unanswered.isEmpty()) {
       writer.closeAfterLinger(nowNanos, lingerTimeout);
     }
@@ -144,7 +143,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
     if (message instanceof HttpRequest request && acceptsRequests) {
-      
+
       receiving = new Exchange(request, findRoute(request), server.limits, server.budget);
       unanswered.add(receiving);
       acceptsRequests = HttpUtil.isKeepAlive(request) && unanswered.size() < MAX_PIPELINE_DEPTH;
@@ -323,7 +322,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       acceptsRequests = false;
     }
     // A node that has no peer left to forward to gains nothing by waiting for more requests.
-    if (exchange.isCellRequest() && !response.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+    if (exchange.isCellRequest()
+        && !response.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
       server.recordTraffic(/* isReusedConnection= */ hasResponded);
       hasServedCell = true;
     }

@@ -11,7 +11,8 @@ import java.time.Duration;
  * @param transferTimeout the time in which a client must send a body, or read a response
  * @param pipelineTimeout how long a request may wait in its socket and behind earlier ones
  * @param responseTimeout the time from the arrival of a request to a 504, if it is still running
- * @param idleTimeout the time in which the next request's headers must be complete, on a connection that has had no cell request
+ * @param idleTimeout the time in which the next request's headers must be complete, on a connection
+ *     that has had no cell request
  */
 public record HttpLimits(
     int maxBodyBytes,
@@ -22,7 +23,7 @@ public record HttpLimits(
     Duration responseTimeout,
     Duration idleTimeout) {
   /**
-   *  The transfer timeout and the request's deadline add up to less than the deduplication window.
+   * The transfer timeout and the request's deadline add up to less than the deduplication window.
    */
   public static final HttpLimits DEFAULT =
       new HttpLimits(

@@ -1,9 +1,9 @@
 package io.cellfleet.server.http;
 
-import java.util.concurrent.TimeUnit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import io.cellfleet.core.cell.RequestDeadline;
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.AdmissionQueue;
 import io.cellfleet.server.eventloop.Listener;
@@ -11,7 +11,6 @@ import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.eventloop.TlsChannels;
 import io.netty.channel.Channel;
-import io.cellfleet.core.cell.RequestDeadline;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -27,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,27 +155,21 @@ public final class HttpServer {
   }
 
   private void sweepUntilDisconnected(
-      CompletableFuture<Void> listenerClosed,
-      CompletableFuture<Void> stopped) {
+      CompletableFuture<Void> listenerClosed, CompletableFuture<Void> stopped) {
     groups.forEach((ioLoop, group) ->
-        NodeEventLoop.runOnLoop(
-            ioLoop,
-            () ->
-                group.sweepConnections(HttpConnection::advanceStop)));
+        NodeEventLoop.runOnLoop(ioLoop, () -> group.sweepConnections(HttpConnection::advanceStop)));
     if (listenerClosed.isDone() && listener.getConnectionCount() == 0) {
       stopped.complete(null);
     } else {
-      loop.schedule(
-          STOP_SWEEP_INTERVAL,
-          () -> sweepUntilDisconnected(listenerClosed, stopped));
+      loop.schedule(STOP_SWEEP_INTERVAL, () -> sweepUntilDisconnected(listenerClosed, stopped));
     }
   }
 
   private void installHandlers(Channel channel) {
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     if (!api.getAvailability().isDone()) {
- holdConnection(channel);
-}
+      holdConnection(channel);
+    }
     ConnectionGroup group = requireNonNull(groups.get(channel.eventLoop()));
     var connection = new HttpConnection(this, group, (DuplexChannel) channel);
     group.addConnection(connection, channel);
@@ -196,7 +190,6 @@ public final class HttpServer {
       TlsChannels.installHandler(channel, certificate.createHandler(channel));
     }
   }
-
 
   /** Leaves the input in the socket, where the usual limits on a request's age apply to it. */
   private void holdConnection(Channel channel) {

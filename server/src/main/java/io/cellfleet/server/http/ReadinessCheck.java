@@ -1,17 +1,18 @@
 package io.cellfleet.server.http;
 
-import io.netty.handler.codec.http.FullHttpResponse;
-import com.google.protobuf.ByteString;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import java.time.Duration;
-import io.netty.buffer.Unpooled;
-import java.util.Set;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.cellfleet.core.Node;
-import java.util.concurrent.CompletableFuture;
-import io.netty.handler.codec.http.HttpRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.Node;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
 /**

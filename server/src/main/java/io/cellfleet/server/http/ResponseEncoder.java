@@ -1,13 +1,13 @@
 package io.cellfleet.server.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.DateFormatter;
-import java.util.Date;
-import java.time.Instant;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.util.AsciiString;
+import java.time.Instant;
+import java.util.Date;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ResponseEncoder {
   private static final AsciiString VERSION = AsciiString.cached("HTTP/1.1 ");
   private static final AsciiString DATE = AsciiString.cached("Date");
-private static final int COLON_AND_SPACE = ':' << 8 | ' ';
+  private static final int COLON_AND_SPACE = ':' << 8 | ' ';
   private static final int CRLF = '\r' << 8 | '\n';
 
   /** The buffer grows for longer headers. */
@@ -51,7 +51,7 @@ private static final int COLON_AND_SPACE = ':' << 8 | ' ';
       writeHeader(output, header.getKey(), header.getValue());
     }
     writeHeader(output, DATE, getCurrentDate());
-if (connectionOption != null) {
+    if (connectionOption != null) {
       writeHeader(output, "Connection", connectionOption);
     }
     output.writeShort(CRLF).writeBytes(body, body.readerIndex(), bodyBytes);
@@ -64,7 +64,6 @@ if (connectionOption != null) {
     ByteBufUtil.writeAscii(output.writeShort(COLON_AND_SPACE), value);
     output.writeShort(CRLF);
   }
-
 
   private static AsciiString getCurrentDate() {
     long epochSeconds = System.currentTimeMillis() / 1_000;

@@ -48,13 +48,14 @@ final class ResponseWriter {
   void sendResponse(Exchange exchange, FullHttpResponse response, boolean isLast) {
     recordProgress();
     int status = response.status().code();
-if (!(exchange.getRoute() instanceof Route.Ping || exchange.getRoute() instanceof ReadinessCheck)) {
+    if (!(exchange.getRoute() instanceof Route.Ping
+        || exchange.getRoute() instanceof ReadinessCheck)) {
       server.observer.recordResponse(
           exchange.method, status, lastProgressNanos - exchange.startNanos);
-    if (response instanceof ProblemResponse refusal && refusal.problem.isRetryable()) {
-      server.observer.recordRefusal(status, refusal.problem.code(), refusal.problem.detail());
+      if (response instanceof ProblemResponse refusal && refusal.problem.isRetryable()) {
+        server.observer.recordRefusal(status, refusal.problem.code(), refusal.problem.detail());
+      }
     }
-}
     int bodyBytes = response.content().readableBytes();
     String keepAlive = exchange.version.isKeepAliveDefault() ? null : "keep-alive";
     boolean omitsBody = exchange.method.equals(HttpMethod.HEAD);

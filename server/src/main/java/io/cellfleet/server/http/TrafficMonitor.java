@@ -1,7 +1,8 @@
 package io.cellfleet.server.http;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+
 /**
  * Tells a cessation of traffic from an ordinary gap between requests. The silence must be several
  * times as long as any recent gap, so a busy node decides sooner than one with few requests.

@@ -43,23 +43,26 @@ public final class WarmUp implements AutoCloseable {
   private final CompletableFuture<Void> stopSignal = new CompletableFuture<>();
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
   private final LongAdder answerCount = new LongAdder();
+  private final ThreadGroup threadGroup = new WarmUpThreads();
 
   private WarmUp() {}
 
   /** Starts a warm-up that lasts until {@link #close} or {@code timeout}. Zero starts nothing. */
-  public static WarmUp start(Application application, StoreFactory stores, Duration timeout) {
+  public static WarmUp start(StoreFactory stores, Duration timeout) {
     var warmUp = new WarmUp();
     if (timeout.isPositive()) {
       var _ = warmUp.stopSignal.completeOnTimeout(null, NANOSECONDS.convert(timeout), NANOSECONDS);
-      Thread.Builder threads = Thread.ofPlatform().group(warmUp.new WarmUpThreads()).daemon();
-      threads.name("warm-up").start(() -> warmUp.runFleet(stores));
-      threads
-          .name("class-preloader")
-          .start(() -> application.preloadClasses(warmUp.stopSignal::isDone));
+      warmUp.startThread("warm-up", () -> warmUp.runFleet(stores));
     } else {
+      warmUp.close();
       warmUp.completion.complete(null);
     }
     return warmUp;
+  }
+
+  /** Loads the classes of {@code application} in the background, until the warm-up stops. */
+  public void preloadClasses(Application application) {
+    startThread("class-preloader", () -> application.preloadClasses(stopSignal::isDone));
   }
 
   /** Returns whether the calling thread works for a temporary fleet, and not for the real node. */
@@ -81,6 +84,10 @@ public final class WarmUp implements AutoCloseable {
   @Override
   public void close() {
     stopSignal.complete(null);
+  }
+
+  private void startThread(String name, Runnable task) {
+    Thread.ofPlatform().group(threadGroup).daemon().name(name).start(task);
   }
 
   private void runFleet(StoreFactory stores) {

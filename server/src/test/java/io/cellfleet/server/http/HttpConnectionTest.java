@@ -246,7 +246,8 @@ final class HttpConnectionTest extends HttpServerFixture {
     await().until(() -> resultBudget.getReservedBytes() == 0);
   }
 
-  @Test void closesIdleConnectionUnlessItHasHadCellRequest() throws IOException {
+  @Test
+  void closesIdleConnectionUnlessItHasHadCellRequest() throws IOException {
     startServer(
         new HttpLimits(100, 9, 1000, LONG, LONG, LONG, Duration.ofSeconds(1)), BearerToken.NONE);
     RawHttpClient used = openConnection();
@@ -284,9 +285,12 @@ final class HttpConnectionTest extends HttpServerFixture {
     assertThat(response.status()).isEqualTo(200);
     assertThat(response.body()).isEmpty();
     assertThat(response.headers()).containsEntry("Content-Length", "5");
-    assertThat(DateTimeFormatter.RFC_1123_DATE_TIME.parse(response.headers().get("Date"), Instant::from))
+    assertThat(
+            DateTimeFormatter.RFC_1123_DATE_TIME.parse(
+                response.headers().get("Date"), Instant::from))
         .isBetween(start, Instant.now());
-    assertThat(fetchResponse("HEAD /v1/cells/cart/c1/add", "", "Connection: close").status()).isEqualTo(405);
+    assertThat(fetchResponse("HEAD /v1/cells/cart/c1/add", "", "Connection: close").status())
+        .isEqualTo(405);
   }
 
   @Test

@@ -29,7 +29,7 @@ abstract class HttpServerFixture {
   private final AtomicLong queueClockNanos = new AtomicLong();
   volatile Duration queueingDelay = Duration.ZERO;
   CompletableFuture<Void> availability = CompletableFuture.completedFuture(null);
-HttpServer server;
+  HttpServer server;
   ApiCertificate certificate;
 
   @AfterEach
@@ -50,13 +50,14 @@ HttpServer server;
                 loop, () -> queueClockNanos.addAndGet(queueingDelay.toNanos()), _ -> {}),
             RawHttpClient.ANY_PORT,
             certificate,
-new DeferredApi(availability.thenApply(_ -> node.createCellApi(loop, token))),
+            new DeferredApi(availability.thenApply(_ -> node.createCellApi(loop, token))),
             limits,
             resultBudget,
             (_, _, _) -> {});
   }
 
-  CompletableFuture<Void> stopServer() { return loop.submit(server::stop);
+  CompletableFuture<Void> stopServer() {
+    return loop.submit(server::stop);
   }
 
   /** Opens a connection, after starting a default server if none is running. */

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Timeout;
 /** Every request that races with {@link HttpServer#stop} gets a response. */
 @Timeout(60)
 final class HttpServerStopTest extends HttpServerFixture {
-  
 
   @BeforeEach
   void startDefaultServer() throws IOException {

@@ -54,8 +54,9 @@ final class WarmUpTest {
   @Test
   void runsOnlyItsOwnCellCodeUntilClosedAndThenEndsEveryThread() {
     APPLICATION_CALLS.reset();
-    WarmUp warmUp = WarmUp.start(application, this::startStore, UNLIMITED);
+    WarmUp warmUp = WarmUp.start(this::startStore, UNLIMITED);
     try (warmUp) {
+      warmUp.preloadClasses(application);
       await().atMost(TIMEOUT).until(() -> warmUp.getAnswerCount() >= 5000);
       assertThat(warmUp.getCompletion()).isNotDone();
       assertThat(listThreadNames()).contains("warm-up", "cell-worker");
@@ -79,14 +80,14 @@ final class WarmUpTest {
 
   @Test
   void endsAtTimeoutWithoutBeingClosed() {
-    WarmUp warmUp = WarmUp.start(application, this::startStore, Duration.ofMillis(100));
+    WarmUp warmUp = WarmUp.start(this::startStore, Duration.ofMillis(100));
 
     assertThat(warmUp.getCompletion()).succeedsWithin(TIMEOUT);
   }
 
   @Test
   void startsNothingWithZeroTimeout() {
-    assertThat(WarmUp.start(application, this::startStore, Duration.ZERO).getCompletion()).isDone();
+    assertThat(WarmUp.start(this::startStore, Duration.ZERO).getCompletion()).isDone();
     assertThat(threadGroup).isNotDone();
   }
 
@@ -97,8 +98,7 @@ final class WarmUpTest {
           throw new IOException("injected");
         };
 
-    assertThat(WarmUp.start(application, failingFactory, UNLIMITED).getCompletion())
-        .succeedsWithin(TIMEOUT);
+    assertThat(WarmUp.start(failingFactory, UNLIMITED).getCompletion()).succeedsWithin(TIMEOUT);
   }
 
   private WarmUp.TemporaryStore startStore(String bucketName) throws IOException {
