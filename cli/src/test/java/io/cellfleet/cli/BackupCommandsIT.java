@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -12,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Runs {@code backup} and the commands that read its result against real node processes. */
 @Timeout(300)
@@ -53,6 +56,37 @@ class BackupCommandsIT {
     assertThat(countNotes("b1")).isEqualTo(1);
     fleet.setBucketUrl("s3://cellfleet/live");
     assertThat(countNotes("large")).isEqualTo(12);
+  }
+
+  @Test
+  void restoresOnlyChosenCellsFromBackupOfRunningFleet() {
+    runSuccessfully("backup", "--to", COPY_URL);
+    List.of("a1", "b1", "large").forEach(id -> addNote(id, "wrong"));
+
+    assertThat(
+            runSuccessfully("restore", "--from", COPY_URL, "--type=notebook", "--dry-run").stdout())
+        .contains("Would restore 3 cells; 1 already");
+    assertThat(exportLatestNotes()).containsEntry("a1", "wrong");
+    runSuccessfully("restore", "--from", COPY_URL, "--id-prefix=a");
+    runSuccessfully("restore", "--from", COPY_URL, "notebook/large");
+
+    assertThat(exportLatestNotes())
+        .isEqualTo(Map.of("a1", "original", "a2", "original", "b1", "wrong", "large", LARGE_TEXT));
+    assertThat(countNotes("large")).isEqualTo(12);
+    assertThat(fleet.runCommand("restore", "--from", COPY_URL, "notebook/absent").stderr())
+        .contains("has no cell notebook/absent");
+    assertThat(fleet.runCommand("restore", "--from", COPY_URL).exitCode()).isEqualTo(2);
+  }
+
+  private Map<String, String> exportLatestNotes() {
+    return runSuccessfully("export")
+        .stdout()
+        .lines()
+        .map(JsonMapper.shared()::readTree)
+        .collect(
+            Collectors.toMap(
+                cell -> cell.at("/cell/id").asString(),
+                cell -> cell.at("/values/latest/text").asString()));
   }
 
   private void addNote(String id, String text) {

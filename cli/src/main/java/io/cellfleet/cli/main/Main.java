@@ -13,7 +13,9 @@ import io.cellfleet.cli.node.NodeCommand;
 import io.cellfleet.cli.operator.BackupCommand;
 import io.cellfleet.cli.operator.DoctorCommand;
 import io.cellfleet.cli.operator.DrainCommand;
+import io.cellfleet.cli.operator.ExportCommand;
 import io.cellfleet.cli.operator.InspectCommand;
+import io.cellfleet.cli.operator.RestoreCommand;
 import io.cellfleet.cli.operator.RolloutCommand;
 import io.cellfleet.cli.operator.StatusCommand;
 import io.cellfleet.server.eventloop.HostResolver;
@@ -52,6 +54,8 @@ import picocli.CommandLine.ScopeType;
       InspectCommand.class,
       DoctorCommand.class,
       BackupCommand.class,
+      RestoreCommand.class,
+      ExportCommand.class,
       StoreCommand.class,
       BenchCommand.class,
       CheckCommand.class,

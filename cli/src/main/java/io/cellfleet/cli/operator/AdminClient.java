@@ -1,16 +1,23 @@
 package io.cellfleet.cli.operator;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.ErrorReporter;
+import io.cellfleet.core.state.CellId;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +34,7 @@ public final class AdminClient {
   /** Whether the next node may be drained, and if not, why. */
   record RolloutGate(boolean open, List<String> reasons, List<String> regressions) {}
 
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final Supplier<HttpClient> DEFAULT_HTTP_CLIENT =
       Suppliers.memoize(HttpClient::newHttpClient);
 
@@ -84,13 +92,43 @@ public final class AdminClient {
         parseBody(response).path("regressions").valueStream().map(JsonNode::asString).toList());
   }
 
+  /**
+   * Replaces the application state of {@code cell}, and returns the number of keys that differed.
+   * It repeats a retryable error until the timeout, and the restore takes effect at most once.
+   */
+  int restoreCell(CellId cell, byte[] state, boolean dryRun) {
+    String path =
+        "/v1/restore?type=%s&id=%s&dryRun=%b"
+            .formatted(
+                URLEncoder.encode(cell.type(), StandardCharsets.UTF_8),
+                URLEncoder.encode(cell.id(), StandardCharsets.UTF_8),
+                dryRun);
+    Map<String, String> headers = Map.of("Idempotency-Key", UUID.randomUUID().toString());
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (true) {
+      HttpResponse<String> response =
+          sendRequest("POST", path, headers, HttpRequest.BodyPublishers.ofByteArray(state));
+      if (!parseBody(response).path("retryable").asBoolean(false)
+          || stopwatch.elapsed().compareTo(timeout) > 0) {
+        return parseResult(response, "changedKeyCount").path("changedKeyCount").asInt();
+      }
+      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+    }
+  }
+
   private HttpResponse<String> sendRequest(String method, String path) {
+    return sendRequest(method, path, Map.of(), HttpRequest.BodyPublishers.noBody());
+  }
+
+  private HttpResponse<String> sendRequest(
+      String method, String path, Map<String, String> headers, HttpRequest.BodyPublisher body) {
     URI url = URI.create(baseUrl + path);
     HttpRequest.Builder request =
         HttpRequest.newBuilder(url)
-            .method(method, HttpRequest.BodyPublishers.noBody())
+            .method(method, body)
             .version(HttpClient.Version.HTTP_1_1)
             .timeout(timeout);
+    headers.forEach(request::header);
     if (token != null) {
       request.header("Authorization", "Bearer " + token.strip());
     }

@@ -1,8 +1,11 @@
 package io.cellfleet.cli.operator;
 
+import com.google.common.collect.Range;
+import io.cellfleet.cli.CommandException;
 import io.cellfleet.server.s3.BucketLocation;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.net.URI;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,8 +28,36 @@ final class BucketOptions {
 
   @Mixin private TrustOptions trust;
 
+  /** Returns the options for a bucket that other flags name. */
+  static BucketOptions of(String bucket, @Nullable URI endpoint, TrustOptions trust) {
+    var options = new BucketOptions();
+    options.bucket = bucket;
+    options.endpoint = endpoint;
+    options.trust = trust;
+    return options;
+  }
+
   BucketConnection openConnection() {
     return new BucketConnection(BucketLocation.parse(bucket), endpoint, createTlsContext());
+  }
+
+  /**
+   * Passes the readable cells in {@code hashes} to {@code handler}, and then fails if any is not.
+   */
+  void scanCells(Range<Long> hashes, CellScanner.RangeHandler handler) {
+    try (BucketConnection connection = openConnection()) {
+      var scanner = new CellScanner(connection, handler);
+      if (scanner.isBucketUninitialized()) {
+        throw new CommandException(
+            "%s holds no fleet; check the prefix in --bucket".formatted(connection.getLocation()));
+      }
+      SortedMap<String, String> damage = scanner.scanCells(hashes);
+      if (!damage.isEmpty()) {
+        throw new CommandException(
+            "cannot read the cells in %d damaged objects, which 'cellfleet doctor' lists; key=%s %s"
+                .formatted(damage.size(), damage.firstKey(), damage.get(damage.firstKey())));
+      }
+    }
   }
 
   @Nullable URI getEndpoint() {

@@ -172,8 +172,11 @@ final class CellScanner {
 
   private synchronized void callHandler(
       OwnershipRecord record, Optional<Lease> owner, Map<CellId, CellState> cells) {
-    if (!stopped && !handler.handleRange(record, owner, cells)) {
-      stopped = true;
+    boolean continuing = false;
+    try {
+      continuing = !stopped && handler.handleRange(record, owner, cells);
+    } finally {
+      stopped = !continuing;
     }
   }
 

@@ -11,7 +11,6 @@ import io.cellfleet.core.state.CellState;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -84,26 +83,15 @@ public final class InspectCommand implements Runnable {
           spec.commandLine(), "--limit is %d, expected at least 1".formatted(limit));
     }
     if (cellName == null) {
-      scanBucket(ShardId.ROOT.getHashRange(), this::printRows);
+      bucket.scanCells(ShardId.ROOT.getHashRange(), this::printRows);
       output.printProgress("Listed %d cells.".formatted(printedCount));
     } else {
-      showCell(parseCellName(cellName));
+      showCell(CellSelection.parseCellName(spec, cellName));
     }
-  }
-
-  private CellId parseCellName(String name) {
-    String[] parts = name.split("/", 2);
-    if (parts.length < 2 || parts[0].isEmpty() || parts[1].isEmpty()) {
-      throw new ParameterException(
-          spec.commandLine(),
-          "the cell is '%s', expected TYPE/ID such as cart/alice; --type lists a type"
-              .formatted(name));
-    }
-    return new CellId(CellId.computeHash(parts[0], parts[1]), parts[0], parts[1]);
   }
 
   private void showCell(CellId cell) {
-    scanBucket(
+    bucket.scanCells(
         Range.closedOpen(cell.hash(), cell.hash() + 1),
         (record, owner, cells) -> {
           CellState state = cells.get(cell);
@@ -152,21 +140,5 @@ public final class InspectCommand implements Runnable {
             cell.version(),
             Output.formatBytes(cell.sizeBytes()),
             cell.formatName()));
-  }
-
-  private void scanBucket(Range<Long> hashes, CellScanner.RangeHandler handler) {
-    try (BucketConnection connection = bucket.openConnection()) {
-      var scanner = new CellScanner(connection, handler);
-      if (scanner.isBucketUninitialized()) {
-        throw new CommandException(
-            "%s holds no fleet; check the prefix in --bucket".formatted(connection.getLocation()));
-      }
-      SortedMap<String, String> damage = scanner.scanCells(hashes);
-      if (!damage.isEmpty()) {
-        throw new CommandException(
-            "cannot read the cells in %d damaged objects, which 'cellfleet doctor' lists; key=%s %s"
-                .formatted(damage.size(), damage.firstKey(), damage.get(damage.firstKey())));
-      }
-    }
   }
 }

@@ -27,6 +27,10 @@ final class OperatorOptions {
 
   @Mixin private TrustOptions trust;
 
+  TrustOptions getTrust() {
+    return trust;
+  }
+
   List<AdminClient> createClients(List<URI> adminUrls, Duration timeout) {
     HttpClient.Builder builder = HttpClient.newBuilder();
     Optional<TrustManagerFactory> trustManagers = trust.loadTrustManagers();

@@ -27,7 +27,7 @@ final class Output {
    * Prints {@code result} as one line of JSON if {@code --json} is set, and {@code text} otherwise.
    */
   void printResult(Object result, String text) {
-    command.commandLine().getOut().println(json ? JSON.writeValueAsString(result) : text);
+    command.commandLine().getOut().println(json ? formatJson(result) : text);
   }
 
   /** Prints a line that is no part of the JSON output: with {@code --json} it goes to stderr. */
@@ -47,6 +47,10 @@ final class Output {
   /** Quotes {@code text} if it has control characters, which a terminal would interpret. */
   static String escapeText(String text) {
     return text.chars().anyMatch(Character::isISOControl) ? JSON.writeValueAsString(text) : text;
+  }
+
+  static String formatJson(Object value) {
+    return JSON.writeValueAsString(value);
   }
 
   static String formatBytes(long bytes) {

@@ -66,7 +66,10 @@ public final class MethodStatistics {
   public void recordResponse(
       CellRequest request, long cellHash, CellResponse response, long arrivalNanos) {
     Outcome outcome = classifyResponse(response);
-    if (outcome == null || request.hasAcknowledgement() || request.hasReleaseReceipt()) {
+    if (outcome == null
+        || request.getRestore()
+        || request.hasAcknowledgement()
+        || request.hasReleaseReceipt()) {
       return;
     }
     long nowNanos = nanoClock.getAsLong();

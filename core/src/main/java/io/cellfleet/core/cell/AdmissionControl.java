@@ -39,7 +39,7 @@ public final class AdmissionControl {
       invocation.refuse(refusal);
       return false;
     }
-    int bytes = invocation.request().getArgument().size();
+    long bytes = countArgumentBytes(invocation.request());
     invocationCount++;
 
     argumentBytes += bytes;
@@ -80,13 +80,18 @@ public final class AdmissionControl {
     return backlog.runWithReservation(changeBytes, append);
   }
 
+  /** The argument of a restore is a whole cell, which may exceed the limit by itself. */
+  private long countArgumentBytes(CellRequest request) {
+    return Math.min(request.getArgument().size(), maxArgumentBytes / 4);
+  }
+
   private @Nullable String findExhaustedResource(CellRequest request, boolean queueFull) {
 
     if (invocationCount >= MAX_INVOCATIONS) {
       return "requests in progress";
     } else if (!request.getCommand()) {
       return null;
-    } else if (argumentBytes + request.getArgument().size() > maxArgumentBytes) {
+    } else if (argumentBytes + countArgumentBytes(request) > maxArgumentBytes) {
       return "request bytes in progress";
     } else if (queueFull) {
       return "queued commands for this cell";

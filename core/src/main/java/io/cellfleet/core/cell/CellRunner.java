@@ -19,6 +19,7 @@ import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.StoredReply;
 import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.state.ApplicationState;
 import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.state.IdempotencyRecords;
@@ -124,13 +125,17 @@ public final class CellRunner {
   private CompletableFuture<Void> runQuery(Invocation invocation, Shard shard, ResidentCell cell) {
     CellState state = cell.advanceCommittedState(commitLog.getCommittedSequence());
     shard.getRequestRate().countRequest();
-    return scope
-        .bind(() -> executor.execute(clock.stampRequest(invocation.request()), state.data()))
-        .thenAccept(result -> {
-          executor.retainResult(result, invocation.response());
-          gate.releaseObservation(
-              invocation, 0, invocation.buildResponse(config.nodeId(), result, state.version()));
-        });
+    CellRequest request = invocation.request();
+    CompletableFuture<ExecutionResult> execution =
+        request.getRestore()
+            ? scope.compute(
+                () -> ApplicationState.computeReplacement(state.data(), request.getArgument()))
+            : scope.bind(() -> executor.execute(clock.stampRequest(request), state.data()));
+    return execution.thenAccept(result -> {
+      executor.retainResult(result, invocation.response());
+      gate.releaseObservation(
+          invocation, 0, invocation.buildResponse(config.nodeId(), result, state.version()));
+    });
   }
 
   private void runQueuedCommands(CellId cellId, CommandQueue queue) {

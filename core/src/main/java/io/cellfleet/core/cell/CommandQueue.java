@@ -7,6 +7,7 @@ import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.state.ApplicationState;
 import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
@@ -88,6 +89,15 @@ final class CommandQueue {
       return completedFuture(speculative.outcome());
     }
     speculativeOutcomes.clear();
+    if (first.request().getRestore()) {
+      return scope.compute(() ->
+          evaluator
+              .findEarlyOutcome(first, state)
+              .orElseGet(() ->
+                  new CommandOutcome.Unevaluated(
+                      ApplicationState.computeReplacement(
+                          state.data(), first.request().getArgument()))));
+    }
     if (SystemCommands.isSystemCommand(first.request())) {
       Optional<CommandOutcome> refusal = evaluator.findEarlyOutcome(first, state);
       if (refusal.isPresent()) {
@@ -126,6 +136,7 @@ final class CommandQueue {
     for (Invocation invocation : invocations) {
       if (batch.size() == MAX_BATCH_COMMANDS
           || invocation.attempt().getGeneration() != generation
+          || invocation.request().getRestore()
           || SystemCommands.isSystemCommand(invocation.request())) {
         break;
       }

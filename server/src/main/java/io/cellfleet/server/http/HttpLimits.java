@@ -1,6 +1,7 @@
 package io.cellfleet.server.http;
 
 import io.cellfleet.core.cell.RequestDeadline;
+import io.cellfleet.core.config.Tuning;
 import java.time.Duration;
 
 /**
@@ -35,9 +36,19 @@ public record HttpLimits(
           RequestDeadline.RESPONSE_TIMEOUT,
           Duration.ofSeconds(75));
 
-  /** A drain request is answered only when the drain ends, however long that takes. */
+  /**
+   * A drain request is answered only when the drain ends, however long that takes. The body of a
+   * restore is a whole cell.
+   */
   public static final HttpLimits ADMIN =
-      DEFAULT.withResponseTimeout(Duration.ofNanos(Long.MAX_VALUE));
+      new HttpLimits(
+          Math.toIntExact(Tuning.DEFAULT.maxCellBytes()),
+          DEFAULT.maxRequestsInProgress,
+          2 * Tuning.DEFAULT.maxCellBytes(),
+          DEFAULT.transferTimeout,
+          DEFAULT.pipelineTimeout,
+          Duration.ofNanos(Long.MAX_VALUE),
+          DEFAULT.idleTimeout);
 
   HttpLimits withResponseTimeout(Duration timeout) {
     return new HttpLimits(

@@ -1,0 +1,131 @@
+package io.cellfleet.cli.operator;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.cli.CommandException;
+import io.cellfleet.cli.converter.AdminUrlConverter;
+import io.cellfleet.core.state.ApplicationState;
+import io.cellfleet.core.state.CellId;
+import java.time.Duration;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "restore",
+    description = {
+      "Gives cells of a running fleet the state and alarms that they have in a backup, as new writes.",
+      "Pending messages, receipts and idempotency records stay as they are."
+    })
+public final class RestoreCommand implements Runnable {
+  private static final int MAX_CONCURRENT_CELLS = 128;
+  private static final int MAX_BYTES_IN_FLIGHT = 16 << 20;
+
+  /** Below the time for which a cell remembers an idempotency key. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  /** One line of the output of {@code --json}. */
+  record RestoredCell(String type, String id, int changedKeyCount, boolean dryRun) {}
+
+  @Spec private CommandSpec spec;
+  @Mixin private CellSelection selection;
+
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "s3://NAME[/PREFIX]",
+      description = "The backup.")
+  private String source;
+
+  @Option(names = "--endpoint", paramLabel = "URL", description = "The endpoint of --from.")
+  private @Nullable URI endpoint;
+
+  @Option(
+      names = "--admin",
+      paramLabel = "HOST:PORT",
+      converter = AdminUrlConverter.class,
+      defaultValue = OperatorOptions.DEFAULT_ADMIN_ADDRESS,
+      description = "The admin address or URL of any node of the fleet.")
+  private URI adminUrl;
+
+  @Option(names = "--dry-run", description = "List the cells that differ, and change nothing.")
+  private boolean dryRun;
+
+  @Mixin private OperatorOptions options;
+  @Mixin private Output output;
+
+  private final Semaphore bytesInFlight = new Semaphore(MAX_BYTES_IN_FLIGHT);
+  private final AtomicReference<@Nullable RuntimeException> firstFailure = new AtomicReference<>();
+  private long chosenCount;
+  private long changedCount;
+
+  @Override
+  public void run() {
+    if (selection.isUnrestricted()) {
+      throw new ParameterException(
+          spec.commandLine(), "choose cells with TYPE/ID, --type or --id-prefix");
+    }
+    AdminClient client = options.createClients(List.of(adminUrl), TIMEOUT).getFirst();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      selection.scanCells(
+          BucketOptions.of(source, endpoint, options.getTrust()),
+          (_, _, cells) -> {
+            cells.forEach((cell, state) ->
+                startRestore(executor, client, cell, ApplicationState.extractRun(state)));
+            return true;
+          });
+    }
+    checkNoFailure();
+    if (chosenCount == 0) {
+      throw new CommandException("no cell of %s matches the selection".formatted(source));
+    }
+    output.printProgress(
+        "%s %d cells; %d already match the backup."
+            .formatted(
+                dryRun ? "Would restore" : "Restored", changedCount, chosenCount - changedCount));
+  }
+
+  /** Blocks while too many cells or bytes are in flight. */
+  private void startRestore(Executor executor, AdminClient client, CellId cell, ByteString run) {
+    int permits =
+        Math.clamp(run.size(), MAX_BYTES_IN_FLIGHT / MAX_CONCURRENT_CELLS, MAX_BYTES_IN_FLIGHT);
+    checkNoFailure();
+    bytesInFlight.acquireUninterruptibly(permits);
+    executor.execute(() -> {
+      try {
+        printCell(cell, client.restoreCell(cell, run.toByteArray(), dryRun));
+      } catch (RuntimeException failure) {
+        firstFailure.compareAndSet(null, failure);
+      } finally {
+        bytesInFlight.release(permits);
+      }
+    });
+  }
+
+  private void checkNoFailure() {
+    RuntimeException failure = firstFailure.get();
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private synchronized void printCell(CellId cell, int changedKeyCount) {
+    chosenCount++;
+    if (changedKeyCount > 0) {
+      changedCount++;
+      output.printResult(
+          new RestoredCell(cell.type(), cell.id(), changedKeyCount, dryRun),
+          "%s: %d keys".formatted(CellSelection.formatCellName(cell), changedKeyCount));
+    }
+  }
+}
