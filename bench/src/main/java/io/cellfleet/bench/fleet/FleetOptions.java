@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Where the fleet runs. */
 public sealed interface FleetOptions {
+  /** Returns the {@code bin/cellfleet} that started this process. */
+  static Path findOwnLauncher() {
+    return Path.of(System.getProperty("cellfleet.launcher", "bin/cellfleet"));
+  }
+
   /**
    * A store and nodes that the harness starts on loopback.
    *

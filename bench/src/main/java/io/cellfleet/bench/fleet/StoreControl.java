@@ -1,10 +1,15 @@
 package io.cellfleet.bench.fleet;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.cellfleet.bench.history.Json;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -12,6 +17,7 @@ import tools.jackson.databind.JsonNode;
 public final class StoreControl {
   private static final String ACCESS_KEY_ID = "bench";
 
+  private final URI url;
   private final ControlClient client;
   private final @Nullable String bucketPath;
 
@@ -23,11 +29,35 @@ public final class StoreControl {
             url,
             "AWS4-HMAC-SHA256 Credential=" + ACCESS_KEY_ID + "/19700101/us-east-1/s3/aws4_request");
     this.bucketPath = bucketPath;
+    this.url = url;
   }
 
   /** Sets the given members of {@code PUT /_control/faults}. */
   public void setFaults(Map<String, Object> faults) throws IOException, InterruptedException {
     client.fetchBody("PUT", "/_control/faults", Json.MAPPER.writeValueAsString(faults));
+  }
+
+  /** Runs {@code cellfleet backup} from {@code sourcePath} to a new prefix below it. */
+  public void runBackup(String sourcePath, Path logFile) throws IOException, InterruptedException {
+    var builder =
+        new ProcessBuilder(
+                FleetOptions.findOwnLauncher().toString(),
+                "backup",
+                "--endpoint=" + url,
+                "--bucket=s3://" + sourcePath,
+                "--to=s3://" + sourcePath + "/backups/" + UUID.randomUUID())
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(logFile.toFile()));
+    builder.environment().putIfAbsent("AWS_ACCESS_KEY_ID", "backup");
+    builder.environment().putIfAbsent("AWS_SECRET_ACCESS_KEY", "unused");
+    builder.environment().putIfAbsent("AWS_REGION", "us-east-1");
+    Process process = builder.start();
+    try {
+      int exitCode = process.waitFor();
+      checkState(exitCode == 0, "backup exited with code=%s; see %s", exitCode, logFile);
+    } finally {
+      process.destroyForcibly();
+    }
   }
 
   /** Restores the start-up settings. */

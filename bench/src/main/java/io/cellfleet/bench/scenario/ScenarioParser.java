@@ -23,7 +23,7 @@ import java.util.function.Function;
 public final class ScenarioParser {
   /** The syntax of every step. */
   public static final String SYNTAX =
-      "warmup:TIME, steady:TIME, rate:FACTOR:TIME, find-peak:FACTOR:TIME, deploy[:NODES[:BATCH]][+FAULT@TIME...], surge[:COUNT], add:NODES[:TIME], remove:NODES[:TIME], kill[:NODES[:DOWNTIME]], terminate[:NODES], pause:TIME[:NODES], lose:TIME[:NODES], stutter:TIME[:NODES], cut:TIME[:NODES], cut-peers:TIME[:NODES], isolate:TIME[:NODES], delay:TIME[:NODES], kill-writer[:DOWNTIME], FAULT-writer:TIME, outage:TIME, errors:SHARE:TIME, lost-responses:SHARE:TIME, observe:NAME:TIME, observe-deploy[:TIMEOUT[:NODE_TIMEOUT]], observe-restart[:TIMEOUT]";
+      "warmup:TIME, steady:TIME, rate:FACTOR:TIME, find-peak:FACTOR:TIME, deploy[:NODES[:BATCH]][+FAULT@TIME...], surge[:COUNT], add:NODES[:TIME], remove:NODES[:TIME], kill[:NODES[:DOWNTIME]], terminate[:NODES], pause:TIME[:NODES], lose:TIME[:NODES], stutter:TIME[:NODES], cut:TIME[:NODES], cut-peers:TIME[:NODES], isolate:TIME[:NODES], delay:TIME[:NODES], kill-writer[:DOWNTIME], FAULT-writer:TIME, outage:TIME, errors:SHARE:TIME, lost-responses:SHARE:TIME, backup[:BUCKET], observe:NAME:TIME, observe-deploy[:TIMEOUT[:NODE_TIMEOUT]], observe-restart[:TIMEOUT]";
 
   private final Queue<String> tokens;
   private final Function<String, Duration> durationParser;
@@ -94,7 +94,8 @@ public final class ScenarioParser {
             !(action instanceof Step.ProcessAction || action instanceof Step.FindPeak),
             "it needs a local fleet, without --node-urls");
         checkArgument(
-            !(action instanceof Step.StoreFault) || remote.storeUrl() != null,
+            !(action instanceof Step.StoreFault || action instanceof Step.Backup)
+                || remote.storeUrl() != null,
             "it needs --store-url");
       }
       case FleetOptions.Local local -> {
@@ -105,10 +106,16 @@ public final class ScenarioParser {
             step.listFaultKinds().stream().noneMatch(FaultKind::cutsStore)
                 || local.upstream() == null,
             "with --upstream all nodes share one access key");
+        checkArgument(
+            !(action instanceof Step.Backup) || local.upstream() == null,
+            "it needs a store without --upstream");
         boolean overlapsFaults = action instanceof Step.Deploy deploy && !deploy.faults().isEmpty();
         checkArgument(
             local.workerdBinary() == null
-                || !(step.needsRelay() || overlapsFaults || action instanceof Step.Surge),
+                || !(step.needsRelay()
+                    || overlapsFaults
+                    || action instanceof Step.Surge
+                    || action instanceof Step.Backup),
             "it needs --target cellfleet");
       }
     }
@@ -129,6 +136,7 @@ public final class ScenarioParser {
           new Step.StoreFault(EventType.STORE_CUT, Map.of("unavailable", true), parseDuration(""));
       case "errors" -> parsePartialFault("errorRate");
       case "lost-responses" -> parsePartialFault("lostResponseRate");
+      case "backup" -> new Step.Backup(requireNonNullElse(tokens.poll(), "cellfleet"));
       case "observe" -> new Step.Observe(parseName(), parseDuration(""));
       case "observe-deploy" -> new Step.ObserveDeploy(parseDuration("30m"), parseDuration("60s"));
       case "observe-restart" -> new Step.ObserveRestart(parseDuration("30m"));

@@ -159,6 +159,8 @@ public final class ScenarioRunner {
         load.setRateMultiplier(1);
       }
       case Step.Deploy deploy -> runDeploy(deploy);
+      case Step.Backup(String bucketPath) ->
+          fleet.getStore().runBackup(bucketPath, markerDirectory.resolve("backup.log"));
       case Step.Surge(int surgeCount) ->
           SurgeDeploy.replaceNodes(fleet, surgeCount, "v" + ++appVersionNumber);
       case Step.AddNodes(int nodeCount, Duration observationPeriod) -> {

@@ -76,6 +76,9 @@ public record Step(String text, Action action) {
   record StoreFault(EventType eventType, Map<String, Object> faults, Duration duration)
       implements ControlledAction {}
 
+  /** {@code bucketPath} is the bucket and prefix of the fleet. */
+  record Backup(String bucketPath) implements ControlledAction {}
+
   record Observe(String name, Duration duration) implements Observation {}
 
   /** A node that is unready for {@code nodeTimeout} is no longer awaited. */

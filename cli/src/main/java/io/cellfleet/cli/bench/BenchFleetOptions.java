@@ -176,7 +176,7 @@ final class BenchFleetOptions {
           "--workerd-binary=%s is not an executable file",
           workerdBinary);
     }
-    Path launcher = Path.of(System.getProperty("cellfleet.launcher", "bin/cellfleet"));
+    Path launcher = FleetOptions.findOwnLauncher();
     var arguments =
         new ArrayList<>(
             List.of(
