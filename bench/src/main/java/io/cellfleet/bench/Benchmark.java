@@ -21,6 +21,7 @@ import io.cellfleet.bench.history.HistoryWriter;
 import io.cellfleet.bench.load.BulkTransfer;
 import io.cellfleet.bench.load.CellPopulation;
 import io.cellfleet.bench.load.LoadGenerator;
+import io.cellfleet.bench.load.NetworkProbe;
 import io.cellfleet.bench.load.Partition;
 import io.cellfleet.bench.load.RecordingClient;
 import io.cellfleet.bench.load.Workload;
@@ -35,6 +36,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -71,6 +73,7 @@ public record Benchmark(
     var random = new SplittableRandom(seed);
     var population = new CellPopulation(workload, random.nextLong());
     String failure = null;
+    var probeSamples = new ArrayList<NetworkProbe.Sample>();
     Instant historyStartTime = Instant.now();
     try (var _ = new SoftHeapLimit();
         var history = new HistoryWriter(historyDirectory);
@@ -91,7 +94,7 @@ public record Benchmark(
       }
       barrier.waitForPartitions(Barrier.Phase.FLEET_READY);
       try {
-        runPhases(population, fleet, barrier, client, history, random);
+        runPhases(population, fleet, barrier, client, history, random, probeSamples);
       } catch (IOException | IllegalStateException e) {
         // The history up to a failure is the best evidence of its cause, so it is still checked.
         failure =
@@ -105,6 +108,7 @@ public record Benchmark(
     }
     EventLog events = new HistoryReader(historyDirectory).readEvents();
     var statistics = new RunStatistics(events);
+    probeSamples.forEach(statistics::addProbeSample);
     CheckResult check = HistoryChecker.checkHistory(historyDirectory, statistics::addCell);
     if (partition.count() > 1) {
       statistics.mergeMinorTailGroups();
@@ -185,7 +189,8 @@ public record Benchmark(
       Barrier barrier,
       RecordingClient client,
       HistoryWriter history,
-      SplittableRandom random)
+      SplittableRandom random,
+      List<NetworkProbe.Sample> probeSamples)
       throws IOException, InterruptedException {
     var bulkTransfer =
         new BulkTransfer(
@@ -207,7 +212,8 @@ public record Benchmark(
     barrier.waitForPartitions(Barrier.Phase.LOAD_STARTED);
     List<String> stepFailures;
     try (var load =
-        new LoadGenerator(workload, population, client, history, partition, random.nextLong())) {
+            new LoadGenerator(workload, population, client, history, partition, random.nextLong());
+        var probe = new NetworkProbe(workload, partition, client, history)) {
       var runner = new ScenarioRunner(fleet, load, history, outputDirectory);
       for (Step step : steps) {
         reportProgress(history, "Step " + step.text());
@@ -218,6 +224,7 @@ public record Benchmark(
         }
       }
       stepFailures = runner.getFailures();
+      probeSamples.addAll(probe.listSamples());
       if (fleetOptions instanceof FleetOptions.Local) {
         // Writes are still in flight, so an acknowledgement that precedes durability is exposed.
         reportProgress(history, "Killing and restarting every node");

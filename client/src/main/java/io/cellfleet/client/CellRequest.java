@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A command or query, encoded once and sent unchanged by every attempt. Immutable. */
 public final class CellRequest {
+  /** A request that a node answers without its event loop. */
+  public static final CellRequest PING = new CellRequest("/v1/ping", new byte[0], null);
+
   static final CellRequest ROUTES = new CellRequest("/v1/routes", new byte[0], null);
 
   final String target;

@@ -74,6 +74,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpRespon
             headers.contains("Idempotent-Replayed", "true", true),
             response.status().code() == 409
                 && headers.contains("Cell-Rejection-Recorded", "true", true),
+            headers.get("Server-Timing", ""),
             response.content().toString(UTF_8)));
   }
 

@@ -14,6 +14,7 @@ public sealed interface Outcome {
    * @param metHandoff the request waited for a handoff of its cell
    * @param replayed an earlier attempt produced the response
    * @param rejectionRecorded the status is 409, and no other attempt of the command takes effect
+   * @param serverTiming {@code Server-Timing}, or empty unless the request was slow
    */
   record Response(
       int status,
@@ -23,6 +24,7 @@ public sealed interface Outcome {
       boolean metHandoff,
       boolean replayed,
       boolean rejectionRecorded,
+      String serverTiming,
       String body)
       implements Outcome {
     @Override

@@ -98,7 +98,7 @@ class ConnectionPoolsTest {
       assertThat(attempt)
           .succeedsWithin(TIMEOUT)
           .extracting(Attempt::outcome)
-          .isEqualTo(new Outcome.Response(503, -1, -1, "", false, false, false, "{}"));
+          .isEqualTo(new Outcome.Response(503, -1, -1, "", false, false, false, "", "{}"));
     }
   }
 

@@ -16,6 +16,7 @@ import tools.jackson.databind.JsonNode;
  * @param status the HTTP status, or 0 when {@code failure} is set
  * @param code the {@code code} member of an error response, or a description of the failure
  * @param reply present when the status is 200 or 409
+ * @param serverTiming the {@code Server-Timing} header of a slow request
  */
 public record AttemptRecord(
     @JsonProperty(required = true) String node,
@@ -24,7 +25,8 @@ public record AttemptRecord(
     int status,
     @Nullable FailureKind failure,
     @Nullable String code,
-    @Nullable Reply reply) {
+    @Nullable Reply reply,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable String serverTiming) {
   /**
    * The parts of a response that cell code produced.
    *
@@ -48,6 +50,17 @@ public record AttemptRecord(
         (status == 200 || status == 409) == (reply != null),
         "status=%s, but exactly the statuses 200 and 409 have a reply",
         status);
+  }
+
+  public AttemptRecord(
+      String node,
+      long startUs,
+      long endUs,
+      int status,
+      @Nullable FailureKind failure,
+      @Nullable String code,
+      @Nullable Reply reply) {
+    this(node, startUs, endUs, status, failure, code, reply, /* serverTiming= */ null);
   }
 
   /** Returns whether this attempt of a command took effect or possibly did. */

@@ -3,6 +3,7 @@ package io.cellfleet.bench.load;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.cellfleet.bench.fleet.Fleet;
@@ -21,6 +22,7 @@ import io.cellfleet.client.EndpointSelector;
 import io.cellfleet.client.Outcome;
 import io.cellfleet.client.OwnerRouter;
 import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -140,6 +142,23 @@ public final class RecordingClient implements AutoCloseable {
     return sendAndRecord(directClient, selector, request, Origin.DIRECT, history.getTimeUs());
   }
 
+  /** Sends one ping to a random ready node, on the threads and connections of the load. */
+  CompletableFuture<Outcome> sendPing() {
+    var selector =
+        new EndpointSelector() {
+          @Override
+          public @Nullable InetSocketAddress selectEndpoint(int attemptIndex) {
+            return fleet.selectReadyEndpoint();
+          }
+
+          @Override
+          public boolean shouldRetry(Attempt attempt) {
+            return false;
+          }
+        };
+    return client.sendRequest(CellRequest.PING, selector, _ -> {});
+  }
+
   /** Records a scheduled request that the generator had no capacity to send. */
   void recordDroppedRequest(Request request, long scheduledUs) {
     long nowUs = history.getTimeUs();
@@ -240,7 +259,8 @@ public final class RecordingClient implements AutoCloseable {
             status,
             null,
             status == 200 ? null : body.path("code").asString(""),
-            reply);
+            reply,
+            Strings.emptyToNull(response.serverTiming()));
       }
     };
   }

@@ -47,6 +47,7 @@ record RequestSample(Operation operation, NodeAges ages, long originUs) {
         operation.attempts().stream()
             .limit(MAX_LISTED_ATTEMPTS)
             .map(attempt -> attempt.node() + ": " + attempt.describeOutcome())
-            .toList());
+            .toList(),
+        operation.attempts().getLast().serverTiming());
   }
 }

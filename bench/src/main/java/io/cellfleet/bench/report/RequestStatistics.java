@@ -15,6 +15,8 @@ record RequestStatistics(
     LatencyRecorder rejections,
     LatencyRecorder metHandoff,
     LatencyRecorder scheduleLag,
+    LatencyRecorder networkProbe,
+    StageStatistics writeStages,
     TailStatistics writeTail,
     TailStatistics readTail,
     AtomicLong acknowledgedWriteCount,
@@ -30,6 +32,8 @@ record RequestStatistics(
         new LatencyRecorder(),
         new LatencyRecorder(),
         new LatencyRecorder(),
+        new LatencyRecorder(),
+        new StageStatistics(),
         new TailStatistics(),
         new TailStatistics(),
         new AtomicLong(),
@@ -50,6 +54,7 @@ record RequestStatistics(
     } else {
       writes.recordDuration(latencyUs);
       writeTail.addSample(sample);
+      writeStages.addSample(sample);
     }
     scheduleLag.recordDuration(operation.getFirstAttempt().startUs() - operation.scheduledUs());
     if (last.reply() == null) {
@@ -74,6 +79,8 @@ record RequestStatistics(
     rejections.addAll(other.rejections);
     metHandoff.addAll(other.metHandoff);
     scheduleLag.addAll(other.scheduleLag);
+    networkProbe.addAll(other.networkProbe);
+    writeStages.addAll(other.writeStages);
     writeTail.addAll(other.writeTail);
     readTail.addAll(other.readTail);
     acknowledgedWriteCount.addAndGet(other.acknowledgedWriteCount.get());
@@ -91,11 +98,13 @@ record RequestStatistics(
         rejections.toLatency(),
         metHandoff.toLatency(),
         lag,
+        networkProbe.toLatency(),
         acknowledgedWriteCount.get(),
         unansweredCount.get(),
         new TreeMap<>(refusals),
         writeTail.toReport(writes.toLatency()),
         readTail.toReport(reads.toLatency()),
+        writeStages.toReport(),
         List.copyOf(slowest.requests()));
   }
 }

@@ -5,6 +5,7 @@ import io.cellfleet.bench.history.Event;
 import io.cellfleet.bench.history.EventLog;
 import io.cellfleet.bench.history.EventType;
 import io.cellfleet.bench.history.Operation;
+import io.cellfleet.bench.load.NetworkProbe;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -79,6 +80,10 @@ public final class RunStatistics {
     for (RequestSample sample : samples) {
       getSecond((sample.operation().scheduledUs() - originUs) / 1_000_000).addSample(sample);
     }
+  }
+
+  public void addProbeSample(NetworkProbe.Sample sample) {
+    steps.forEach(step -> step.addProbeSample(sample));
   }
 
   /** Reduces the size of a partition's summary. Call it once, after the last {@link #addCell}. */

@@ -22,6 +22,7 @@ public record StepReport(
    *
    * @param writes all commands that cell code did not reject, unanswered ones included
    * @param scheduleLag from the scheduled time until the first attempt was sent
+   * @param networkProbe pings beside the load, which involve no protocol work
    * @param unansweredCount requests that never got a 200 or a 409
    * @param refusals attempts without a 200 or a 409, by status and code or by connection failure
    * @param writeTail the origin of the slowest writes, by entry node, owner and the age of each
@@ -33,12 +34,38 @@ public record StepReport(
       Latency rejections,
       Latency metHandoff,
       Latency scheduleLag,
+      Latency networkProbe,
       long acknowledgedWriteCount,
       long unansweredCount,
       Map<String, Long> refusals,
       Map<String, List<TailGroup>> writeTail,
       Map<String, List<TailGroup>> readTail,
+      List<TailStages> writeStages,
       List<SlowRequest> slowest) {}
+
+  /**
+   * Where the time of the slowest {@code tailPercent} of the writes went.
+   *
+   * @param markPercents the share of these writes with a young JVM or a collector pause on their
+   *     path
+   * @param nodePercents the nodes that the most of these writes crossed, each with its role
+   */
+  public record TailStages(
+      double tailPercent,
+      long writeCount,
+      double meanMs,
+      List<StageShare> stages,
+      Map<String, Double> markPercents,
+      Map<String, Double> nodePercents) {}
+
+  /**
+   * One stage's part in a set of writes.
+   *
+   * @param meanExcessMs the mean of the stage's duration minus its median
+   * @param largestExcessPercent the share of the writes in which no stage has a larger excess
+   */
+  public record StageShare(
+      String name, double meanMs, double meanExcessMs, double largestExcessPercent) {}
 
   /** One group's share of all requests, and of those at or above the step's p99 and p99.9. */
   public record TailGroup(
@@ -58,7 +85,8 @@ public record StepReport(
       @Nullable Double ownerAgeSeconds,
       @Nullable Double entryAgeSeconds,
       boolean metHandoff,
-      List<String> attempts) {}
+      List<String> attempts,
+      @Nullable String serverTiming) {}
 
   /**
    * What happened to nodes and shards.

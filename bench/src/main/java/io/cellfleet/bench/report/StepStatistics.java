@@ -5,6 +5,7 @@ import io.cellfleet.bench.fleet.NodeStatus;
 import io.cellfleet.bench.history.Event;
 import io.cellfleet.bench.history.EventLog;
 import io.cellfleet.bench.history.EventType;
+import io.cellfleet.bench.load.NetworkProbe;
 import java.util.EnumSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,12 @@ final class StepStatistics {
       if (containsTime(sample.operation().scheduledUs())) {
         requests.addSample(sample);
       }
+    }
+  }
+
+  void addProbeSample(NetworkProbe.Sample sample) {
+    if (containsTime(sample.scheduledUs())) {
+      requests.networkProbe().recordDuration(sample.latencyUs());
     }
   }
 

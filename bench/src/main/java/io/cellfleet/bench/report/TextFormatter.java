@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class TextFormatter {
   private static final int LISTED_SLOW_REQUESTS = 3;
   private static final int LISTED_TAIL_GROUPS = 4;
+  private static final double MIN_LISTED_STAGE_MS = 0.05;
 
   private final StringBuilder text = new StringBuilder();
 
@@ -51,6 +52,7 @@ final class TextFormatter {
         "%n%s: %.1f s, from %.1f s", step.name(), step.durationSeconds(), step.startSeconds());
     appendLatencyHeader();
     appendLatency("writes", requests.writes());
+    appendLatency("network probe", requests.networkProbe());
     appendLatency("reads", requests.reads());
     appendLatency("rejections (409)", requests.rejections());
     appendLatency("met a handoff", requests.metHandoff());
@@ -79,6 +81,9 @@ final class TextFormatter {
     }
     appendTail("writes", requests.writeTail());
     appendTail("reads", requests.readTail());
+    if (target.hasAdminApi()) {
+      requests.writeStages().forEach(this::appendStages);
+    }
     requests.slowest().stream()
         .limit(LISTED_SLOW_REQUESTS)
         .forEach(slow ->
@@ -136,6 +141,29 @@ final class TextFormatter {
                         group.p99TailPercent(),
                         group.p999TailPercent()))
                 .collect(Collectors.joining(" |"))));
+  }
+
+  private void appendStages(StepReport.TailStages tail) {
+    appendLine(
+        "  stages:   the slowest %.1f%% of writes: %,d with a mean of %.1f ms",
+        tail.tailPercent(), tail.writeCount(), tail.meanMs());
+    appendLine("    %-16s %11s %14s %19s", "", "mean (ms)", "over median", "largest excess in");
+    tail.stages().stream()
+        .filter(stage -> stage.meanMs() >= MIN_LISTED_STAGE_MS)
+        .forEach(stage ->
+            appendLine(
+                "    %-16s %,11.1f %,14.1f %18.0f%%",
+                stage.name(), stage.meanMs(), stage.meanExcessMs(), stage.largestExcessPercent()));
+    appendLine("    marks: %s", formatPercentages(tail.markPercents()));
+    appendLine("    nodes: %s", formatPercentages(tail.nodePercents()));
+  }
+
+  private static String formatPercentages(Map<String, Double> percentages) {
+    return percentages.isEmpty()
+        ? "none"
+        : percentages.entrySet().stream()
+            .map(entry -> entry.getKey() + " " + Math.round(entry.getValue()) + "%")
+            .collect(Collectors.joining(", "));
   }
 
   private void appendStore(StepReport.Store store, double seconds) {
