@@ -6,11 +6,10 @@ import com.google.common.collect.Iterables;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.CorruptObjectException;
-import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.bucket.Versioned;
 import io.cellfleet.core.lease.LeaseStore;
-import io.cellfleet.core.proto.LogBatch;
+import io.cellfleet.core.log.LogContent.StoredBatch;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.Segment;
@@ -47,24 +46,17 @@ public final class LogReader {
 
   /** Returns the records of {@code incarnation} that the log holds now. Its writer may add more. */
   public CompletableFuture<List<LogRecord>> readUnsealed(String incarnation) {
-    return readUnsealedBatches().thenApply(batches -> selectRecords(batches, incarnation));
+    return readUnsealedBatches().thenApply(content -> content.listRecords(incarnation));
   }
 
   /** Like {@link #readUnsealed}, for all of the log's clients. */
-  public CompletableFuture<List<LogBatch>> readUnsealedBatches() {
+  public CompletableFuture<LogContent> readUnsealedBatches() {
     return readWrittenLog()
         .thenCompose(written -> findExtent(written.getFloorSlot()))
         .thenCompose(this::readBatches);
   }
 
-  public static List<LogRecord> selectRecords(List<LogBatch> batches, String incarnation) {
-    return batches.stream()
-        .filter(batch -> batch.getIncarnation().equals(incarnation))
-        .flatMap(batch -> batch.getRecordsList().stream())
-        .toList();
-  }
-
-  CompletableFuture<List<LogBatch>> readBatches(Extent extent) {
+  CompletableFuture<LogContent> readBatches(Extent extent) {
     return readRequiredSegment(extent.lastSlot(), extent)
         .thenCompose(last -> {
           List<Long> slots = new ArrayList<>(last.getCoverSlotsList());
@@ -73,8 +65,9 @@ public final class LogReader {
               slots,
               slot ->
                   readRequiredSegment(slot, extent)
-                      .thenApply(segment -> parseBatches(slot, segment)));
-        });
+                      .thenApply(segment -> listBatches(slot, segment)));
+        })
+        .thenApply(LogContent::new);
   }
 
   CompletableFuture<Extent> findExtent(long floorSlot) {
@@ -153,11 +146,9 @@ public final class LogReader {
                     }));
   }
 
-  private List<LogBatch> parseBatches(long slot, Segment segment) {
+  private List<StoredBatch> listBatches(long slot, Segment segment) {
     String key = LogKeys.getSlotKey(log, slot);
-    return segment.getBatchesList().stream()
-        .map(batch -> Frames.parsePayload(key, batch, LogBatch.parser()))
-        .toList();
+    return segment.getBatchesList().stream().map(batch -> new StoredBatch(key, batch)).toList();
   }
 
   CompletableFuture<WrittenLog> readWrittenLog() {

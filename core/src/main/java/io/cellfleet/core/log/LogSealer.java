@@ -11,7 +11,6 @@ import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.log.LogReader.Extent;
 import io.cellfleet.core.proto.Lease;
-import io.cellfleet.core.proto.LogBatch;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.Segment;
 import io.cellfleet.core.proto.WrittenLog;
@@ -50,9 +49,9 @@ public final class LogSealer {
 
   /**
    * Seals the log, and returns every batch above the floor that the writer has confirmed or still
-   * can confirm, in any order and with duplicates.
+   * can confirm.
    */
-  public CompletableFuture<List<LogBatch>> sealAndRead() {
+  public CompletableFuture<LogContent> sealAndRead() {
     return sealLog().thenCompose(reader::readBatches);
   }
 
@@ -61,7 +60,7 @@ public final class LogSealer {
    * #sealAndRead}. Its result is valid only if the writer's lease is fenced with {@code floorSlot}
    * as its floor, since it does not read that lease.
    */
-  public Supplier<CompletableFuture<List<LogBatch>>> prepareSealing(long floorSlot) {
+  public Supplier<CompletableFuture<LogContent>> prepareSealing(long floorSlot) {
     CompletableFuture<Extent> listed = reader.findExtent(floorSlot);
     // An own log is normally idle, and then ends at its floor.
     return () ->
@@ -71,8 +70,8 @@ public final class LogSealer {
             .thenCompose(this::sealWhileReading);
   }
 
-  private CompletableFuture<List<LogBatch>> sealWhileReading(Extent extent) {
-    CompletableFuture<List<LogBatch>> batches = reader.readBatches(extent);
+  private CompletableFuture<LogContent> sealWhileReading(Extent extent) {
+    CompletableFuture<LogContent> batches = reader.readBatches(extent);
     return createSeals(extent.lastSlot())
         .thenCompose(sealed -> sealed.contains(false) ? sealAndRead() : batches);
   }

@@ -9,7 +9,6 @@ import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.membership.PeerClient;
-import io.cellfleet.core.proto.LogBatch;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.PeerRequest;
@@ -33,7 +32,7 @@ public final class SealedLogs {
   private final LeaseStore leases;
   private final Membership membership;
   private final PeerClient peers;
-  private final Map<LogDescriptor, CompletableFuture<List<LogBatch>>> contents = new HashMap<>();
+  private final Map<LogDescriptor, CompletableFuture<LogContent>> contents = new HashMap<>();
 
   public SealedLogs(
       TaskScope scope, Bucket bucket, LeaseStore leases, Membership membership, PeerClient peers) {
@@ -66,16 +65,16 @@ public final class SealedLogs {
 
   /** Seals {@code log}, and returns the records of {@code client} that a recovery needs. */
   public CompletableFuture<List<LogRecord>> readRecords(LogDescriptor log, String client) {
-    CompletableFuture<List<LogBatch>> batches = contents.get(log);
+    CompletableFuture<LogContent> batches = contents.get(log);
     if (batches == null || batches.isCompletedExceptionally()) {
       batches = createSealer(log).sealAndRead();
       shareContent(log, batches);
     }
-    return batches.thenApply(content -> LogReader.selectRecords(content, client));
+    return batches.thenApply(content -> content.listRecords(client));
   }
 
   /** Answers from {@code batches}, the result of sealing {@code log}, for a short time. */
-  public void shareContent(LogDescriptor log, CompletableFuture<List<LogBatch>> batches) {
+  public void shareContent(LogDescriptor log, CompletableFuture<LogContent> batches) {
     contents.put(log, batches);
     var _ =
         batches.whenComplete(

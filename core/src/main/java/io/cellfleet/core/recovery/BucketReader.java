@@ -2,8 +2,6 @@ package io.cellfleet.core.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Range;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
@@ -15,6 +13,7 @@ import io.cellfleet.core.config.Tuning;
 import io.cellfleet.core.layer.LayerStore;
 import io.cellfleet.core.layer.LogRecords;
 import io.cellfleet.core.lease.LeaseStore;
+import io.cellfleet.core.log.LogContent;
 import io.cellfleet.core.log.LogReader;
 import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.ownership.ShardId;
@@ -31,6 +30,7 @@ import io.cellfleet.core.time.StoreClock;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -153,23 +153,23 @@ public final class BucketReader {
 
   /** Like {@link #readOwnerLog} for each of {@code owners}, but reads a shared log only once. */
   public CompletableFuture<List<UnresolvedLog>> readUnresolvedLogs(List<Lease> owners) {
-    ListMultimap<Map.Entry<LogDescriptor, String>, LogRecord> logged = ArrayListMultimap.create();
+    Map<LogDescriptor, LogContent> logged = new HashMap<>();
     return Futures.runAll(
             owners.stream().flatMap(owner -> owner.getLogsList().stream()).distinct().toList(),
             log ->
                 new LogReader(bucket, leases, log, PRIORITY)
                     .readUnsealedBatches()
-                    .thenAccept(batches ->
-                        batches.forEach(batch ->
-                            logged.putAll(
-                                Map.entry(log, batch.getIncarnation()), batch.getRecordsList()))))
+                    .thenAccept(content -> logged.put(log, content)))
         .thenCompose(_ ->
             Futures.mapAll(
                 owners,
                 owner ->
                     completeLog(
                         owner,
-                        log -> List.copyOf(logged.get(Map.entry(log, owner.getIncarnation()))))));
+                        log ->
+                            Optional.ofNullable(logged.get(log))
+                                .map(content -> content.listRecords(owner.getIncarnation()))
+                                .orElse(List.of()))));
   }
 
   /** Adds to {@code logged}, which has been read, what the current lease of {@code owner} names. */

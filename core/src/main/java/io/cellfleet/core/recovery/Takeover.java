@@ -5,10 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.base.Suppliers;
 import io.cellfleet.core.bucket.Versioned;
 import io.cellfleet.core.log.LogClient;
-import io.cellfleet.core.log.LogReader;
+import io.cellfleet.core.log.LogContent;
 import io.cellfleet.core.log.SealedLogs;
 import io.cellfleet.core.proto.Lease;
-import io.cellfleet.core.proto.LogBatch;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.WrittenLog;
@@ -29,7 +28,7 @@ public final class Takeover {
   private final Versioned<Lease> version;
   private final LogClient logClient;
   private final SealedLogs sealedLogs;
-  private final Map<LogDescriptor, Supplier<CompletableFuture<List<LogBatch>>>> writtenLogs =
+  private final Map<LogDescriptor, Supplier<CompletableFuture<LogContent>>> writtenLogs =
       new LinkedHashMap<>();
 
   Takeover(Versioned<Lease> version, LogClient logClient, SealedLogs sealedLogs) {
@@ -56,9 +55,9 @@ public final class Takeover {
    */
   CompletableFuture<List<LogRecord>> stopAndRead(LogDescriptor log) {
     String incarnation = version.value().getIncarnation();
-    Supplier<CompletableFuture<List<LogBatch>>> sealing = writtenLogs.get(log);
+    Supplier<CompletableFuture<LogContent>> sealing = writtenLogs.get(log);
     if (sealing != null) {
-      return sealing.get().thenApply(batches -> LogReader.selectRecords(batches, incarnation));
+      return sealing.get().thenApply(content -> content.listRecords(incarnation));
     }
     return logClient
         .fenceClient(log.getWriter(), incarnation)

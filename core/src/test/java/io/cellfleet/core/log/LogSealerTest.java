@@ -172,7 +172,7 @@ class LogSealerTest {
               LOG,
               Priority.OWNERSHIP)
           .sealAndRead()
-          .thenApply(batches -> LogReader.selectRecords(batches, WRITER))
+          .thenApply(content -> content.listRecords(WRITER))
           .thenApply(records ->
               new Recovery(
                   records.stream().map(LogRecord::getSequence).collect(Collectors.toSet()),
