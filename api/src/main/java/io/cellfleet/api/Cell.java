@@ -14,8 +14,7 @@ import java.lang.annotation.Target;
  * StoredValue} or {@link StoredMap} outlives a method call.
  *
  * <p>Cell code must have no effect outside its stored state: no I/O, threads or mutable static
- * state. The runtime may discard an execution or repeat it on another node, and it calls every
- * method with synthetic arguments on temporary state when a node starts.
+ * state. The runtime may discard an execution or repeat it on another node.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)
