@@ -1,7 +1,8 @@
 # The memory of results
 
 **Decision.** One `ResultBudget` per node, an eighth of the heap, covers a large result from the first state that its method reads until its last
-byte is in a socket. A reservation grows only while at least its own size stays free, and the excess gets 429.
+byte is in a socket. A reservation grows only while at least its own size stays free, and a call that
+does not fit waits for up to 4 s before it gets 429.
 
 ## Problem
 
@@ -28,7 +29,7 @@ Five bursts of 500 queries for 2 MB, on three nodes with 256 MiB heaps: 401 got 
 
 Concurrent queries that return a whole cell, on one node with a 1 GiB heap and two shared cores:
 
-| Cell | Queries | 9fe86a9 | With the budget |
+| Cell | Queries | 9fe86a9 | With the budget, before calls waited |
 | --- | --- | --- | --- |
 | 10,000 entries of 2 KB | 8 | All succeed, in 1.3-2.1 s | 1 succeeds and 7 get 429, in 0.5-1.0 s |
 | | 64 | 24 succeed and 40 get 503, in 6.0 s | 1 succeeds and 63 get 429, in 2.0 s |

@@ -43,6 +43,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
   private final Watchdog watchdog;
   private final WorkerPool workers;
   private final Quarantine quarantine;
+  private final BudgetQueue budgetQueue;
   private final Set<ResultBudget.Reservation> retainedResults = new HashSet<>();
   private StuckWorkers stuckWorkers = new StuckWorkers();
   private boolean tickScheduled;
@@ -67,6 +68,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
     this.budget = budget;
     this.limits = limits;
     watchdog = new Watchdog(limits);
+    budgetQueue = new BudgetQueue(budget, limits.queueTimeout());
     quarantine = new Quarantine(limits.quarantineDuration());
     workers =
         new WorkerPool(
@@ -138,17 +140,36 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
     if (refusal != null) {
       return refuseRequest(refusal);
     }
+    startInvocation(invocation);
+    return invocation.getFuture();
+  }
+
+  private void startInvocation(Invocation invocation) {
     watchdog.addInvocation(invocation);
     workers.submitInvocation(invocation);
     scheduleTick();
-    return invocation.getFuture();
+  }
+
+  private void startRetries() {
+    for (Invocation retry : budgetQueue.takeRetries()) {
+      ExecutionResult refusal = findRefusal(retry);
+      if (refusal == null) {
+        startInvocation(retry);
+      } else {
+        completeInvocation(retry, refusal);
+      }
+    }
+  }
+
+  private int getPendingCount() {
+    return watchdog.getPendingCount() + budgetQueue.getSize();
   }
 
   private @Nullable ExecutionResult findRefusal(Invocation invocation) {
     if (closed) {
       return CLOSED;
     }
-    if (watchdog.getPendingCount() >= limits.maxPendingCount()) {
+    if (getPendingCount() >= limits.maxPendingCount()) {
       return Failure.EXECUTOR_OVERLOADED.createResult(
           "The node has reached its limit of %d pending invocations"
               .formatted(limits.maxPendingCount()));
@@ -169,7 +190,11 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
 
   private void finishInvocation(Invocation invocation, ExecutionResult result) {
     watchdog.removeInvocation(invocation);
-    completeInvocation(invocation, result);
+    if (invocation.getMeter().isRefused() && !invocation.getFuture().isDone()) {
+      budgetQueue.addInvocation(invocation, System.nanoTime());
+    } else {
+      completeInvocation(invocation, result);
+    }
   }
 
   private void abortInvocation(Invocation invocation, ExecutionResult result) {
@@ -207,7 +232,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
 
   /** Each tick schedules the next, so ticks never accumulate during a pause or run while idle. */
   private void scheduleTick() {
-    if (!tickScheduled && !closed && watchdog.getPendingCount() > 0) {
+    if (!tickScheduled && !closed && getPendingCount() > 0) {
       tickScheduled = true;
       var _ =
           eventLoop.schedule(this::runTick, Watchdog.TICK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
@@ -225,6 +250,11 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
       workers.removeCancelledInvocations();
     }
     workers.resizePool(report.slowCount());
+    // The connections release their reservations without notice, so the queue is polled.
+    budgetQueue
+        .takeExpired(System.nanoTime())
+        .forEach(invocation -> completeInvocation(invocation, Failure.RESULTS_OVERLOADED));
+    startRetries();
   }
 
   private static void logException(CellRequest request, Throwable thrown) {
@@ -250,8 +280,10 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    submitTask(() ->
-        watchdog.listInvocations().forEach(invocation -> abortInvocation(invocation, CLOSED)));
+    submitTask(() -> {
+      watchdog.listInvocations().forEach(invocation -> abortInvocation(invocation, CLOSED));
+      budgetQueue.takeAll().forEach(invocation -> completeInvocation(invocation, CLOSED));
+    });
     workers.stopWorkers();
   }
 }

@@ -6,7 +6,8 @@ import java.time.Duration;
  * The resources that cell code may use.
  *
  * @param runTimeout how long one invocation may run, excluding pauses of the process
- * @param queueTimeout how long one invocation may wait for a worker, likewise
+ * @param queueTimeout how long one invocation may wait for a worker, likewise, or for the {@link
+ *     ResultBudget}
  * @param quarantineDuration how long a cell is refused after it exceeded a limit
  * @param maxAllocatedBytes how much one invocation may allocate, garbage included
  * @param maxPendingCount how many invocations may be queued or running

@@ -4,6 +4,7 @@ import io.cellfleet.core.cell.SystemCommands;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.ExecutionResult;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,17 +35,45 @@ final class Invocation {
   private final CellRequest request;
   private final MemoryMeter meter;
   private final Watchdog.Usage usage = new Watchdog.Usage();
-  private final CompletableFuture<ExecutionResult> future = new CompletableFuture<>();
+  private final CompletableFuture<ExecutionResult> future;
 
   private volatile @Nullable ExecutionResult methodResult;
   private @Nullable WorkerThread worker;
   private boolean cancelled;
 
+  /** Owned by the event loop. */
+  private OptionalLong firstRefusalNanos = OptionalLong.empty();
+
   Invocation(Work work, CellRequest request, MemoryMeter meter) {
+    this(work, request, meter, new CompletableFuture<>());
+  }
+
+  private Invocation(
+      Work work,
+      CellRequest request,
+      MemoryMeter meter,
+      CompletableFuture<ExecutionResult> future) {
+    this.future = future;
     cell = new CellKey(request.getType(), request.getId());
     this.work = work;
     this.request = request;
     this.meter = meter;
+  }
+
+  /** Returns a further run of this request, which completes the same future. */
+  Invocation createRetry(ResultBudget.Reservation reservation) {
+    var retry = new Invocation(work, request, meter.createRetry(reservation), future);
+    retry.firstRefusalNanos = firstRefusalNanos;
+    return retry;
+  }
+
+  /** Notes that the {@link ResultBudget} has refused this run. */
+  void recordRefusal(long nowNanos) {
+    firstRefusalNanos = OptionalLong.of(firstRefusalNanos.orElse(nowNanos));
+  }
+
+  long getFirstRefusalNanos() {
+    return firstRefusalNanos.orElseThrow();
   }
 
   CellKey getCell() {

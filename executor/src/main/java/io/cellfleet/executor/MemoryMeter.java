@@ -22,6 +22,7 @@ final class MemoryMeter implements StateSnapshot {
   private final StateSnapshot state;
   private final ResultBudget budget;
   private final ResultBudget.Reservation reservation;
+  private final boolean hasInitialBytes;
 
   /** Reads beyond the size of the cell repeat earlier ones, whose objects are usually garbage. */
   private long unreadBytes;
@@ -35,10 +36,24 @@ final class MemoryMeter implements StateSnapshot {
   private volatile long scannedEntryCount;
 
   MemoryMeter(StateSnapshot state, ResultBudget budget) {
+    this(state, budget, budget.openReservation(), false);
+  }
+
+  private MemoryMeter(
+      StateSnapshot state,
+      ResultBudget budget,
+      ResultBudget.Reservation reservation,
+      boolean hasInitialBytes) {
+    this.hasInitialBytes = hasInitialBytes;
     this.state = state;
     this.budget = budget;
-    reservation = budget.openReservation();
+    this.reservation = reservation;
     unreadBytes = state instanceof Table table ? table.getEncodedBytes() : Long.MAX_VALUE;
+  }
+
+  /** Returns a meter of the same state that starts with {@code initialReservation}. */
+  MemoryMeter createRetry(ResultBudget.Reservation initialReservation) {
+    return new MemoryMeter(state, budget, initialReservation, true);
   }
 
   @Override
@@ -92,7 +107,7 @@ final class MemoryMeter implements StateSnapshot {
   /** Frees the reservation. From then on, whatever needs one is refused. */
   void release() {
     released = true;
-    if (requestedBytes > 0) {
+    if (hasInitialBytes || requestedBytes > 0) {
       reservation.release();
     }
   }

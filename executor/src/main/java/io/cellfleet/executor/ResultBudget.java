@@ -71,12 +71,12 @@ public final class ResultBudget {
     private Reservation() {}
 
     /**
-     * Grows to {@code totalBytes} and returns true, or else is released. That is one step, so of
-     * several reservations that grow together, the last one finds the others' bytes free.
+     * Grows to at least {@code totalBytes} and returns true, or else is released. That is one step,
+     * so of several reservations that grow together, the last one finds the others' bytes free.
      */
     boolean growOrRelease(long totalBytes) {
       synchronized (ResultBudget.this) {
-        long bytes = capBytes(totalBytes);
+        long bytes = Math.max(countedBytes, capBytes(totalBytes));
         long freeBytes = limitBytes - (reservedBytes - countedBytes + bytes);
         if (released || (bytes > countedBytes && bytes > freeBytes)) {
           release();

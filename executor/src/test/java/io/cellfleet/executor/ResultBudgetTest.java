@@ -9,11 +9,13 @@ import io.cellfleet.api.Command;
 import io.cellfleet.api.Query;
 import io.cellfleet.api.StoredMap;
 import io.cellfleet.core.spi.ExecutionResult;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,11 +83,29 @@ class ResultBudgetTest {
     }
   }
 
-  @AutoClose
-  private final TestHost host =
-      new TestHost(Application.fromClasses(List.of(Document.class)), ExecutionLimits.DEFAULT);
+  private static final Application APPLICATION = Application.fromClasses(List.of(Document.class));
 
-  private final ResultBudget budget = host.budget;
+  @AutoClose private TestHost host;
+  private ResultBudget budget;
+
+  @BeforeEach
+  void startHost() {
+    startHost(Duration.ofMinutes(1));
+  }
+
+  private void startHost(Duration queueTimeout) {
+    ExecutionLimits limits = ExecutionLimits.DEFAULT;
+    host =
+        new TestHost(
+            APPLICATION,
+            new ExecutionLimits(
+                limits.runTimeout(),
+                queueTimeout,
+                limits.quarantineDuration(),
+                limits.maxAllocatedBytes(),
+                limits.maxPendingCount()));
+    budget = host.budget;
+  }
 
   @Test
   void largeReservationsLeaveRoomForSmallerOnes() {
@@ -110,7 +130,9 @@ class ResultBudgetTest {
     "scanParts, ''",
     "suppressRefusal, ''"
   })
-  void refusesLargeCallWithoutEffectOrQuarantine(String method, String argument) {
+  void refusesLargeCallAfterTimeoutWithoutEffectOrQuarantine(String method, String argument) {
+    host.close();
+    startHost(Duration.ofMillis(700));
     assertThat(host.callMethod("document/1/addParts", "{'mebibytes':6}")).isEqualTo("{}");
     List<ResultBudget.Reservation> reservations = fillBudget();
 
@@ -119,6 +141,26 @@ class ResultBudgetTest {
 
     reservations.forEach(ResultBudget.Reservation::release);
     assertThat(host.callMethod("document/1/scanParts", "")).isEqualTo("{'mebibytes':6}");
+    await().until(() -> budget.getReservedBytes() == 0);
+  }
+
+  @Test
+  void servesConcurrentResultsThatTogetherExceedTheBudget() {
+    assertThat(host.callMethod("document/1/addParts", "{'mebibytes':12}")).isEqualTo("{}");
+    List<ResultBudget.Reservation> reservations = fillBudget();
+    List<CompletableFuture<ExecutionResult>> scans =
+        Stream.generate(() -> host.submitRequest("document/1/scanParts", "")).limit(8).toList();
+    CompletableFuture<ExecutionResult> command =
+        host.submitRequest("document/2/addParts", "{'mebibytes':6}");
+
+    assertThat(host.callMethod("document/1/createText", "mebibytes=1")).startsWith("{'text'");
+    assertThat(scans).noneMatch(CompletableFuture::isDone);
+    reservations.forEach(ResultBudget.Reservation::release);
+
+    assertThat(scans.stream().map(scan -> TestHost.formatResult(scan.join())))
+        .containsOnly("{'mebibytes':12}");
+    assertThat(TestHost.formatResult(command.join())).isEqualTo("{}");
+    assertThat(host.callMethod("document/2/scanParts", "")).isEqualTo("{'mebibytes':6}");
     await().until(() -> budget.getReservedBytes() == 0);
   }
 
