@@ -26,6 +26,10 @@ The last is built. The fullest cell of a cycle can always deliver, and a full cy
 1 MiB of slack, a full cell would deliver one message to itself per wakeup. The remaining flaw is shared by every bounded queue that
 keeps its order. The higher limit exceeds the 32 MiB that the first release could store, so those outboxes drain too.
 
+That flaw cannot be removed without dropping a message or growing without bound, so it is reported instead. Every such deadlock refuses
+a delivery at the higher limit, which has its own code, counter and alert. Before, it was an `outbox_full` that was logged once. We
+rejected treating the overflow as the handler's rejection: that makes progress, but loses messages that were promised exactly once.
+
 ## Wakeups
 
 | What grew | Bound |

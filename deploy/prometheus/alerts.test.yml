@@ -171,3 +171,17 @@ tests:
           - exp_labels: {job: cellfleet, instance: a, severity: warning}
             exp_annotations:
               summary: "Alarms or messages on a keep failing. Run cellfleet inspect --pending."
+
+  - interval: 15s
+    input_series:
+      - series: 'cellfleet_message_overflows_total{job="cellfleet", instance="a"}'
+        values: '0+3x20'
+      - series: 'cellfleet_message_overflows_total{job="cellfleet", instance="b"}'
+        values: '0x17 4 4 4'
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: CellfleetMessageOverflow
+        exp_alerts:
+          - exp_labels: {job: cellfleet, instance: a, severity: critical}
+            exp_annotations:
+              summary: "Handlers multiply messages, which are now blocked. The log of a names the handler."

@@ -69,6 +69,13 @@ groups:
         annotations:
           summary: "The cells in use on {{ $labels.instance }} fill over 80% of --memory-limit. Add nodes."
 
+      - alert: CellfleetMessageOverflow
+        expr: rate(cellfleet_message_overflows_total[1m]) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Handlers multiply messages, which are now blocked. The log of {{ $labels.instance }} names the handler."
+
       - alert: CellfleetWakeupsFailing
         expr: rate(cellfleet_wakeups_failed_total[5m]) > 0
         for: 15m

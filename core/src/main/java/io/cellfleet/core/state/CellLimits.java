@@ -19,6 +19,12 @@ import java.util.Optional;
  */
 public final class CellLimits {
   /**
+   * The error of a message whose handler exceeds {@link MessageLimits#handlerOutboxBytes}. Every
+   * deadlock of outboxes produces it, at the receiver of the cycle's fullest cell.
+   */
+  public static final String MESSAGE_OVERFLOW_CODE = "message_overflow";
+
+  /**
    * A receiver's outbox may exceed the sender's by {@link MessageLimits#outboxBytes} divided by
    * this, so that a full cycle delivers many messages per wakeup.
    */
@@ -79,17 +85,23 @@ public final class CellLimits {
     if (newBytes <= Math.max(oldBytes, limitBytes)) {
       return Optional.empty();
     }
-    return newBytes - oldBytes > highestLimitBytes
+    if (newBytes - oldBytes > highestLimitBytes) {
+      return buildError(
+          ErrorKind.TOO_LARGE,
+          "messages_too_large",
+          "The command sends %d bytes of messages, above the limit of %d"
+              .formatted(newBytes - oldBytes, highestLimitBytes));
+    }
+    String detail =
+        "The command would grow the cell's pending messages to %d bytes, above the limit of %d"
+            .formatted(newBytes, limitBytes);
+    return command.hasDelivery() && limitBytes == limits.handlerOutboxBytes()
         ? buildError(
-            ErrorKind.TOO_LARGE,
-            "messages_too_large",
-            "The command sends %d bytes of messages, above the limit of %d"
-                .formatted(newBytes - oldBytes, highestLimitBytes))
-        : buildError(
             ErrorKind.OVERLOADED,
-            "outbox_full",
-            "The command would grow the cell's pending messages to %d bytes, above the limit of %d"
-                .formatted(newBytes, limitBytes));
+            MESSAGE_OVERFLOW_CODE,
+            "Handler %s.%s sends more than it consumes. %s"
+                .formatted(command.getType(), command.getMethod(), detail))
+        : buildError(ErrorKind.OVERLOADED, "outbox_full", detail);
   }
 
   private static Optional<CellError> buildError(ErrorKind kind, String code, String detail) {

@@ -12,6 +12,7 @@ import io.cellfleet.core.ownership.Shard;
 import io.cellfleet.core.ownership.WakeupIndex;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.state.CellId;
+import io.cellfleet.core.state.CellLimits;
 import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -52,6 +53,8 @@ public final class WakeupScheduler {
   /** Fewer consecutive failures are normal during a failover. */
   private static final int LOGGED_FAILURE_COUNT = 4;
 
+  private static final Duration OVERFLOW_LOG_INTERVAL = Duration.ofSeconds(30);
+
   /** A round that ends at {@code retryNanos}, the last of {@code failureCount} that failed. */
   private record Backoff(WakeupRound round, int failureCount, long retryNanos) {
     long estimateHeapBytes() {
@@ -76,6 +79,7 @@ public final class WakeupScheduler {
   private long backoffTableBytes;
   private int firstWakeupCount;
   private int retryCount;
+  private long overflowLogNanos;
 
   public WakeupScheduler(
       TaskScope scope,
@@ -180,6 +184,10 @@ public final class WakeupScheduler {
             return finishRound(cell, round, failureCount);
           }
           counters.increment(Counters.Event.WAKEUPS_FAILED);
+          errors.stream()
+              .filter(error -> error.getCode().equals(CellLimits.MESSAGE_OVERFLOW_CODE))
+              .findFirst()
+              .ifPresent(error -> reportOverflow(cell, error));
           if (failureCount + 1 == LOGGED_FAILURE_COUNT) {
             logger
                 .atWarn()
@@ -197,6 +205,22 @@ public final class WakeupScheduler {
           return addBackoff(
               cell, new Backoff(round, failureCount + 1, scope.readNanos() + delay.toNanos()));
         });
+  }
+
+  /** Unlike other failures, this is logged for as long as it lasts: it may never end by itself. */
+  private void reportOverflow(CellId sender, CellError error) {
+    counters.increment(Counters.Event.MESSAGE_OVERFLOWS);
+    if (scope.hasElapsed(overflowLogNanos, OVERFLOW_LOG_INTERVAL)) {
+      overflowLogNanos = scope.readNanos();
+      logger
+          .atError()
+          .addKeyValue("event", CellLimits.MESSAGE_OVERFLOW_CODE)
+          .addKeyValue("cell_id", sender.id())
+          .log(
+              "A message of a cell of type {} is blocked, and in a cycle stays blocked until its handler sends less or rejects it: {}",
+              sender.type(),
+              error.getDetail());
+    }
   }
 
   /** After a round without errors, keeps the cell active if it has unfinished work. */

@@ -28,7 +28,7 @@ class CellLimitsTest {
     "message, 1, 15, 17, outbox_full",
     "message, 15, 15, 17, accepted",
     "message, 32, 32, 33, accepted",
-    "message, 47, 47, 49, outbox_full",
+    "message, 47, 47, 49, message_overflow",
     "acknowledgement, 0, 17, 18, accepted"
   })
   void limitsOutboxGrowth(

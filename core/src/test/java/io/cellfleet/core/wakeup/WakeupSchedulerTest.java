@@ -22,6 +22,7 @@ import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,6 +33,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class WakeupSchedulerTest {
   private static final Duration MAX_BACKOFF = Duration.ofSeconds(4);
+  private static final ByteString STOP_KEY = ByteString.copyFromUtf8("stop");
+  private static final ByteString BALANCE_KEY = ByteString.copyFromUtf8("balance");
+  private static final ByteString LARGE_ARGUMENT = ByteString.copyFrom(new byte[4 << 20]);
 
   private final TestEnvironment environment = new TestEnvironment(1);
   private final Multiset<String> calledMethods = HashMultiset.create();
@@ -119,6 +123,23 @@ class WakeupSchedulerTest {
     assertThat(responses).hasSize(101).allMatch(CellResponse::hasReply);
   }
 
+  @Test
+  void reportsCycleThatMultipliesMessagesAndDeliversThemAllOnceItStops() {
+    sendCommand("doubleMessage", Duration.ofSeconds(30));
+    Map<String, Long> blocked = node.getReport().counters();
+    environment.loop.runFor(MAX_BACKOFF.multipliedBy(2));
+    assertThat(node.getReport().counters().get("messages_delivered"))
+        .isEqualTo(blocked.get("messages_delivered"));
+    assertThat(node.getReport().counters().get("message_overflows"))
+        .isGreaterThan(blocked.get("message_overflows"));
+
+    sendCommand("stopDoubling", Duration.ofSeconds(30));
+    sendCommand("countUndelivered", Duration.ofSeconds(1));
+    assertThat(node.getReport().counters().get("messages_delivered"))
+        .isGreaterThan(blocked.get("messages_delivered"));
+    assertThat(responses.getLast().getReply().getBody().toStringUtf8()).isEqualTo("0");
+  }
+
   private CompletableFuture<ExecutionResult> executeRequest(
       CellRequest request, StateSnapshot state) {
     CompletableFuture<Void> finished =
@@ -167,6 +188,27 @@ class WakeupSchedulerTest {
       case "setPastAlarm" -> setAlarm(transaction, "past", "succeed", 0);
       case "setAlarmInTwoSeconds" ->
           setAlarm(transaction, "future", "succeed", request.getEarliestDateSeconds() + 2);
+      case "doubleMessage" -> {
+        int sentCount = state.get(STOP_KEY) == null ? 2 : 0;
+        for (int index = 0; index < sentCount; index++) {
+          Outbox.addMessage(
+              transaction,
+              OutboxEntry.newBuilder()
+                  .setType("type")
+                  .setId("id")
+                  .setMethod("doubleMessage")
+                  .setArgument(LARGE_ARGUMENT));
+        }
+        ByteString balance = state.get(BALANCE_KEY);
+        int undeliveredCount =
+            sentCount + (balance == null ? 0 : Integer.parseInt(balance.toStringUtf8()) - 1);
+        transaction.writeKey(
+            BALANCE_KEY, ByteString.copyFromUtf8(Integer.toString(undeliveredCount)));
+      }
+      case "stopDoubling" -> transaction.writeKey(STOP_KEY, STOP_KEY);
+      case "countUndelivered" -> {
+        return new ExecutionResult.Returned(state.get(BALANCE_KEY), Map.of());
+      }
       case "repeatMessage" -> addMessage(transaction, "id", "repeatMessage");
       case "sendMessage" -> addMessage(transaction, "receiver", "succeed");
       case "setLoopingAlarm" -> setAlarm(transaction, "looping", "loop", 0);
