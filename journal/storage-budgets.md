@@ -55,5 +55,5 @@ A mutation that omits the purge date of a spilled deletion had no result after f
 
 ## Not bounded
 
-`inspect` and `doctor` still hold all of one owner's recovered changes in memory. A single cell is always merged and loaded
-whole, with its idempotency records.
+`inspect` and `doctor` read large changes by range and in batches, but hold the other records of up to four owners, which the backlog
+limit bounds. A single cell is always merged and loaded whole, with its idempotency records.

@@ -11,10 +11,12 @@ import io.cellfleet.core.state.Outbox;
 import io.cellfleet.executor.StateKeys;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -34,8 +36,17 @@ record CellDetails(
 
   /** The first {@code entries} of a collection with {@code size} elements. */
   record Excerpt<T>(int size, List<T> entries) {
-    static <S, T> Excerpt<T> of(List<S> elements, int limit, Function<S, T> decoder) {
-      return new Excerpt<>(elements.size(), elements.stream().limit(limit).map(decoder).toList());
+    /** Retains only the first {@code limit} of {@code elements}. */
+    static <S, T> Excerpt<T> of(Stream<S> elements, int limit, Function<S, T> decoder) {
+      List<T> entries = new ArrayList<>();
+      int size = 0;
+      for (Iterator<S> iterator = elements.iterator(); iterator.hasNext(); size++) {
+        S element = iterator.next();
+        if (size < limit) {
+          entries.add(decoder.apply(element));
+        }
+      }
+      return new Excerpt<>(size, entries);
     }
   }
 
@@ -69,7 +80,7 @@ record CellDetails(
         maps.put(
             name,
             Excerpt.of(
-                entries,
+                entries.stream(),
                 limit,
                 entry -> new MapEntry(entry.getKey(), parseJson(entry.getValue())))));
     return new CellDetails(
@@ -77,10 +88,10 @@ record CellDetails(
         values,
         maps,
         Excerpt.of(
-            Alarms.listDueAlarms(state, Long.MAX_VALUE, Integer.MAX_VALUE),
+            Alarms.listDueAlarms(state, Long.MAX_VALUE, Integer.MAX_VALUE).stream(),
             limit,
             CellDetails::decodeAlarm),
-        Excerpt.of(Outbox.listEntries(state), limit, CellDetails::decodeMessage));
+        Excerpt.of(Outbox.streamEntries(state), limit, CellDetails::decodeMessage));
   }
 
   String formatText() {

@@ -4,8 +4,6 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import io.cellfleet.cli.operator.ShardTree.Assignment;
 import io.cellfleet.core.bucket.CorruptObjectException;
-import io.cellfleet.core.checkpoint.ShardContent;
-import io.cellfleet.core.layer.LayerStore;
 import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.ownership.ShardId;
 import io.cellfleet.core.ownership.ShardOwner;
@@ -13,6 +11,7 @@ import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.recovery.BucketReader;
 import io.cellfleet.core.recovery.BucketReader.OwnerLog;
+import io.cellfleet.core.recovery.StoredContent;
 import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
 import java.util.Collection;
@@ -62,6 +61,7 @@ final class CellScanner {
   private final Semaphore bufferBytes = new Semaphore(MAX_BUFFERED_BYTES, /* fair= */ true);
   private final ShardTree tree;
   private volatile boolean stopped;
+  private boolean verifyingLogs;
 
   CellScanner(BucketConnection connection, RangeHandler handler) {
     this.connection = connection;
@@ -91,12 +91,17 @@ final class CellScanner {
     return problemsByKey;
   }
 
-  /** Adds to the result of {@link #scanCells} the damaged leases of nodes that own no shard. */
-  void verifyMemberLeases() {
+  /**
+   * Scans all cells, and also verifies what only a recovery reads: the leases of nodes that own no
+   * shard, and large changes that a checkpoint already covers.
+   */
+  SortedMap<String, String> verifyBucket() {
     runConcurrently(
         connection.callReader(BucketReader::listIncarnations),
         MAX_CONCURRENT_SHARDS,
         this::readLease);
+    verifyingLogs = true;
+    return scanCells(ShardId.ROOT.getHashRange());
   }
 
   /** Returns null if the log is damaged. */
@@ -104,7 +109,10 @@ final class CellScanner {
     for (int attempt = 1; ; attempt++) {
       try {
         Lease lease = readLease(incarnation);
-        return connection.callReader(reader -> reader.readOwnerLog(lease));
+        OwnerLog log = connection.callReader(reader -> reader.readOwnerLog(lease));
+        return verifyingLogs
+            ? connection.callReader(reader -> reader.verifyLargeChanges(log).thenApply(_ -> log))
+            : log;
       } catch (CorruptObjectException corruption) {
         if (attempt == MAX_ATTEMPTS) {
           recordDamage(corruption);
@@ -121,7 +129,7 @@ final class CellScanner {
   /** Without {@code log} the cells would be stale, so the layers are only verified. */
   private void scanShard(ShardId shard, Range<Long> hashes, @Nullable OwnerLog log, int attempt) {
     for (OwnershipRecord record : tree.readLeaves(shard, hashes)) {
-      ShardContent content = BucketReader.getContent(record, log == null ? OwnerLog.EMPTY : log);
+      StoredContent content = BucketReader.getContent(record, log == null ? OwnerLog.EMPTY : log);
       for (Range<Long> range :
           content.splitRange(hashes.intersection(ShardId.of(record).getHashRange()), RANGE_BYTES)) {
         if (stopped) {
@@ -138,8 +146,8 @@ final class CellScanner {
   }
 
   private List<CorruptObjectException> scanRange(
-      OwnershipRecord record, ShardContent content, Range<Long> range, boolean current) {
-    int bytes = Math.clamp(LayerStore.countBytes(content.layers(), range), 0, MAX_BUFFERED_BYTES);
+      OwnershipRecord record, StoredContent content, Range<Long> range, boolean current) {
+    int bytes = Math.clamp(content.countBytes(range), 0, MAX_BUFFERED_BYTES);
     bufferBytes.acquireUninterruptibly(bytes);
     try {
       Map<CellId, CellState> cells = readCells(record, content, range);
@@ -158,7 +166,7 @@ final class CellScanner {
   }
 
   private Map<CellId, CellState> readCells(
-      OwnershipRecord record, ShardContent content, Range<Long> range) {
+      OwnershipRecord record, StoredContent content, Range<Long> range) {
     try {
       Map<CellId, CellState> cells =
           connection.callReader(reader -> reader.readCells(content, range));

@@ -2,7 +2,6 @@ package io.cellfleet.cli.operator;
 
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.operator.CheckResult.Status;
-import io.cellfleet.core.ownership.ShardId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -78,8 +77,7 @@ public final class DoctorCommand implements Runnable {
               DATA_CHECK, Status.SKIPPED, connection.getLocation() + " holds no fleet yet"));
       return Map.of();
     }
-    scanner.verifyMemberLeases();
-    Map<String, String> damage = scanner.scanCells(ShardId.ROOT.getHashRange());
+    Map<String, String> damage = scanner.verifyBucket();
     addResult(
         new CheckResult(
             DATA_CHECK,

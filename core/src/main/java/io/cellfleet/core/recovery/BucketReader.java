@@ -2,6 +2,8 @@ package io.cellfleet.core.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
@@ -10,6 +12,7 @@ import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.checkpoint.ShardContent;
 import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.layer.Batches;
 import io.cellfleet.core.layer.LayerStore;
 import io.cellfleet.core.layer.LogRecords;
 import io.cellfleet.core.lease.LeaseStore;
@@ -18,11 +21,13 @@ import io.cellfleet.core.log.LogReader;
 import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.ownership.ShardId;
 import io.cellfleet.core.ownership.ShardOwner;
+import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.state.CellChanges;
 import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.time.ExpiryHorizon;
@@ -48,6 +53,7 @@ import java.util.stream.Stream;
  */
 public final class BucketReader {
   private static final Priority PRIORITY = Priority.RECOVERY;
+  private static final long BATCH_BYTES = 8 << 20;
 
   /** The records of an incarnation that its shards' ownership records may lack. */
   public record OwnerLog(List<LogRecord> records) {
@@ -147,8 +153,7 @@ public final class BucketReader {
             owner.getLogsList(),
             log -> readLog(owner, log).thenAccept(records -> logged.put(log, records)))
         .thenCompose(_ -> completeLog(owner, log -> logged.getOrDefault(log, List.of())))
-        .thenCompose(log -> layers.resolveReferences(log.records(), PRIORITY))
-        .thenApply(OwnerLog::new);
+        .thenApply(log -> new OwnerLog(log.records()));
   }
 
   /** Like {@link #readOwnerLog} for each of {@code owners}, but reads a shared log only once. */
@@ -185,31 +190,60 @@ public final class BucketReader {
   }
 
   /** Returns the content of a leaf {@code record} that was read after {@code log}. */
-  public static ShardContent getContent(OwnershipRecord record, OwnerLog log) {
+  public static StoredContent getContent(OwnershipRecord record, OwnerLog log) {
     ShardId shard = ShardId.of(record);
-    return new ShardContent(
+    return new StoredContent(
         record.getLayersList(),
         Stream.concat(
-                record.getInlineChangesList().stream(),
-                ShardClaimer.selectMissingChanges(record, log.records()).stream()
-                    .map(LogRecord::getChange))
-            .filter(change -> shard.containsHash(change.getHash()))
+                record.getInlineChangesList().stream().map(LogRecords::wrapChange),
+                ShardClaimer.selectMissingChanges(record, log.records()).stream())
+            .filter(logged -> shard.containsHash(LogRecords.getHash(logged)))
             .toList());
   }
 
   /** Fails with {@link IllegalStateException} if the versions of a cell have a gap. */
   public CompletableFuture<Map<CellId, CellState>> readCells(
-      ShardContent content, Range<Long> hashes) {
-    return content
-        .readMerged(scope, layers, hashes, horizon, PRIORITY)
-        .thenCompose(merged -> scope.compute(() -> CellState.buildStates(merged)));
+      StoredContent content, Range<Long> hashes) {
+    CompletableFuture<List<CellChange>> merged =
+        new ShardContent(content.layers(), List.of())
+            .readMerged(scope, layers, hashes, horizon, PRIORITY);
+    // One batch at a time, so that overwritten values do not accumulate.
+    for (List<LogRecord> batch : partitionRecords(content.listLaterRecords(hashes))) {
+      merged = merged.thenCompose(older -> mergeBatch(older, batch));
+    }
+    return merged.thenCompose(changes -> scope.compute(() -> CellState.buildStates(changes)));
+  }
+
+  /** Reads and discards the large changes of {@code log}. A recovery may read any of them. */
+  public CompletableFuture<Void> verifyLargeChanges(OwnerLog log) {
+    CompletableFuture<Void> verified = completedFuture(null);
+    for (List<LogRecord> batch : partitionRecords(log.records())) {
+      verified =
+          verified.thenCompose(
+              _ -> Futures.discardResult(layers.resolveReferences(batch, PRIORITY)));
+    }
+    return verified;
+  }
+
+  private static List<List<LogRecord>> partitionRecords(List<LogRecord> records) {
+    return Batches.partitionByBytes(records, LogRecords::getChangeBytes, BATCH_BYTES);
+  }
+
+  private CompletableFuture<List<CellChange>> mergeBatch(
+      List<CellChange> older, List<LogRecord> batch) {
+    return layers
+        .resolveReferences(batch, PRIORITY)
+        .thenCompose(resolved ->
+            scope.compute(() ->
+                CellChanges.mergeByCell(
+                    Iterables.concat(older, Lists.transform(resolved, LogRecord::getChange)), 0)));
   }
 
   /** Reads each layer by itself, whereas {@link #readCells} fails with only one damaged object. */
   public CompletableFuture<List<CorruptObjectException>> findDamagedLayers(
-      ShardContent content, Range<Long> hashes) {
+      StoredContent content, Range<Long> hashes) {
     return Futures.flatMapAll(
-        content.layers(), layer -> findDamage(layers.readRange(layer, hashes, PRIORITY)));
+        content.listObjects(), layer -> findDamage(layers.readRange(layer, hashes, PRIORITY)));
   }
 
   /** Reads each roll-up, log and large record of {@code owner} by itself. */

@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.Acknowledgement;
 import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.spi.StateSnapshot;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -75,9 +74,9 @@ public final class Outbox {
         .forEach(transaction::deleteKey);
   }
 
-  /** Returns all entries, ordered by receiver and then by sequence. */
-  public static List<OutboxEntry> listEntries(StateSnapshot state) {
-    return streamEntries(state, SystemKeys.OUTBOX_PREFIX).toList();
+  /** Reads all entries lazily, ordered by receiver and then by sequence. */
+  public static Stream<OutboxEntry> streamEntries(StateSnapshot state) {
+    return streamEntries(state, SystemKeys.OUTBOX_PREFIX);
   }
 
   private static Stream<OutboxEntry> streamEntries(StateSnapshot state, ByteString prefix) {

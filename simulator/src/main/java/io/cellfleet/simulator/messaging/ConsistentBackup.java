@@ -68,7 +68,7 @@ record ConsistentBackup(ScriptCell scriptCell, Map<String, Integer> requiredIdsB
   private static List<OutboxEntry> listFutureDeliveries(
       String cell, CellState state, Map<String, CellState> states) {
     var sender = new CellId(CellId.computeHash(ScriptCell.TYPE, cell), ScriptCell.TYPE, cell);
-    return Outbox.listEntries(state.data()).stream()
+    return Outbox.streamEntries(state.data())
         .filter(entry -> {
           var receiver =
               new CellState(

@@ -144,7 +144,7 @@ class ScriptModelTest {
     return ScriptCell.createQuery(CELL).toBuilder()
         .setCommand(true)
         .setDelivery(Delivery.getDefaultInstance())
-        .setArgument(Outbox.listEntries(sender).getLast().getArgument())
+        .setArgument(Outbox.streamEntries(sender).toList().getLast().getArgument())
         .build();
   }
 
