@@ -2,7 +2,8 @@
 
 **Decision.** `StoreClock` estimates the store's time as an interval. Alarms fire and idempotency records expire by its earliest time. Cell code
 reads its latest time, rounded up. While a jump of the `Date` is unconfirmed, the interval spans both sides, and methods that read
-the time get 503 `time_unavailable`. No stored or transmitted date has changed its meaning.
+the time get 503 `time_unavailable`. A call gets the time only after a store round trip that began after its arrival
+(`DateCheck`); calls that do not read the time never wait. No stored or transmitted date has changed its meaning.
 
 ## Problem
 
@@ -42,17 +43,31 @@ These alternatives were rejected without being built:
 | Take request deadlines and lease expiry from the bounds | A node whose clocks both jump would refuse every request, and expire no lease, for 90 s. Both keep the plain `Date`, and are also timed by the monotonic clock. |
 | Let every peer confirm a jump at any time | One process that starts under a wrong `Date` would spread it to the fleet. |
 
-## The remaining limit
+## A suspension of both clocks
 
 A node whose clocks both stopped is in the same state as one that was never suspended, until a message arrives. So only a store round
-trip between a request's arrival and its execution can exclude the old time. The commit's own response comes too late: the alarm is
-durable by then, and the owner can crash before it corrects it. That round trip would double the latency of every command that reads
-the time, and block its cell's queue meanwhile, so the limit stays.
+trip between a request's arrival and its execution can exclude the old time. We first kept this as a limit, because that round trip
+seemed to block the cell's queue. It need not: a call first runs without a time, and if it asks for one, it ends, leaves the queue
+and runs again after the next lease GET of `BucketBarrier`. The header of that GET, plus one second, bounds the arrival whatever the
+node's clocks did. The cost is one GET for all waiting calls, at most 40 a second per node. A query costs no more round trips than
+before, since the GET is also its read check.
+
+| Alternative, not built | Reason |
+| --- | --- |
+| Check the date in the commit's own response | The alarm is durable by then, and the owner can crash before it corrects it. |
+| Store the time that was read, and shift the alarm later | The runtime cannot tell a relative alarm from an absolute one, and a time in the state or in a message stays wrong. |
+| Ask a peer instead of the store | Machines are suspended together, and a fleet may have one node. |
+| Remember which methods read the time, and skip their first run | Calls of such a method that do not read it would wait too. |
+
+Two details were easy to miss. A message that leaves the queue is overtaken by its successor, which then fails as out of order, so that
+failure waits for the check too. And cell code can catch the error that ends its first run, so the context remembers it.
+
+The simulator no longer excuses any lag for a node's clocks, only for a wrong `Date`.
 
 ## Wrong guesses
 
 - I removed the entry node's stamp and wrote an upgrade step for it. An audit then ran a mixed fleet: the older owner saw the time 0,
-  and emptied all 50 of its carts. The stamp is back, and also gives a suspended owner a second opinion.
+  and emptied all 50 of its carts. The stamp is back, for older owners only.
 - The first version of the refusal went on for 8 s after the store had corrected a date that was ahead, and for 90 s after one that
   was behind. Two audit checks failed. A date that matches the node's wall clock now needs no other confirmation.
 - The failing simulator seed 16870 passed after that change, but only because its trace had changed. The

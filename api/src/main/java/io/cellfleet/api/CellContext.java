@@ -39,6 +39,9 @@ public interface CellContext {
    * request's arrival, and usually less than 2 s ahead. It is constant during a call, and may be a
    * few seconds earlier than in the cell's previous call. While the owner's clocks contradict the
    * store's, this method ends the call with a retryable error.
+   *
+   * <p>A command that reads the time takes one more round trip to the store. Its first run ends at
+   * this method and has no effect.
    */
   Instant getCurrentTime();
 

@@ -14,6 +14,7 @@ import io.cellfleet.core.cell.AdmissionControl;
 import io.cellfleet.core.cell.BacklogBudget;
 import io.cellfleet.core.cell.CellAccess;
 import io.cellfleet.core.cell.CellRunner;
+import io.cellfleet.core.cell.DateCheck;
 import io.cellfleet.core.cell.MessageGate;
 import io.cellfleet.core.cell.ResponseGate;
 import io.cellfleet.core.checkpoint.CellLoader;
@@ -285,6 +286,7 @@ final class Components {
             horizon,
             clock,
             messageGate,
+            new DateCheck(scope, barrier),
             membership::hasOlderRevision);
     var evictor = new CellEvictor(scope, shards, memory, horizon, runner::isBusy, counters);
     var router =

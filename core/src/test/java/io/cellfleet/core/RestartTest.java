@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.testing.InMemoryStore;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
@@ -74,6 +75,7 @@ class RestartTest {
 
   @Test
   void dateIsUnconfirmedAfterSuspensionOfBothClocks() {
+    environment.cellMethod = RestartTest::readTime;
     FleetNode node = startNode(Duration.ofSeconds(5));
     for (int second = 0; second < 5; second++) {
       awaitResult(sendCommand(node, "cell", 1), Duration.ofSeconds(1));
@@ -99,6 +101,7 @@ class RestartTest {
   @ParameterizedTest
   @ValueSource(longs = {86_400, -86_400})
   void wallClockConfirmsCorrectedStoreDate(long errorSeconds) {
+    environment.cellMethod = RestartTest::readTime;
     environment.loop.wallOffsetMillis = InMemoryStore.INITIAL_DATE_SECONDS * 1_000;
     environment.store.dateOffsetSeconds = -InMemoryStore.INITIAL_DATE_SECONDS;
     FleetNode node = startNode(Duration.ofSeconds(5));
@@ -115,6 +118,12 @@ class RestartTest {
     assertThat(environment.lastExecutedRequest.getDateUnconfirmed()).isFalse();
     assertThat(environment.lastExecutedRequest.getDateSeconds())
         .isBetween(trueDateSeconds, trueDateSeconds + 3);
+  }
+
+  private static ExecutionResult readTime(CellRequest request) {
+    return request.getDateUnconfirmed()
+        ? TestEnvironment.TIME_UNAVAILABLE
+        : TestEnvironment.storeArgument(request);
   }
 
   private FleetNode startNode(Duration timeout) {

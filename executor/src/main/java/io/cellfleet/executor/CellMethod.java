@@ -188,14 +188,14 @@ public final class CellMethod {
    * Runs the method on a new cell instance and returns its JSON result, or throws what it throws.
    */
   ByteString invokeMethod(
-      Application application, CellRequest request, Transaction transaction, MemoryMeter meter)
+      TransactionContext context, CellRequest request, Transaction transaction, MemoryMeter meter)
       throws Throwable {
     Object argument =
         hasTrigger(request)
             ? decodeStoredArgument(request.getArgument())
             : argumentCodec.decodeArgument(request.getArgument());
-    Object context = new TransactionContext(application, request, transaction);
-    Object cell = (Object) constructor.invokeExact(context);
+
+    Object cell = (Object) constructor.invokeExact((Object) context);
     if (kind != MethodKind.QUERY) {
       transaction.allowWrites();
     }

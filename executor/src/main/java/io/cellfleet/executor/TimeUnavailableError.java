@@ -5,4 +5,9 @@ package io.cellfleet.executor;
  */
 final class TimeUnavailableError extends Error {
   private static final long serialVersionUID = 1L;
+
+  /** The first run of every call that reads the time throws this, so it has no stack trace. */
+  TimeUnavailableError() {
+    super("The call has no confirmed time, and its effects are discarded", null, false, false);
+  }
 }

@@ -25,11 +25,17 @@ final class TransactionContext implements CellContext {
   private final Application application;
   private final CellRequest request;
   private final Transaction transaction;
+  private boolean timeRefused;
 
   TransactionContext(Application application, CellRequest request, Transaction transaction) {
     this.application = application;
     this.request = request;
     this.transaction = transaction;
+  }
+
+  /** Returns whether {@link #getCurrentTime} has thrown, even if cell code caught the error. */
+  boolean isTimeRefused() {
+    return timeRefused;
   }
 
   @Override
@@ -69,6 +75,7 @@ final class TransactionContext implements CellContext {
   @Override
   public Instant getCurrentTime() {
     if (request.getDateUnconfirmed()) {
+      timeRefused = true;
       throw new TimeUnavailableError();
     }
     return Instant.ofEpochSecond(request.getDateSeconds());

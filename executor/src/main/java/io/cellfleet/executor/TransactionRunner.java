@@ -17,6 +17,9 @@ import java.util.function.BiConsumer;
  */
 public final class TransactionRunner {
   private static final ResultBudget UNLIMITED_BUDGET = new ResultBudget(Long.MAX_VALUE);
+  private static final ExecutionResult TIME_UNAVAILABLE =
+      Failure.TIME_UNAVAILABLE.createResult(
+          "The method reads the time, and the store's date contradicts the clocks of the cell's owner");
 
   private final Application application;
   private final BiConsumer<CellRequest, Throwable> exceptionListener;
@@ -42,20 +45,23 @@ public final class TransactionRunner {
               .formatted(request.getCommand() ? "command" : "query", formatMethod(request)));
     }
     Transaction transaction = new Transaction(meter, meter::setWrittenBytes);
+    var context = new TransactionContext(application, request, transaction);
     ExecutionResult result;
     try (var _ = new ContextClassLoaderScope(application.getClassLoader(request.getType()))) {
-      ByteString body = method.invokeMethod(application, request, transaction, meter);
+      ByteString body = method.invokeMethod(context, request, transaction, meter);
       result = new ExecutionResult.Returned(body, transaction.takeMutations());
-    } catch (TimeUnavailableError _) {
-      return Failure.TIME_UNAVAILABLE.createResult(
-          formatMethod(request)
-              + " reads the time, and the store's date is far ahead of the clocks of the cell's owner");
     } catch (Throwable thrown) {
+      if (context.isTimeRefused()) {
+        return TIME_UNAVAILABLE;
+      }
       exceptionListener.accept(request, thrown);
       if (thrown instanceof OutOfMemoryError && meter.isContended()) {
         return Failure.RESULTS_OVERLOADED;
       }
       result = convertThrowable(thrown, request);
+    }
+    if (context.isTimeRefused()) {
+      return TIME_UNAVAILABLE;
     }
     if (meter.isRefused()) {
       return Failure.RESULTS_OVERLOADED;

@@ -7,6 +7,11 @@ import io.cellfleet.core.proto.ErrorKind;
 
 /** Builds error responses. */
 public final class CellErrors {
+  /** Cell code has read the time, although its request has {@code date_unconfirmed}. */
+  public static final String TIME_UNAVAILABLE_CODE = "time_unavailable";
+
+  static final String MESSAGE_OUT_OF_ORDER_CODE = "message_out_of_order";
+
   /** Replaces a query's result that does not fit the node's memory for results. */
   public static final CellResponse QUERY_RESULT_DISCARDED =
       buildResponse(

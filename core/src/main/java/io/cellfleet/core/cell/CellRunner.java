@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs commands and queries on owned cells.
@@ -54,6 +55,7 @@ public final class CellRunner {
   private final ExpiryHorizon horizon;
   private final StoreClock clock;
   private final MessageGate messageGate;
+  private final DateCheck dateCheck;
   private final BooleanSupplier hasOlderRevision;
 
   private final Map<CellId, CommandQueue> commandQueues = new HashMap<>();
@@ -70,6 +72,7 @@ public final class CellRunner {
       ExpiryHorizon horizon,
       StoreClock clock,
       MessageGate messageGate,
+      DateCheck dateCheck,
       BooleanSupplier hasOlderRevision) {
     this.scope = scope;
     this.config = config;
@@ -82,6 +85,7 @@ public final class CellRunner {
     this.horizon = horizon;
     this.clock = clock;
     this.messageGate = messageGate;
+    this.dateCheck = dateCheck;
     this.hasOlderRevision = hasOlderRevision;
   }
 
@@ -97,7 +101,17 @@ public final class CellRunner {
     if (!admission.admitInvocation(invocation, queue != null && queue.isFull())) {
       return invocation.response();
     }
-    if (!request.getCommand()) {
+    startInvocation(invocation, queue);
+    CompletableFuture<ForwardResponse> response = invocation.response();
+    return response.isDone() ? response : response.thenApply(CellRunner::markDelayedRedirect);
+  }
+
+  private void restartInvocation(Invocation invocation) {
+    startInvocation(invocation, commandQueues.get(invocation.cellId()));
+  }
+
+  private void startInvocation(Invocation invocation, @Nullable CommandQueue queue) {
+    if (!invocation.request().getCommand()) {
       scope.spawn(
           access.accessCell(invocation, (shard, cell) -> runQuery(invocation, shard, cell)));
     } else if (queue != null) {
@@ -105,11 +119,9 @@ public final class CellRunner {
     } else {
       var newQueue = new CommandQueue();
       newQueue.addCommand(invocation);
-      commandQueues.put(cellId, newQueue);
-      runQueuedCommands(cellId, newQueue);
+      commandQueues.put(invocation.cellId(), newQueue);
+      runQueuedCommands(invocation.cellId(), newQueue);
     }
-    CompletableFuture<ForwardResponse> response = invocation.response();
-    return response.isDone() ? response : response.thenApply(CellRunner::markDelayedRedirect);
   }
 
   /** An attempt that is redirected only after it has waited has waited for a handoff. */
@@ -130,8 +142,11 @@ public final class CellRunner {
         request.getRestore()
             ? scope.compute(
                 () -> ApplicationState.computeReplacement(state.data(), request.getArgument()))
-            : scope.bind(() -> executor.execute(clock.stampRequest(request), state.data()));
+            : scope.bind(() -> executor.execute(invocation.stampRequest(clock), state.data()));
     return execution.thenAccept(result -> {
+      if (dateCheck.tryDefer(invocation, result, this::restartInvocation)) {
+        return;
+      }
       executor.retainResult(result, invocation.response());
       gate.releaseObservation(
           invocation, 0, invocation.buildResponse(config.nodeId(), result, state.version()));
@@ -193,8 +208,10 @@ public final class CellRunner {
           answerRepeat(invocation, observedSequence, reply);
       case CommandOutcome.Refusal(CellResponse response) -> invocation.refuse(response);
       case CommandOutcome.Observation(ExecutionResult result, CellResponse response) -> {
-        executor.retainResult(result, invocation.response());
-        gate.releaseObservation(invocation, observedSequence, response);
+        if (!dateCheck.tryDefer(invocation, result, this::restartInvocation)) {
+          executor.retainResult(result, invocation.response());
+          gate.releaseObservation(invocation, observedSequence, response);
+        }
       }
       case CommandOutcome.Unevaluated(ExecutionResult result) -> {
         return evaluateResult(invocation, state, result)

@@ -104,7 +104,7 @@ final class CommandQueue {
         return completedFuture(refusal.get());
       }
       return scope
-          .bind(() -> SystemCommands.execute(clock.stampRequest(first.request()), state, executor))
+          .bind(() -> SystemCommands.execute(first.stampRequest(clock), state, executor))
           .thenApply(result -> {
             if (result instanceof ExecutionResult.Failed(CellError error)
                 && error.getKind() == ErrorKind.CELL_FAILED

@@ -9,16 +9,41 @@ import io.cellfleet.core.proto.ForwardRequest;
 import io.cellfleet.core.proto.ForwardResponse;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.state.CellId;
+import io.cellfleet.core.time.StoreClock;
 import io.cellfleet.core.trace.OwnerTimer;
 import java.util.concurrent.CompletableFuture;
 
-/** One attempt of a request at the cell's owner, from its arrival to its response. */
+/**
+ * One attempt of a request at the cell's owner, from its arrival to its response.
+ *
+ * @param dateChecked whether the {@link DateCheck} has completed for this attempt
+ */
 record Invocation(
     CellId cellId,
     ForwardRequest attempt,
     long arrivalNanos,
     OwnerTimer timer,
-    CompletableFuture<ForwardResponse> response) {
+    CompletableFuture<ForwardResponse> response,
+    boolean dateChecked) {
+
+  Invocation(
+      CellId cellId,
+      ForwardRequest attempt,
+      long arrivalNanos,
+      OwnerTimer timer,
+      CompletableFuture<ForwardResponse> response) {
+    this(cellId, attempt, arrivalNanos, timer, response, false);
+  }
+
+  Invocation withDateChecked() {
+    return new Invocation(cellId, attempt, arrivalNanos, timer, response, true);
+  }
+
+  /** Returns the request for cell code. */
+  CellRequest stampRequest(StoreClock clock) {
+    return clock.stampRequest(request(), dateChecked);
+  }
+
   CellRequest request() {
     return attempt.getRequest();
   }

@@ -1,5 +1,7 @@
 package io.cellfleet.core.cell;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.lease.OwnershipCheck;
 import io.cellfleet.core.log.CommitLog;
@@ -59,15 +61,16 @@ public final class ResponseGate {
       Invocation invocation, long observedSequence, CellResponse response, boolean recorded) {
     invocation.timer().startStage(Stage.READ_CHECK);
     scope.spawn(
-        awaitConfirmation(observedSequence)
+        awaitConfirmation(invocation, observedSequence)
             .thenRun(() ->
                 sendResponse(invocation, response, recorded, invocation.timer().finishAttempt())));
   }
 
-  private CompletableFuture<Void> awaitConfirmation(long observedSequence) {
-    return ownershipCheck
-        .confirmOwnership()
-        .thenCompose(_ -> commitLog.awaitCommit(observedSequence));
+  private CompletableFuture<Void> awaitConfirmation(Invocation invocation, long observedSequence) {
+    // A date check is also an ownership check that started after the request arrived.
+    CompletableFuture<Void> confirmation =
+        invocation.dateChecked() ? completedFuture(null) : ownershipCheck.confirmOwnership();
+    return confirmation.thenCompose(_ -> commitLog.awaitCommit(observedSequence));
   }
 
   private static void sendResponse(

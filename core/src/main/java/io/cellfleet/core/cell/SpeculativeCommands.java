@@ -38,7 +38,7 @@ final class SpeculativeCommands implements CommandSequence {
     this.state = state;
     this.outcomes = new SpeculativeOutcome[invocations.size()];
     this.commands = new ArrayList<>(invocations.size());
-    invocations.forEach(invocation -> commands.add(clock.stampRequest(invocation.request())));
+    invocations.forEach(invocation -> commands.add(invocation.stampRequest(clock)));
   }
 
   @Override

@@ -58,7 +58,7 @@ public final class SystemCommands {
                 new ExecutionResult.Failed(
                     CellErrors.buildResponse(
                             ErrorKind.UNAVAILABLE,
-                            "message_out_of_order",
+                            CellErrors.MESSAGE_OUT_OF_ORDER_CODE,
                             "The sender's previous message has not been received")
                         .getError()));
           }

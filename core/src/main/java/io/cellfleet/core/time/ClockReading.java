@@ -1,7 +1,11 @@
 package io.cellfleet.core.time;
 
-/** The values of a node's monotonic clock and wall clock at one instant. */
-public record ClockReading(long monotonicMicros, long wallMicros) {
+/**
+ * The values of a node's monotonic clock and wall clock at one instant.
+ *
+ * @param number orders the node's readings, even while its clocks stand still
+ */
+public record ClockReading(long number, long monotonicMicros, long wallMicros) {
   /** Far above an oscillator's drift, so that an estimate soon loses an error that it has got. */
   private static final long MAX_DRIFT_PERCENT = 2;
 

@@ -15,7 +15,8 @@ import io.cellfleet.core.proto.CellRequest;
  * confirmed by the wall clock, by a peer or by its duration.
  *
  * <p>Invariant: if the headers are right, the earliest time is never ahead, whatever the node's
- * clocks do. The latest time is never behind, unless both of the node's clocks lose time.
+ * clocks do, and the latest time never precedes the start of a store request that has been
+ * answered. It is not behind at all, unless both of the node's clocks have lost time.
  *
  * <p>Not thread-safe. The node's event loop owns the instance, which outlives incarnations.
  */
@@ -43,7 +44,8 @@ public final class StoreClock {
   /** The highest header that {@code reported} is based on, or 0 before the first. */
   private long headerSeconds;
 
-  private long latestRequestMicros;
+  private long readingCount;
+  private long latestRequestNumber;
   private long ticksSinceJump;
   private long dateSeconds;
   private int ticksBelowDate;
@@ -54,7 +56,8 @@ public final class StoreClock {
   }
 
   public ClockReading readLocalClocks() {
-    return new ClockReading(scope.readNanos() / 1_000, scope.readWallMillis() * 1_000);
+    return new ClockReading(
+        ++readingCount, scope.readNanos() / 1_000, scope.readWallMillis() * 1_000);
   }
 
   /**
@@ -72,7 +75,7 @@ public final class StoreClock {
 
   /** Returns a time that has not passed. */
   public long getLatestSeconds() {
-    return extrapolateMaxSeconds(bounds);
+    return Math.max(headerSeconds + 1, extrapolateMaxSeconds(bounds));
   }
 
   /**
@@ -85,17 +88,16 @@ public final class StoreClock {
   }
 
   /**
-   * Returns {@code request} with this node's bounds in place of its entry node's date. That date
-   * can reveal a suspension that stopped both of this node's clocks.
+   * Returns {@code request} with this node's bounds in place of its entry node's date.
+   *
+   * @param dateChecked whether the store has answered a request that was sent after {@code request}
+   *     arrived. Only then is the latest time certain not to precede that arrival.
    */
-  public CellRequest stampRequest(CellRequest request) {
-    long latestSeconds = getLatestSeconds();
-    long entryLeadSeconds =
-        Math.max(0, request.getDateSeconds() - Math.max(latestSeconds, dateSeconds));
+  public CellRequest stampRequest(CellRequest request, boolean dateChecked) {
     return request.toBuilder()
         .setEarliestDateSeconds(getEarliestSeconds())
-        .setDateSeconds(latestSeconds + entryLeadSeconds)
-        .setDateUnconfirmed(hasUnconfirmedJump() || entryLeadSeconds > TOLERANCE_SECONDS)
+        .setDateSeconds(getLatestSeconds())
+        .setDateUnconfirmed(!dateChecked || hasUnconfirmedJump())
         .build();
   }
 
@@ -111,10 +113,10 @@ public final class StoreClock {
     }
     advanceTo(seconds);
     // A response that a later request has overtaken may predate a jump.
-    if (requestReading.monotonicMicros() < latestRequestMicros) {
+    if (requestReading.number() < latestRequestNumber) {
       return;
     }
-    latestRequestMicros = requestReading.monotonicMicros();
+    latestRequestNumber = requestReading.number();
 
     ClockReading now = readLocalClocks();
     TimeInterval elapsed = now.measureSince(responseReading);

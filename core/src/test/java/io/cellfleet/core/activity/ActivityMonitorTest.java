@@ -15,6 +15,7 @@ class ActivityMonitorTest {
   void findsBusiestCellOfPeriodicWorkload(int period) {
     var environment = new TestEnvironment(1);
     var monitor = new ActivityMonitor(environment.scope, new Counters());
+    monitor.startTimers();
 
     for (int index = 0; index < 2_000 * period; index++) {
       String id = index % period < 3 ? "hot" : "other-" + index % period;

@@ -4,10 +4,13 @@ import io.cellfleet.core.FleetNode;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Bucket;
+import io.cellfleet.core.cell.CellErrors;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.config.Tuning;
 import io.cellfleet.core.proto.ApplicationSchema;
+import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.NodeEnvironment;
@@ -24,6 +27,14 @@ import java.util.random.RandomGenerator;
 
 /** One node's host services, without peers. One seed gives one execution. */
 public final class TestEnvironment {
+  /** The result of a method that reads an unconfirmed time. */
+  public static final ExecutionResult TIME_UNAVAILABLE =
+      new ExecutionResult.Failed(
+          CellError.newBuilder()
+              .setKind(ErrorKind.UNAVAILABLE)
+              .setCode(CellErrors.TIME_UNAVAILABLE_CODE)
+              .build());
+
   public final ManualEventLoop loop = new ManualEventLoop();
   public final StoreClock storeClock;
   public final List<Throwable> invariantViolations = new ArrayList<>();

@@ -91,7 +91,7 @@ class StoreClockTest {
     observeHeaders(85, errorSeconds);
 
     assertThat(getTrueSeconds()).isBetween(clock.getEarliestSeconds(), clock.getLatestSeconds());
-    assertThat(stampRequest(0).getDateUnconfirmed()).isTrue();
+    assertThat(stampRequest().getDateUnconfirmed()).isTrue();
 
     observeHeaders(1, 0);
     assertTimeIsCurrent();
@@ -146,7 +146,7 @@ class StoreClockTest {
 
     deliverResponse.run();
 
-    assertThat(stampRequest(0).getDateUnconfirmed()).isTrue();
+    assertThat(stampRequest().getDateUnconfirmed()).isTrue();
   }
 
   @ParameterizedTest
@@ -173,14 +173,23 @@ class StoreClockTest {
   }
 
   @Test
-  void entryNodeRevealsSuspensionOfBothClocks() {
+  void givesCellsNoTimeBeforeTheDateCheck() {
     observeHeaders(20, 0);
 
-    trueOffsetMillis += 4_000;
-    assertThat(stampRequest(getTrueSeconds()).getDateSeconds()).isEqualTo(getTrueSeconds());
+    assertThat(clock.stampRequest(CellRequest.getDefaultInstance(), false).getDateUnconfirmed())
+        .isTrue();
+  }
 
-    trueOffsetMillis += 10_000;
-    assertThat(stampRequest(getTrueSeconds()).getDateUnconfirmed()).isTrue();
+  @Test
+  void ignoresResponseFromBeforeSuspensionThatArrivesLast() {
+    observeHeaders(20, 0);
+    Runnable olderResponse = startRequest();
+    trueOffsetMillis += 3_000;
+
+    startRequest().run();
+    olderResponse.run();
+
+    assertThat(stampRequest().getDateSeconds()).isGreaterThan(getTrueSeconds());
   }
 
   @Test
@@ -190,7 +199,7 @@ class StoreClockTest {
     observeHeaders(2, 0);
 
     clock.confirmJump(getTrueSeconds() - 3_600);
-    assertThat(stampRequest(0).getDateUnconfirmed()).isTrue();
+    assertThat(stampRequest().getDateUnconfirmed()).isTrue();
 
     clock.confirmJump(getTrueSeconds() - 10);
     assertTimeIsCurrent();
@@ -209,15 +218,15 @@ class StoreClockTest {
   }
 
   private void assertTimeIsCurrent() {
-    CellRequest request = stampRequest(0);
+    CellRequest request = stampRequest();
     assertThat(clock.isStale()).isFalse();
     assertThat(request.getDateUnconfirmed()).isFalse();
     assertThat(request.getEarliestDateSeconds()).isEqualTo(getTrueSeconds());
     assertThat(request.getDateSeconds() - getTrueSeconds()).isBetween(0L, 2L);
   }
 
-  private CellRequest stampRequest(long entryDateSeconds) {
-    return clock.stampRequest(CellRequest.newBuilder().setDateSeconds(entryDateSeconds).build());
+  private CellRequest stampRequest() {
+    return clock.stampRequest(CellRequest.getDefaultInstance(), true);
   }
 
   /** Returns the action that delivers a response with the current date. */

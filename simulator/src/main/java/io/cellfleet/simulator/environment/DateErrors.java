@@ -22,12 +22,6 @@ public final class DateErrors {
   /** A process may take a smaller error for latency or for the drift of its own clocks. */
   private static final long MAX_UNDETECTED_OFFSET_SECONDS = 15;
 
-  /** A node runs no cell code while its latest header is older than this. */
-  private static final long MAX_HEADER_AGE_SECONDS = 5;
-
-  /** A lag that is too small for a header to contradict it decays within this time. */
-  private static final long RESIDUAL_LAG_PERIOD_SECONDS = 250;
-
   /** A node stamps its records with the highest date that it has sampled in this running time. */
   private static final long STAMP_WINDOW_SECONDS = 180;
 
@@ -53,7 +47,7 @@ public final class DateErrors {
   }
 
   private final List<Interval> intervals = new ArrayList<>(List.of(new Interval(0, 0)));
-  private final List<Interval> slowClockIntervals = new ArrayList<>();
+
   private final RangeSet<Long> fleetPauses = TreeRangeSet.create();
   private final List<Range<Long>> processPauses = new ArrayList<>();
 
@@ -82,14 +76,6 @@ public final class DateErrors {
     processPauses.add(Range.closedOpen(startSeconds, endSeconds));
   }
 
-  /** Records that both clocks of a host lose up to {@code durationSeconds} from now on. */
-  public void recordSlowClocks(long startSeconds, long durationSeconds) {
-    var interval = new Interval(startSeconds, -durationSeconds);
-    interval.endSeconds = startSeconds + durationSeconds;
-    interval.hasUnverifiedDate = true;
-    slowClockIntervals.add(interval);
-  }
-
   /** Returns how far a node's earliest time may be ahead between the two dates. */
   public long getMaxLeadSeconds(long fromSeconds, long toSeconds) {
     return findIntervals(fromSeconds, toSeconds)
@@ -97,18 +83,14 @@ public final class DateErrors {
         .reduce(0, Math::max);
   }
 
-  /** Returns how far a node's latest time may be behind between the two dates. */
+  /**
+   * Returns how far a cell's time may be behind between the two dates. No clock of a node counts.
+   */
   public long getMaxLagSeconds(long fromSeconds, long toSeconds) {
-    return Stream.concat(intervals.stream(), slowClockIntervals.stream())
-        .filter(interval ->
-            interval.startSeconds <= toSeconds
-                && interval.endSeconds >= fromSeconds - RESIDUAL_LAG_PERIOD_SECONDS)
-        .mapToLong(interval -> {
-          long lagSeconds = -interval.getAcceptedOffsetSeconds(toSeconds);
-          return interval.endSeconds >= fromSeconds - MAX_HEADER_AGE_SECONDS
-              ? lagSeconds
-              : Math.min(lagSeconds, MAX_HEADER_AGE_SECONDS);
-        })
+    return intervals.stream()
+        .filter(
+            interval -> interval.startSeconds <= toSeconds && interval.endSeconds >= fromSeconds)
+        .mapToLong(interval -> -interval.getAcceptedOffsetSeconds(toSeconds))
         .reduce(0, Math::max);
   }
 

@@ -46,13 +46,6 @@ final class ClockFaults {
     }
     if (includesWallClock) {
       startWallClockFault(host, jumpNanos, rate, durationNanos + correctionDelayNanos);
-      if (rate < 1) {
-        world
-            .bucket()
-            .getDateErrors()
-            .recordSlowClocks(
-                world.getTrueDateSeconds(), Math.ceilDiv(durationNanos, Nanos.SECOND));
-      }
     }
     Runnable endFault = host.faults().startFault(kind, 1);
     host.clock().adjustClock(jumpNanos, rate);

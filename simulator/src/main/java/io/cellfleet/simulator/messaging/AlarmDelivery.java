@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * before its date nor before its delay has passed since its script was issued.
  */
 public final class AlarmDelivery {
-  /** The widest bounds that a node serves with, plus the lead that an entry node can add. */
+  /** The widest bounds that a node serves with. */
   private static final long MAX_CELL_TIME_LEAD_SECONDS = 10;
 
   private final DateErrors dateErrors;

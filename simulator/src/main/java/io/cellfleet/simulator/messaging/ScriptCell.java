@@ -5,6 +5,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.cell.CellErrors;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
@@ -85,7 +86,10 @@ public final class ScriptCell {
     Script script = findScript(request.getArgument());
     if (script.readsTime() && request.getDateUnconfirmed()) {
       return new ExecutionResult.Failed(
-          CellError.newBuilder().setKind(ErrorKind.UNAVAILABLE).build());
+          CellError.newBuilder()
+              .setKind(ErrorKind.UNAVAILABLE)
+              .setCode(CellErrors.TIME_UNAVAILABLE_CODE)
+              .build());
     }
     startedScriptIds.add(script.id());
     if (!isHandled(request)) {

@@ -28,9 +28,10 @@ class DateErrorsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"999, 0", "1065, 60", "1066, 5", "1310, 5", "1311, 0"})
-  void permitsLagOnlyAfterBothClocksWereSlow(long dateSeconds, long expectedSeconds) {
-    errors.recordSlowClocks(1000, 60);
+  @CsvSource({"999, 0", "1000, 10", "1060, 10", "1061, 0"})
+  void permitsLagOnlyWhileDateIsBehind(long dateSeconds, long expectedSeconds) {
+    errors.setOffset(1000, -10);
+    errors.setOffset(1060, 0);
     assertThat(errors.getMaxLagSeconds(dateSeconds, dateSeconds)).isEqualTo(expectedSeconds);
   }
 
