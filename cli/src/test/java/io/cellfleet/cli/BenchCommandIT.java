@@ -46,6 +46,11 @@ class BenchCommandIT {
     assertThat(report.at("/steps/1/nodes/drains/count").asLong()).isEqualTo(3);
     assertThat(report.at("/steps/2/nodes/movesPerCell").asDouble()).isPositive();
     assertThat(report.at("/steps/3/requests/writes/maxMs").asDouble()).isGreaterThan(3_000);
+    assertThat(report.at("/steps/3/requests/networkProbe/count").asLong()).isPositive();
+    assertThat(
+            report.required("steps").findValues("writeStages").stream()
+                .flatMap(tails -> tails.findValuesAsString("name").stream()))
+        .contains("store", "network");
     assertThat(report.required("faults").values())
         .allSatisfy(fault -> assertThat(fault.at("/failedCells/count").asLong()).isPositive())
         .extracting(fault -> fault.required("name").asString())

@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.spi.LoggingEventBuilder;
 
 /**
  * Runs an application's cell code on worker threads, and quarantines code that exceeds a limit.
@@ -264,7 +265,11 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
             || thrown instanceof InvocationAbortedError
             || thrown instanceof Transaction.LimitExceededError;
     if (!expected && STACK_TRACE_LIMITER.tryAcquire()) {
-      LOGGER.warn("Cell method {} threw", TransactionRunner.formatMethod(request), thrown);
+      LoggingEventBuilder event = LOGGER.atWarn().setCause(thrown);
+      if (!request.getTraceId().isEmpty()) {
+        event = event.addKeyValue("trace_id", request.getTraceId());
+      }
+      event.log("Cell method {} threw", TransactionRunner.formatMethod(request));
     }
   }
 

@@ -141,10 +141,10 @@ public final class NodeServer implements AutoCloseable {
     refusalLog =
         new RefusalLog(
             loop,
-            (method, status, durationNanos) -> {
+            (request, status, durationNanos) -> {
               if (nodeFuture.isDone()) {
                 nodeFuture.resultNow().countResponse(status);
-                metricsFuture.resultNow().recordResponse(method, status, durationNanos);
+                metricsFuture.resultNow().recordResponse(request, status, durationNanos);
               }
             });
     cellServer =

@@ -160,6 +160,19 @@ final class NodeServerTest {
   }
 
   @Test
+  void countsNoPingAndCreatesNoLabelForUnknownMethod() throws IOException {
+    assertThat(fetchStatus(server.getCellAddress(), "GET /v1/ping")).isEqualTo(200);
+    assertThat(fetchStatus(server.getCellAddress(), "GET /v1/cells/cart/c1/invented"))
+        .isEqualTo(404);
+
+    assertThat(callAdmin("GET /metrics").body().lines())
+        .filteredOn(line ->
+            line.startsWith("cellfleet_request_duration_seconds_count") && !line.endsWith(" 0"))
+        .containsExactly(
+            "cellfleet_request_duration_seconds_count{kind=\"query\",method=\"\",status=\"404\",type=\"\"} 1");
+  }
+
+  @Test
   void exportsMetersThatAppearLater() throws IOException {
     assertThat(callAdmin("GET /metrics").body()).doesNotContain("cellfleet_handoffs");
     fetchStatus(server.getCellAddress(), COMMAND);
@@ -171,7 +184,9 @@ final class NodeServerTest {
             "cellfleet_handoffs_total 3",
             "cellfleet_peers 4",
             "cellfleet_owned_shards 2",
-            "cellfleet_request_duration_seconds_count{kind=\"command\",status=\"200\"} 1",
+            "cellfleet_request_duration_seconds_count{kind=\"command\",method=\"add\",status=\"200\",type=\"cart\"} 1",
+            "cellfleet_request_stage_duration_seconds_count{kind=\"command\",stage=\"entry\"} 1",
+            "cellfleet_event_loop_lag_seconds_bucket",
             "state=\"draining\"",
             "jvm_memory_used_bytes",
             "jvm_gc_memory_allocated_bytes_total",

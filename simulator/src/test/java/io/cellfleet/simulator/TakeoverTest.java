@@ -2,22 +2,11 @@ package io.cellfleet.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellfleet.core.FleetNode;
-import io.cellfleet.core.config.Tuning;
-import io.cellfleet.simulator.environment.EventQueue;
 import io.cellfleet.simulator.environment.FaultKind;
 import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.NodeProcess;
-import io.cellfleet.simulator.environment.Trace;
-import io.cellfleet.simulator.environment.TraceAppender;
-import io.cellfleet.simulator.environment.World;
-import io.cellfleet.simulator.fleet.Clients;
-import io.cellfleet.simulator.fleet.Fleet;
-import io.cellfleet.simulator.fleet.Scenario;
 import io.cellfleet.simulator.history.CellName;
 import io.cellfleet.simulator.history.Operation;
-import io.cellfleet.simulator.history.TestCell;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -30,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bounds the serial steps of a takeover, in simulated time, with a store of up to 150 ms. */
 class TakeoverTest {
-  private static final int FLEET_SIZE = 6;
+
   private static final int SEED_COUNT = Integer.getInteger("takeover.seeds", 4);
 
   @ParameterizedTest
@@ -40,7 +29,7 @@ class TakeoverTest {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       var run = new FleetRun(seed);
       var healthy = new ArrayList<>(run.fleet.getProcesses());
-      NodeProcess failed = healthy.remove(seed % FLEET_SIZE);
+      NodeProcess failed = healthy.remove(seed % FleetRun.FLEET_SIZE);
       if (kind == FaultKind.CRASH) {
         run.fleet.endProcess(failed, /* silent= */ false);
       } else {
@@ -95,57 +84,5 @@ class TakeoverTest {
     endOutage.run();
     run.queue.runFor(10 * Nanos.SECOND);
     assertThat(run.listIncarnations()).isEqualTo(incarnations);
-  }
-
-  /** A balanced fleet under load. */
-  private static final class FleetRun {
-    final EventQueue queue;
-    final World world;
-    final Fleet fleet;
-    final Clients clients;
-
-    FleetRun(long seed) {
-      TraceAppender.disableLogging();
-      var load = new Scenario.Load(400, 4, 64, 20 * Nanos.MILLISECOND, 4, 0.5, 0);
-      var scenario =
-          new Scenario(
-              FLEET_SIZE,
-              FLEET_SIZE,
-              Tuning.DEFAULT,
-              256 << 20,
-              Duration.ofMillis(2),
-              false,
-              1_000,
-              150 * Nanos.MILLISECOND,
-              load,
-              Set.of(),
-              0,
-              0,
-              false);
-      queue = new EventQueue(seed);
-      world =
-          World.create(
-              queue,
-              new Trace(queue, null),
-              scenario.listPageSize(),
-              scenario.maxStoreLatencyNanos());
-      var cell = new TestCell();
-      fleet = new Fleet(world, scenario, FleetNode::new, cell::execute, List.of());
-      clients = new Clients(world, scenario, fleet, cell, List.of());
-      for (int index = 0; index < FLEET_SIZE; index++) {
-        fleet.addNode();
-      }
-      queue.runFor(20 * Nanos.SECOND);
-      clients.startTraffic();
-      queue.runFor(15 * Nanos.SECOND);
-    }
-
-    int countSegments(String logPrefix) {
-      return world.bucket().getObjects("logs/" + logPrefix).size();
-    }
-
-    List<Optional<String>> listIncarnations() {
-      return fleet.getProcesses().stream().map(NodeProcess::getIncarnation).toList();
-    }
   }
 }

@@ -7,8 +7,12 @@ import static org.awaitility.Awaitility.await;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.OutputStreamAppender;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.spi.JvmMonitor;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.http.RefusalLog;
+import io.cellfleet.server.trace.RequestTracer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
@@ -21,7 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class LoggingTest {
   private static final String USER_TEXT = "a\"\\ {} %n é\u001b[2J\r\n2030-01-01 ERROR forged";
 
-  private final Logger logger = (Logger) LoggerFactory.getLogger(RefusalLog.class);
+  private final Logger logger = (Logger) LoggerFactory.getLogger("io.cellfleet.server");
   private final OutputStreamAppender<ILoggingEvent> appender = new OutputStreamAppender<>();
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
 
@@ -59,7 +63,7 @@ final class LoggingTest {
         output.toString(UTF_8).lines().filter(line -> !line.startsWith("  ")).toList();
     assertThat(events).hasSize(2);
     assertThat(events.getFirst()).contains("forged cell_id=").endsWith("count=\"3\"");
-    assertThat(events.getLast()).endsWith("RefusalLog: plain");
+    assertThat(events.getLast()).endsWith("server: plain");
     assertThat(output.toString(UTF_8))
         .contains("\n  java.io.IOException", "\n  \tat ")
         .doesNotContain("\u001b");
@@ -90,6 +94,35 @@ final class LoggingTest {
             "reason_3=10000",
             "other=60000",
             "overloaded=1");
+  }
+
+  @Test
+  void logsSlowestRequestsWithStagesAndCountsTheOthers() {
+    captureLog(Logging.Format.JSON);
+    CellRequest request =
+        CellRequest.newBuilder()
+            .setType("cart")
+            .setId("a\" owner=\"b\n")
+            .setTraceId("4bf9")
+            .build();
+    try (var loop = new NodeEventLoop()) {
+      var tracer = new RequestTracer(loop, JvmMonitor.NONE, (_, _) -> {});
+
+      loop.execute(() -> {
+        for (long millis = 1_000; millis > 0; millis--) {
+          tracer.finishRequest(request, CellResponse.getDefaultInstance(), 0, millis * 1_000_000);
+        }
+      });
+      await().until(() -> parseEvents().size() == 3);
+    }
+
+    assertThat(parseEvents())
+        .map(event -> event.required("entry_ms").asInt())
+        .containsExactly(998, 999, 1_000);
+    JsonNode slowest = parseEvents().getLast();
+    assertThat(slowest.required("omitted_count").asInt()).isEqualTo(498);
+    assertThat(slowest.required("trace_id").asString()).isEqualTo("4bf9");
+    assertThat(slowest.required("cell").asString()).isEqualTo("cart/a%22%20owner=%22b%0A");
   }
 
   private void logUserText() {

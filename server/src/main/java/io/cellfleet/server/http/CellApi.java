@@ -196,7 +196,9 @@ public final class CellApi implements HttpApi {
     if (isCommand) {
       return query.isEmpty() ? routeCommand(request, cellRequest) : COMMAND_WITH_QUERY_STRING;
     }
-    return (Route.Handler)
+    return new Route.MethodCall(
+        type,
+        method,
         body ->
             body.isEmpty()
                 ? prepareCellCall(cellRequest, ByteString.copyFrom(query, ISO_8859_1))
@@ -204,7 +206,7 @@ public final class CellApi implements HttpApi {
                     /* needsAdmission= */ false,
                     _ ->
                         CompletableFuture.completedFuture(
-                            new Call.Result(0, QUERY_WITH_BODY::toResponse)));
+                            new Call.Result(0, QUERY_WITH_BODY::toResponse))));
   }
 
   private Problem describeUnknownMethod(String type, String method, boolean retryable) {
@@ -230,7 +232,10 @@ public final class CellApi implements HttpApi {
       }
       cellRequest.setIdempotencyKey(key);
     }
-    return (Route.Handler) body -> prepareCellCall(cellRequest.setCommand(true), body);
+    return new Route.MethodCall(
+        cellRequest.getType(),
+        cellRequest.getMethod(),
+        body -> prepareCellCall(cellRequest.setCommand(true), body));
   }
 
   private Call prepareCellCall(CellRequest.Builder cellRequest, ByteString argument) {

@@ -22,6 +22,7 @@ final class Exchange {
   final long startNanos = System.nanoTime();
   final HttpMethod method;
   final HttpVersion version;
+  final RequestLabels labels;
   boolean awaitsContinue;
   boolean dispatched;
 
@@ -39,6 +40,7 @@ final class Exchange {
   Exchange(HttpRequest request, Route route, HttpLimits limits, RequestBudget budget) {
     this.method = request.method();
     this.version = request.protocolVersion();
+    this.labels = RequestLabels.forRequest(method, route);
     this.awaitsContinue = HttpUtil.is100ContinueExpected(request);
     this.uriBytes = request.uri().length();
     this.route = route;
@@ -54,7 +56,7 @@ final class Exchange {
   }
 
   boolean isCellRequest() {
-    return route instanceof Route.Handler && !(route instanceof Route.Endpoint);
+    return route instanceof Route.MethodCall;
   }
 
   ByteString getBody() {

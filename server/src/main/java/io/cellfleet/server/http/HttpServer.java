@@ -16,7 +16,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.util.ReferenceCountUtil;
@@ -38,7 +37,7 @@ public final class HttpServer {
   /** Told of every response, refusals included. */
   @FunctionalInterface
   public interface Observer {
-    void recordResponse(HttpMethod method, int status, long durationNanos);
+    void recordResponse(RequestLabels request, int status, long durationNanos);
 
     /** Told, in addition, of each retryable error: 429, 503 or 504. */
     default void recordRefusal(int status, String code, String detail) {}

@@ -3,7 +3,6 @@ package io.cellfleet.server.http;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.cellfleet.core.spi.Scheduler;
-import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -38,8 +37,8 @@ public final class RefusalLog implements HttpServer.Observer {
   }
 
   @Override
-  public void recordResponse(HttpMethod method, int status, long durationNanos) {
-    delegate.recordResponse(method, status, durationNanos);
+  public void recordResponse(RequestLabels request, int status, long durationNanos) {
+    delegate.recordResponse(request, status, durationNanos);
   }
 
   @Override

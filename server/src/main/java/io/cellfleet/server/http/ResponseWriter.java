@@ -51,7 +51,7 @@ final class ResponseWriter {
     if (!(exchange.getRoute() instanceof Route.Ping
         || exchange.getRoute() instanceof ReadinessCheck)) {
       server.observer.recordResponse(
-          exchange.method, status, lastProgressNanos - exchange.startNanos);
+          exchange.labels, status, lastProgressNanos - exchange.startNanos);
       if (response instanceof ProblemResponse refusal && refusal.problem.isRetryable()) {
         server.observer.recordRefusal(status, refusal.problem.code(), refusal.problem.detail());
       }

@@ -15,6 +15,14 @@ public sealed interface Route permits Problem, ProblemResponse, Route.Ping, Rout
     Call prepareCall(ByteString body);
   }
 
+  /** A request for a method that the application declares. */
+  record MethodCall(String type, String method, Handler handler) implements Handler {
+    @Override
+    public Call prepareCall(ByteString body) {
+      return handler.prepareCall(body);
+    }
+  }
+
   /** A handler that runs wholly on the event loop, and is served during an overload too. */
   interface Endpoint extends Handler {
     CompletableFuture<FullHttpResponse> serve(ByteString body);

@@ -4,6 +4,7 @@ import static io.cellfleet.server.metrics.MetricDefinition.PREFIX;
 
 import io.cellfleet.core.NodeReport;
 import io.cellfleet.core.trace.StageDurations;
+import io.cellfleet.server.http.RequestLabels;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MultiGauge;
@@ -16,12 +17,10 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
@@ -35,8 +34,6 @@ public final class NodeMetrics implements AutoCloseable {
       LongStream.of(1, 2, 5, 10, 25, 50, 75, 100, 150, 200, 350, 500, 1000, 2500, 5000, 10_000)
           .mapToObj(Duration::ofMillis)
           .toArray(Duration[]::new);
-
-  private record RequestLabels(String kind, int status) {}
 
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -53,7 +50,7 @@ public final class NodeMetrics implements AutoCloseable {
       MultiGauge.builder(PREFIX + "node_state")
           .description("Always 1; the labels identify the node and its state")
           .register(registry);
-  private final Map<RequestLabels, Timer> requestTimers = new ConcurrentHashMap<>();
+  private final RequestMeters requestMeters = new RequestMeters(registry, LATENCY_BUCKETS);
   private final Map<String, Long> gaugeValues = new HashMap<>();
   private final Map<String, Long> counterValues = new HashMap<>();
 
@@ -65,14 +62,10 @@ public final class NodeMetrics implements AutoCloseable {
             new FileDescriptorMetrics(),
             new UptimeMetrics())
         .forEach(binder -> binder.bindTo(registry));
-    // These series start at zero, and their classes load before the first request.
-    getRequestTimer(new RequestLabels("command", 200));
-    getRequestTimer(new RequestLabels("query", 200));
   }
 
-  public void recordResponse(HttpMethod method, int status, long durationNanos) {
-    String kind = method.equals(HttpMethod.POST) ? "command" : "query";
-    getRequestTimer(new RequestLabels(kind, status)).record(durationNanos, TimeUnit.NANOSECONDS);
+  public void recordResponse(RequestLabels request, int status, long durationNanos) {
+    requestMeters.recordResponse(request, status, durationNanos);
   }
 
   public void recordStages(boolean isCommand, StageDurations durations) {
@@ -103,17 +96,6 @@ public final class NodeMetrics implements AutoCloseable {
   public void close() {
     gcMetrics.close();
     registry.close();
-  }
-
-  private Timer getRequestTimer(RequestLabels requestLabels) {
-    return requestTimers.computeIfAbsent(
-        requestLabels,
-        labels ->
-            Timer.builder(PREFIX + "request_duration")
-                .description("Time from a cell API request's headers to its response")
-                .tags("kind", labels.kind(), "status", Integer.toString(labels.status()))
-                .serviceLevelObjectives(LATENCY_BUCKETS)
-                .register(registry));
   }
 
   private void setGauge(String name, long value) {

@@ -1,0 +1,77 @@
+package io.cellfleet.simulator;
+
+import io.cellfleet.core.FleetNode;
+import io.cellfleet.core.config.Tuning;
+import io.cellfleet.simulator.environment.EventQueue;
+import io.cellfleet.simulator.environment.Nanos;
+import io.cellfleet.simulator.environment.NodeProcess;
+import io.cellfleet.simulator.environment.Trace;
+import io.cellfleet.simulator.environment.TraceAppender;
+import io.cellfleet.simulator.environment.World;
+import io.cellfleet.simulator.fleet.Clients;
+import io.cellfleet.simulator.fleet.Fleet;
+import io.cellfleet.simulator.fleet.NodeFactory;
+import io.cellfleet.simulator.fleet.Scenario;
+import io.cellfleet.simulator.history.TestCell;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** A balanced fleet under load. */
+final class FleetRun {
+  static final int FLEET_SIZE = 6;
+
+  final EventQueue queue;
+  final World world;
+  final Fleet fleet;
+  final Clients clients;
+
+  FleetRun(long seed) {
+    this(seed, FleetNode::new);
+  }
+
+  FleetRun(long seed, NodeFactory nodeFactory) {
+    TraceAppender.disableLogging();
+    var load = new Scenario.Load(400, 4, 64, 20 * Nanos.MILLISECOND, 4, 0.5, 0);
+    var scenario =
+        new Scenario(
+            FLEET_SIZE,
+            FLEET_SIZE,
+            Tuning.DEFAULT,
+            256 << 20,
+            Duration.ofMillis(2),
+            false,
+            1_000,
+            150 * Nanos.MILLISECOND,
+            load,
+            Set.of(),
+            0,
+            0,
+            false);
+    queue = new EventQueue(seed);
+    world =
+        World.create(
+            queue,
+            new Trace(queue, null),
+            scenario.listPageSize(),
+            scenario.maxStoreLatencyNanos());
+    var cell = new TestCell();
+    fleet = new Fleet(world, scenario, nodeFactory, cell::execute, List.of());
+    clients = new Clients(world, scenario, fleet, cell, List.of());
+    for (int index = 0; index < FLEET_SIZE; index++) {
+      fleet.addNode();
+    }
+    queue.runFor(20 * Nanos.SECOND);
+    clients.startTraffic();
+    queue.runFor(15 * Nanos.SECOND);
+  }
+
+  int countSegments(String logPrefix) {
+    return world.bucket().getObjects("logs/" + logPrefix).size();
+  }
+
+  List<Optional<String>> listIncarnations() {
+    return fleet.getProcesses().stream().map(NodeProcess::getIncarnation).toList();
+  }
+}
