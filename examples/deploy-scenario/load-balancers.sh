@@ -1,0 +1,55 @@
+# shellcheck shell=bash
+# Each function runs a load balancer in the foreground, on port $1 and for the nodes' ports $2...
+# Health checks and retries have their default settings.
+
+run_haproxy() {
+  run_haproxy_with_option 'option httpchk' "$@"
+}
+
+# This check only connects. Requests succeed if the port is closed for less than HAProxy's 3 s of retries.
+run_haproxy_tcp() {
+  run_haproxy_with_option '' "$@"
+}
+
+run_haproxy_with_option() {
+  cat >haproxy.cfg <<CONFIG
+defaults
+  mode http
+  timeout connect 5s
+  timeout client 50s
+  timeout server 50s
+listen cellfleet
+  bind 127.0.0.1:$2
+  balance roundrobin
+  $1
+$(for port in "${@:3}"; do echo "  server port$port 127.0.0.1:$port check"; done)
+CONFIG
+  exec haproxy -db -f haproxy.cfg
+}
+
+run_nginx() {
+  cat >nginx.conf <<CONFIG
+daemon off;
+user $(id -un) $(id -gn);
+master_process off;
+pid nginx.pid;
+events {}
+http {
+  access_log off;
+  $(printf '%s_temp_path nginx-temp; ' client_body proxy fastcgi scgi uwsgi)
+  upstream cellfleet {
+    $(printf 'server 127.0.0.1:%s; ' "${@:2}")
+    keepalive 32;
+  }
+  server {
+    listen 127.0.0.1:$1;
+    location / {
+      proxy_pass http://cellfleet;
+      proxy_http_version 1.1;
+      proxy_set_header Connection "";
+    }
+  }
+}
+CONFIG
+  exec nginx -e stderr -p "$PWD" -c nginx.conf
+}
