@@ -15,12 +15,13 @@ import io.cellfleet.core.health.RejoinBackoff;
 import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.membership.ApplicationCheck;
 import io.cellfleet.core.ownership.OwnershipStore;
-import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.rollout.GateDecision;
 import io.cellfleet.core.rollout.GateQuery;
+import io.cellfleet.core.routing.ClientRequest;
+import io.cellfleet.core.routing.ClientResponse;
 import io.cellfleet.core.schema.SchemaHistory;
 import io.cellfleet.core.schema.SchemaStore;
 import io.cellfleet.core.spi.NodeEnvironment;
@@ -102,10 +103,10 @@ public final class FleetNode implements Node {
   }
 
   @Override
-  public CompletableFuture<CellResponse> handleClientRequest(
-      CellRequest request, long waitedNanos) {
+  public CompletableFuture<ClientResponse> handleClientRequest(
+      ClientRequest request, long waitedNanos) {
     return incarnation == null || !incarnation.state().isAcceptingRequests()
-        ? completedFuture(NOT_JOINED)
+        ? completedFuture(ClientResponse.of(NOT_JOINED))
         : incarnation.router().routeClientRequest(request, waitedNanos);
   }
 

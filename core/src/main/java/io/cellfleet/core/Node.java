@@ -6,6 +6,8 @@ import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.rollout.GateDecision;
 import io.cellfleet.core.rollout.GateQuery;
+import io.cellfleet.core.routing.ClientRequest;
+import io.cellfleet.core.routing.ClientResponse;
 import io.cellfleet.core.spi.PeerAddress;
 import java.util.List;
 import java.util.Optional;
@@ -25,11 +27,12 @@ public interface Node {
 
   /** Serves a client's request for any cell. Completes normally within 10 seconds, in any state. */
   default CompletableFuture<CellResponse> handleClientRequest(CellRequest request) {
-    return handleClientRequest(request, 0);
+    return handleClientRequest(ClientRequest.of(request), 0)
+        .thenApply(ClientResponse::toCellResponse);
   }
 
   /** Serves a client's request that has already used {@code waitedNanos} of its deadline. */
-  CompletableFuture<CellResponse> handleClientRequest(CellRequest request, long waitedNanos);
+  CompletableFuture<ClientResponse> handleClientRequest(ClientRequest request, long waitedNanos);
 
   /** Notes that a request has waited {@code delayNanos} for the event loop. */
   void recordQueueingDelay(long delayNanos);

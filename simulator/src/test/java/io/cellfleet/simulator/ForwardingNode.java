@@ -5,11 +5,11 @@ import io.cellfleet.core.Node;
 import io.cellfleet.core.NodeReport;
 import io.cellfleet.core.OwnerRoutes;
 import io.cellfleet.core.config.NodeConfig;
-import io.cellfleet.core.proto.CellRequest;
-import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.rollout.GateDecision;
 import io.cellfleet.core.rollout.GateQuery;
+import io.cellfleet.core.routing.ClientRequest;
+import io.cellfleet.core.routing.ClientResponse;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.simulator.fleet.NodeFactory;
@@ -31,8 +31,8 @@ class ForwardingNode implements Node {
   }
 
   @Override
-  public CompletableFuture<CellResponse> handleClientRequest(
-      CellRequest request, long waitedNanos) {
+  public CompletableFuture<ClientResponse> handleClientRequest(
+      ClientRequest request, long waitedNanos) {
     return delegate.handleClientRequest(request, waitedNanos);
   }
 

@@ -3,8 +3,9 @@ package io.cellfleet.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellfleet.core.config.NodeConfig;
-import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.routing.ClientRequest;
+import io.cellfleet.core.routing.ClientResponse;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.trace.Stage;
 import io.cellfleet.core.trace.StageDurations;
@@ -82,10 +83,11 @@ class RequestStagesTest {
     }
 
     @Override
-    public CompletableFuture<CellResponse> handleClientRequest(
-        CellRequest request, long waitedNanos) {
+    public CompletableFuture<ClientResponse> handleClientRequest(
+        ClientRequest request, long waitedNanos) {
       return super.handleClientRequest(request, waitedNanos)
-          .thenApply(response -> {
+          .thenApply(parts -> {
+            CellResponse response = parts.toCellResponse();
             if (!response.getStages().getWriterNodeId().isEmpty()) {
               writerNodeId = response.getStages().getWriterNodeId();
               writes.add(StageDurations.decodeStages(response.getStages()));
@@ -93,7 +95,7 @@ class RequestStagesTest {
                 writesThatMetHandoff.add(writes.getLast());
               }
             }
-            return response;
+            return parts;
           });
     }
   }

@@ -2,6 +2,7 @@ package io.cellfleet.core.cell;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.cellfleet.core.async.CallbackBatcher;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.lease.OwnershipCheck;
 import io.cellfleet.core.log.CommitLog;
@@ -10,7 +11,6 @@ import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ForwardResponse;
 import io.cellfleet.core.proto.RequestStages;
 import io.cellfleet.core.trace.Stage;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Holds every response that depends on a cell's state until it is safe to send.
@@ -21,12 +21,14 @@ import java.util.concurrent.CompletableFuture;
  * arrived.
  */
 public final class ResponseGate {
-  private final TaskScope scope;
+  private final CallbackBatcher commits;
+  private final CallbackBatcher confirmations;
   private final CommitLog commitLog;
   private final OwnershipCheck ownershipCheck;
 
   public ResponseGate(TaskScope scope, CommitLog commitLog, OwnershipCheck ownershipCheck) {
-    this.scope = scope;
+    this.commits = new CallbackBatcher(scope);
+    this.confirmations = new CallbackBatcher(scope);
     this.commitLog = commitLog;
     this.ownershipCheck = ownershipCheck;
   }
@@ -34,17 +36,16 @@ public final class ResponseGate {
   /** Acknowledges the write that was logged at {@code sequence}. */
   void releaseWrite(
       Invocation invocation, long sequence, ResidentCell cell, CellResponse response) {
-    scope.spawn(
-        commitLog
-            .awaitCommit(sequence)
-            .thenRun(() -> {
-              cell.advanceCommittedState(sequence);
-              sendResponse(
-                  invocation,
-                  response,
-                  true,
-                  invocation.timer().finishWrite(commitLog.getLatestTiming()));
-            }));
+    commits.runAfter(
+        commitLog.awaitCommit(sequence),
+        () -> {
+          cell.advanceCommittedState(sequence);
+          sendResponse(
+              invocation,
+              response,
+              true,
+              invocation.timer().finishWrite(commitLog.getLatestTiming()));
+        });
   }
 
   /** Repeats the reply of an earlier write, found in the state at {@code observedSequence}. */
@@ -60,17 +61,15 @@ public final class ResponseGate {
   private void sendAfterConfirmation(
       Invocation invocation, long observedSequence, CellResponse response, boolean recorded) {
     invocation.timer().startStage(Stage.READ_CHECK);
-    scope.spawn(
-        awaitConfirmation(invocation, observedSequence)
-            .thenRun(() ->
-                sendResponse(invocation, response, recorded, invocation.timer().finishAttempt())));
-  }
-
-  private CompletableFuture<Void> awaitConfirmation(Invocation invocation, long observedSequence) {
     // A date check is also an ownership check that started after the request arrived.
-    CompletableFuture<Void> confirmation =
-        invocation.dateChecked() ? completedFuture(null) : ownershipCheck.confirmOwnership();
-    return confirmation.thenCompose(_ -> commitLog.awaitCommit(observedSequence));
+    confirmations.runAfter(
+        invocation.dateChecked() ? completedFuture(null) : ownershipCheck.confirmOwnership(),
+        () ->
+            commits.runAfter(
+                commitLog.awaitCommit(observedSequence),
+                () ->
+                    sendResponse(
+                        invocation, response, recorded, invocation.timer().finishAttempt())));
   }
 
   private static void sendResponse(

@@ -46,6 +46,11 @@ public final class CommitLog {
 
   private long nextBatchNumber = 1;
   private long appendedSequence;
+  private long sentSequence;
+
+  /** Shared by the unsent records, which commit together. */
+  private CompletableFuture<Void> unsentCommit = new CompletableFuture<>();
+
   private long pendingBytes;
 
   public CommitLog(
@@ -88,8 +93,9 @@ public final class CommitLog {
     return nextBatchNumber;
   }
 
+  /** Completes once the appended record with {@code sequence} is committed. */
   public CompletableFuture<Void> awaitCommit(long sequence) {
-    return committedSequence.awaitValue(sequence);
+    return sequence > sentSequence ? unsentCommit : committedSequence.awaitValue(sequence);
   }
 
   public long getCommittedSequence() {
@@ -126,6 +132,10 @@ public final class CommitLog {
           sender.sendBarrier(batch).thenAccept(durable -> finishBarrier(batchNumber, durable)));
       return;
     }
+    CompletableFuture<Void> commit = unsentCommit;
+    unsentCommit = new CompletableFuture<>();
+    sentSequence = appendedSequence;
+    scope.spawn(committedSequence.awaitValue(sentSequence).thenRun(() -> commit.complete(null)));
     selector.addBytes(batch.getSerializedSize());
     CompletableFuture<Void> confirmation = sender.sendRecords(batch);
     uncommittedBatches.add(new SentBatch(batch.getRecordsList(), confirmation));

@@ -1,6 +1,7 @@
 package io.cellfleet.core.routing;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.async.PendingList;
 import io.cellfleet.core.cell.CellErrors;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
@@ -9,9 +10,9 @@ import io.cellfleet.core.proto.ForwardRequest;
 import io.cellfleet.core.proto.ForwardResponse;
 import io.cellfleet.core.proto.RequestStages;
 import io.cellfleet.core.proto.Route;
-import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.trace.RoutingTimer;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,7 @@ final class PendingRequest {
   private static final ByteString COMMAND_OVERLOAD_RESPONSE =
       ForwardMessages.encodeAnswer(CellErrors.COMMAND_RESULT_DISCARDED);
 
-  final CompletableFuture<CellResponse> response = new CompletableFuture<>();
+  final CompletableFuture<ClientResponse> response = new CompletableFuture<>();
   final long arrivalNanos;
 
   /** The time from the socket to {@link #arrivalNanos}. */
@@ -34,7 +35,12 @@ final class PendingRequest {
 
   final RoutingTimer timer;
 
-  private final ForwardRequest.Builder template;
+  private final CellRequest request;
+  private final long cellHash;
+  private final long deadlineDateSeconds;
+
+  /** This request's position among the router's, until it has a response. */
+  private final PendingList<PendingRequest>.Entry entry;
 
   /** Whether the client chose the idempotency key, and so may send attempts through other nodes. */
   private final boolean hasClientKey;
@@ -49,8 +55,10 @@ final class PendingRequest {
 
   private boolean metHandoff;
 
+  /** Adds the request to {@code pendingRequests}, until it has a response. */
   PendingRequest(
-      CellRequest request,
+      PendingList<PendingRequest> pendingRequests,
+      ClientRequest request,
       boolean hasClientKey,
       long arrivalNanos,
       long waitedNanos,
@@ -60,15 +68,14 @@ final class PendingRequest {
     this.hasClientKey = hasClientKey;
     this.arrivalNanos = arrivalNanos;
     this.waitedNanos = waitedNanos;
-    this.template =
-        ForwardRequest.newBuilder()
-            .setRequest(request)
-            .setCellHash(CellId.computeHash(request.getType(), request.getId()))
-            .setDeadlineDateSeconds(deadlineDateSeconds);
+    this.request = request.request();
+    this.cellHash = request.cellHash();
+    this.deadlineDateSeconds = deadlineDateSeconds;
+    this.entry = pendingRequests.add(this);
   }
 
   long getCellHash() {
-    return template.getCellHash();
+    return cellHash;
   }
 
   @Nullable Route getAttemptRoute() {
@@ -77,14 +84,14 @@ final class PendingRequest {
 
   /** Returns the encoded answer that replaces an owner's for which this node has no memory. */
   ByteString getOverloadResponse() {
-    return template.getRequest().getCommand() ? COMMAND_OVERLOAD_RESPONSE : QUERY_OVERLOAD_RESPONSE;
+    return request.getCommand() ? COMMAND_OVERLOAD_RESPONSE : QUERY_OVERLOAD_RESPONSE;
   }
 
   int getAttemptCount() {
     return attemptCount;
   }
 
-  ForwardRequest startAttempt(Route route) {
+  ForwardRequest.Builder startAttempt(Route route) {
     if (attemptRoute != null) {
       timer.recordFailure();
     }
@@ -92,14 +99,16 @@ final class PendingRequest {
     attemptRoute = route;
     attemptCount++;
     timer.recordAttemptStart();
-    return template
+    return ForwardRequest.newBuilder()
+        .setRequest(request)
+        .setCellHash(cellHash)
+        .setDeadlineDateSeconds(deadlineDateSeconds)
         .setGeneration(route.getGeneration())
-        .setSoleAttempt(!hasClientKey && !hasUncertainAttempt())
-        .build();
+        .setSoleAttempt(!hasClientKey && !hasUncertainAttempt());
   }
 
   void endAttempt(boolean outcomeUnknown) {
-    if (attemptRoute != null && outcomeUnknown && template.getRequest().getCommand()) {
+    if (attemptRoute != null && outcomeUnknown && request.getCommand()) {
       uncertainGeneration = attemptRoute.getGeneration();
     }
     attemptRoute = null;
@@ -132,10 +141,12 @@ final class PendingRequest {
 
   /** Responds with {@code definiteResponse}, or with 504 if any attempt's outcome is unknown. */
   void completeWithResponse(CellResponse definiteResponse) {
-    completeWithStages(definiteResponse, timer.finishUnanswered());
+    RequestStages stages = timer.finishUnanswered();
+    completeWithStages(definiteResponse, () -> stages);
   }
 
-  private void completeWithStages(CellResponse definiteResponse, RequestStages stages) {
+  private void completeWithStages(CellResponse definiteResponse, Supplier<RequestStages> stages) {
+    entry.remove();
     endAttempt(true);
     CellResponse outcome =
         !hasUncertainAttempt()
@@ -144,6 +155,6 @@ final class PendingRequest {
                 ErrorKind.OUTCOME_UNKNOWN,
                 "outcome_unknown",
                 "The command may have been applied; retry it with the same Idempotency-Key");
-    response.complete(outcome.toBuilder().setMetHandoff(metHandoff).setStages(stages).build());
+    response.complete(new ClientResponse(outcome, metHandoff, stages));
   }
 }

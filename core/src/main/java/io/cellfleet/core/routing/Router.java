@@ -1,6 +1,7 @@
 package io.cellfleet.core.routing;
 
 import io.cellfleet.core.async.CoalescingTask;
+import io.cellfleet.core.async.PendingList;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.cell.CellErrors;
 import io.cellfleet.core.cell.CellRunner;
@@ -11,15 +12,13 @@ import io.cellfleet.core.membership.PeerClient;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.proto.ForwardRequest;
 import io.cellfleet.core.proto.ForwardResponse;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.Route;
 import io.cellfleet.core.time.StoreClock;
 import io.cellfleet.core.trace.RoutingTimer;
 import java.time.Duration;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -50,7 +49,7 @@ public final class Router {
   private final BooleanSupplier fleetDrained;
 
   /** In arrival order. */
-  private final Set<PendingRequest> pendingRequests = new LinkedHashSet<>();
+  private final PendingList<PendingRequest> pendingRequests = new PendingList<>();
 
   public Router(
       TaskScope scope,
@@ -91,46 +90,58 @@ public final class Router {
   /** Routes a request that no owner may run after {@code deadlineDateSeconds}. */
   public CompletableFuture<CellResponse> routeRequest(
       CellRequest request, long deadlineDateSeconds) {
-    return startRequest(request, 0, deadlineDateSeconds);
+    return startRequest(ClientRequest.of(request), 0, deadlineDateSeconds)
+        .thenApply(ClientResponse::toCellResponse);
   }
 
   /** Routes a request that reached this node's socket {@code waitedNanos} ago. */
-  public CompletableFuture<CellResponse> routeClientRequest(CellRequest request, long waitedNanos) {
+  public CompletableFuture<ClientResponse> routeClientRequest(
+      ClientRequest request, long waitedNanos) {
     return startRequest(request, waitedNanos, computeDeadline());
   }
 
-  private CompletableFuture<CellResponse> startRequest(
-      CellRequest request, long waitedNanos, long deadlineDateSeconds) {
+  private CompletableFuture<ClientResponse> startRequest(
+      ClientRequest request, long waitedNanos, long deadlineDateSeconds) {
     long nowNanos = scope.readNanos();
     var pending =
         new PendingRequest(
-            prepareRequest(request),
-            !request.getIdempotencyKey().isEmpty(),
+            pendingRequests,
+            addMissingKey(request),
+            request.hasIdempotencyKey(),
             nowNanos,
             waitedNanos,
             deadlineDateSeconds,
             new RoutingTimer(scope, nowNanos));
-    pendingRequests.add(pending);
+
     scope.runGuarded(() -> startAttempt(pending));
     return pending.response;
   }
 
   public int getPendingRequestCount() {
-    return pendingRequests.size();
+    return pendingRequests.getSize();
   }
 
   /** Answers every pending request, because the incarnation has ended. */
   public void failPendingRequests(CellResponse error) {
-    List.copyOf(pendingRequests).forEach(pending -> failRequest(pending, error));
+    pendingRequests.listElements().forEach(pending -> pending.completeWithResponse(error));
   }
 
-  private CellRequest prepareRequest(CellRequest request) {
-    CellRequest.Builder prepared = request.toBuilder().setDateSeconds(clock.getDateSeconds());
-    // With a key, a command whose response was lost can be forwarded again.
-    if (request.getCommand() && request.getIdempotencyKey().isEmpty()) {
-      prepared.setIdempotencyKey(scope.generateId() + scope.generateId());
+  /** With a key, a command whose response was lost can be forwarded again. */
+  private ClientRequest addMissingKey(ClientRequest original) {
+    if (original.hasIdempotencyKey() || !original.request().getCommand()) {
+      return original;
     }
-    return prepared.build();
+    CellRequest keyed =
+        original.request().toBuilder()
+            .setIdempotencyKey(scope.generateId() + scope.generateId())
+            .build();
+    return new ClientRequest(keyed, original.cellHash(), /* hasIdempotencyKey= */ true);
+  }
+
+  /** The owner compares this node's date with its own; see {@link StoreClock#stampRequest}. */
+  private ForwardRequest.Builder addEntryDate(ForwardRequest.Builder attempt) {
+    return attempt.setRequest(
+        attempt.getRequest().toBuilder().setDateSeconds(clock.getDateSeconds()));
   }
 
   private void startAttempt(PendingRequest pending) {
@@ -140,14 +151,14 @@ public final class Router {
     if (route.getOwner().equals(membership.getOwnIncarnation())) {
       scope.spawn(
           localRunner
-              .handleAttempt(pending.startAttempt(route), /* waitedNanos= */ 0)
+              .handleAttempt(pending.startAttempt(route).build(), /* waitedNanos= */ 0)
               .thenAccept(answer -> handleAnswer(pending, attemptNumber, route, answer)));
     } else if (owner != null && owner.isReachable()) {
       scope.spawn(
           peers
               .sendRequest(
                   owner,
-                  PeerRequest.newBuilder().setForward(pending.startAttempt(route)),
+                  PeerRequest.newBuilder().setForward(addEntryDate(pending.startAttempt(route))),
                   RequestDeadline.ROUTING_TIMEOUT,
                   pending.getOverloadResponse())
               .thenAccept(reply -> {
@@ -159,7 +170,7 @@ public final class Router {
                 }
               }));
     } else if (fleetDrained.getAsBoolean()) {
-      failRequest(pending, FLEET_DRAINED);
+      pending.completeWithResponse(FLEET_DRAINED);
     } else {
       pending.timer.recordFailure();
       reportWaitingRequest(pending, route);
@@ -173,7 +184,7 @@ public final class Router {
       return;
     }
     if (!answer.hasRedirect()) {
-      pendingRequests.remove(pending);
+
       pending.completeWithAnswer(answer);
       return;
     }
@@ -190,15 +201,14 @@ public final class Router {
   private void sweepRequests() {
     long nowNanos = scope.readNanos();
     Duration timeout = RequestDeadline.ROUTING_TIMEOUT;
-    for (PendingRequest pending : List.copyOf(pendingRequests)) {
+    for (PendingRequest pending : pendingRequests.listElements()) {
       long ageNanos = nowNanos - pending.arrivalNanos;
       Route attemptRoute = pending.getAttemptRoute();
       if (pending.response.isDone()) {
         continue;
       }
       if (ageNanos + pending.waitedNanos >= timeout.toNanos()) {
-        failRequest(
-            pending,
+        pending.completeWithResponse(
             CellErrors.buildResponse(
                 ErrorKind.UNAVAILABLE,
                 "owner_unavailable",
@@ -219,12 +229,7 @@ public final class Router {
   private void reportWaitingRequest(PendingRequest pending, Route route) {
     repair
         .reportWaitingRequest(route)
-        .ifPresent(
-            corruption -> failRequest(pending, CellErrors.buildCorruptionResponse(corruption)));
-  }
-
-  private void failRequest(PendingRequest pending, CellResponse error) {
-    pendingRequests.remove(pending);
-    pending.completeWithResponse(error);
+        .ifPresent(corruption ->
+            pending.completeWithResponse(CellErrors.buildCorruptionResponse(corruption)));
   }
 }

@@ -2,6 +2,7 @@ package io.cellfleet.core.trace;
 
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.proto.RequestStages;
+import java.util.function.Supplier;
 
 /** Times one request in the entry node's router, across its attempts. */
 public final class RoutingTimer {
@@ -36,14 +37,22 @@ public final class RoutingTimer {
     waitStage = Stage.RECOVERY;
   }
 
-  /** Returns the stages of a request whose last attempt spent {@code ownerStages} at the owner. */
-  public RequestStages finishAnswered(RequestStages ownerStages) {
-    StageDurations durations = StageDurations.decodeStages(ownerStages);
+  /**
+   * Ends a request whose last attempt spent {@code ownerStages} at the owner. Any thread may
+   * compute its stages.
+   */
+  public Supplier<RequestStages> finishAnswered(RequestStages ownerStages) {
     long totalNanos = scope.readNanos() - arrivalNanos;
+    long waitNanos = attemptStartNanos - arrivalNanos;
+    Stage stage = waitStage;
+    return () -> combineStages(ownerStages, totalNanos, stage, waitNanos);
+  }
+
+  private static RequestStages combineStages(
+      RequestStages ownerStages, long totalNanos, Stage waitStage, long waitNanos) {
+    StageDurations durations = StageDurations.decodeStages(ownerStages);
     // The answer to an earlier attempt includes a part of the wait.
-    durations.addNanos(
-        waitStage,
-        Math.min(attemptStartNanos - arrivalNanos, totalNanos - 1_000 * durations.sumMicros()));
+    durations.addNanos(waitStage, Math.min(waitNanos, totalNanos - 1_000 * durations.sumMicros()));
     durations.addRemainder(Stage.FORWARD, totalNanos);
     return durations
         .encodeStages()

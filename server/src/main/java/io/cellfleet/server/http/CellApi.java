@@ -9,6 +9,7 @@ import io.cellfleet.core.Node;
 import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.routing.ClientRequest;
 import io.cellfleet.core.spi.Scheduler;
 import io.cellfleet.executor.Application;
 import io.cellfleet.executor.CellMethod;
@@ -239,7 +240,7 @@ public final class CellApi implements HttpApi {
   }
 
   private Call prepareCellCall(CellRequest.Builder cellRequest, ByteString argument) {
-    CellRequest request = cellRequest.setArgument(argument).build();
+    var request = ClientRequest.of(cellRequest.setArgument(argument).build());
     return new Call(
         /* needsAdmission= */ true,
         waitedNanos -> {
@@ -247,8 +248,10 @@ public final class CellApi implements HttpApi {
           return node.handleClientRequest(request, waitedNanos)
               .thenApply(response ->
                   new Call.Result(
-                      response.getReply().getBody().size(),
-                      () -> encodeTracedResponse(request, response, startNanos)));
+                      response.outcome().getReply().getBody().size(),
+                      () ->
+                          encodeTracedResponse(
+                              request.request(), response.toCellResponse(), startNanos)));
         });
   }
 

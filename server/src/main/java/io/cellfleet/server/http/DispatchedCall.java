@@ -6,9 +6,9 @@ import io.cellfleet.server.eventloop.FatalErrors;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpResponse;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,11 +54,16 @@ record DispatchedCall(
   }
 
   private void runOperation() {
-    var _ =
-        CompletableFuture.completedFuture(call.operation())
-            .thenCompose(operation -> operation.apply(System.nanoTime() - receivedNanos))
-            .exceptionally(failure -> new Call.Result(0, () -> reportInternalError(failure)))
-            .thenAccept(this::sendResult);
+    try {
+      var _ =
+          call.operation().apply(System.nanoTime() - receivedNanos).whenComplete(this::sendOutcome);
+    } catch (Throwable failure) {
+      sendOutcome(null, failure);
+    }
+  }
+
+  private void sendOutcome(Call.@Nullable Result result, Throwable failure) {
+    sendResult(result != null ? result : new Call.Result(0, () -> reportInternalError(failure)));
   }
 
   private void sendResult(Call.Result result) {

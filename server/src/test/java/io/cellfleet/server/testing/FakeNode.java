@@ -19,6 +19,8 @@ import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.rollout.GateDecision;
 import io.cellfleet.core.rollout.GateQuery;
+import io.cellfleet.core.routing.ClientRequest;
+import io.cellfleet.core.routing.ClientResponse;
 import io.cellfleet.core.spi.JvmMonitor;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.spi.Scheduler;
@@ -94,12 +96,12 @@ public final class FakeNode implements Node {
   }
 
   @Override
-  public CompletableFuture<CellResponse> handleClientRequest(
-      CellRequest request, long waitedNanos) {
+  public CompletableFuture<ClientResponse> handleClientRequest(
+      ClientRequest request, long waitedNanos) {
     latestWaitedNanos = waitedNanos;
     var handler = clientHandler;
-    clientRequests.add(request);
-    return handler.apply(request);
+    clientRequests.add(request.request());
+    return handler.apply(request.request()).thenApply(ClientResponse::of);
   }
 
   @Override
