@@ -17,11 +17,13 @@ import java.util.function.LongConsumer;
  * <p>Each iteration of the event loop starts requests for only a short time slice. Heartbeats, log
  * appends, timers and the requests in progress therefore come first, and all excess load shows as
  * delay in this queue. A request whose delay exceeds the limit is refused. As in CoDel, the limit
- * absorbs a burst, and is lower for a standing queue, which adds latency but no throughput.
+ * absorbs a burst, and is lower for a standing queue, which adds latency but no throughput. While a
+ * queue stands, {@link #isFull} predicts that refusal, so that an I/O loop can make it instead.
  *
  * <p>Invariant: each request is either started or refused, once, on the event loop.
  *
- * <p>{@link #submitRequest} is thread-safe. The event loop owns the other state.
+ * <p>{@link #submitRequest} and {@link #isFull} are thread-safe. The event loop owns the other
+ * state.
  */
 public final class AdmissionQueue {
   /** The two outcomes of a request. */
@@ -44,6 +46,10 @@ public final class AdmissionQueue {
   private static final Duration MAX_BURST_DELAY = Duration.ofMillis(300);
   static final Duration MAX_STANDING_DELAY = Duration.ofMillis(100);
 
+  /** Below the limit, so that the event loop starts what an I/O loop has admitted. */
+  private static final Duration TARGET_STANDING_DELAY =
+      MAX_STANDING_DELAY.multipliedBy(3).dividedBy(4);
+
   /** A delay in a shorter queue comes from a stall or a cold JVM, and refusals would not help. */
   private static final int MIN_OVERLOAD_LENGTH = 512;
 
@@ -63,6 +69,11 @@ public final class AdmissionQueue {
   private final AtomicBoolean sliceScheduled = new AtomicBoolean();
   private long backlogStartNanos;
   private long sliceEndNanos;
+  private long windowStartNanos;
+  private int windowStartedCount;
+
+  /** The length from which a client's request would wait too long. */
+  private volatile int fullLength = Integer.MAX_VALUE;
 
   /** {@code delayObserver} gets the delay in nanoseconds of the first request of each slice. */
   public AdmissionQueue(Scheduler scheduler, Clock clock, LongConsumer delayObserver) {
@@ -70,6 +81,11 @@ public final class AdmissionQueue {
     this.clock = clock;
     this.delayObserver = delayObserver;
     this.sliceEndNanos = clock.readNanos();
+  }
+
+  /** Returns whether a client's request that is submitted now would probably be refused. */
+  public boolean isFull() {
+    return length.get() >= fullLength;
   }
 
   public void submitRequest(Source source, Request request) {
@@ -84,6 +100,8 @@ public final class AdmissionQueue {
           Duration.ZERO,
           () -> {
             backlogStartNanos = clock.readNanos();
+            windowStartNanos = backlogStartNanos;
+            windowStartedCount = 0;
             runSlice();
           });
     }
@@ -95,6 +113,7 @@ public final class AdmissionQueue {
       long nowNanos = clock.readNanos();
       long delayNanos = nowNanos - first.submitNanos();
       delayObserver.accept(delayNanos);
+      updateFullLength(nowNanos);
       long waitNanos = Math.min(delayNanos, nowNanos - sliceEndNanos);
       if (processEntries(
           Math.clamp(waitNanos / WAIT_PER_SLICE, MIN_SLICE_NANOS, MAX_SLICE_NANOS))) {
@@ -102,6 +121,7 @@ public final class AdmissionQueue {
         return;
       }
     }
+    fullLength = Integer.MAX_VALUE;
     sliceScheduled.set(false);
     if (!entries.isEmpty()) {
       scheduleFirstSlice();
@@ -124,10 +144,31 @@ public final class AdmissionQueue {
               <= computeMaxDelayNanos(entry.source(), length.decrementAndGet(), startNanos);
       NodeEventLoop.runGuarded(isAdmitted ? entry.request()::start : entry.request()::refuse);
       long nowNanos = clock.readNanos();
-      remainingNanos -= isAdmitted ? nowNanos - sliceEndNanos : 0;
+      if (isAdmitted) {
+        remainingNanos -= nowNanos - sliceEndNanos;
+        windowStartedCount++;
+      }
       sliceEndNanos = nowNanos;
     }
     return remainingNanos <= 0 && !entries.isEmpty();
+  }
+
+  /** Converts the limit of the delay to a length, at the rate of the latest window. */
+  private void updateFullLength(long nowNanos) {
+    long windowNanos = nowNanos - windowStartNanos;
+    if (windowNanos < MAX_STANDING_DELAY.toNanos()) {
+      return;
+    }
+    if (isStanding(nowNanos)) {
+      long startedCount = windowStartedCount * TARGET_STANDING_DELAY.toNanos() / windowNanos;
+      fullLength = (int) Math.max(MIN_OVERLOAD_LENGTH, startedCount);
+    }
+    windowStartNanos = nowNanos;
+    windowStartedCount = 0;
+  }
+
+  private boolean isStanding(long nowNanos) {
+    return nowNanos - backlogStartNanos > BURST_DURATION.toNanos();
   }
 
   private long computeMaxDelayNanos(Source source, int queueLength, long nowNanos) {
@@ -135,8 +176,7 @@ public final class AdmissionQueue {
     if (queueLength < (isForwarded ? 2 : 1) * MIN_OVERLOAD_LENGTH) {
       return RequestDeadline.QUEUE_TIMEOUT.toNanos();
     }
-    boolean isStanding = nowNanos - backlogStartNanos > BURST_DURATION.toNanos();
-    return (isStanding ? MAX_STANDING_DELAY : MAX_BURST_DELAY).toNanos()
+    return (isStanding(nowNanos) ? MAX_STANDING_DELAY : MAX_BURST_DELAY).toNanos()
         + (isForwarded ? MAX_STANDING_DELAY.toNanos() : 0);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellfleet.core.spi.Scheduler;
+import io.micrometer.core.instrument.Timer;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
@@ -183,7 +184,7 @@ public final class NodeEventLoop implements Scheduler, Executor, AutoCloseable {
   }
 
   /** Runs {@code task} and logs its failure, which a future or a batch would otherwise hide. */
-  static void runGuarded(Runnable task) {
+  public static void runGuarded(Runnable task) {
     try {
       task.run();
     } catch (Throwable failure) {

@@ -27,6 +27,8 @@ final class ConnectionGroup {
   /** Owned by the event loop, whose responses it passes to this group's loop. */
   final Executor responseExecutor;
 
+  final RefusalPacer refusalPacer;
+
   private final Set<HttpConnection> connections = new HashSet<>();
   private final Set<HttpConnection> busyConnections = new LinkedHashSet<>();
   private long lastSweepNanos = System.nanoTime();
@@ -36,6 +38,16 @@ final class ConnectionGroup {
 
   ConnectionGroup(NodeEventLoop loop, EventLoop ioLoop, Duration idleTimeout) {
     responseExecutor = new BatchingExecutor(loop.getNettyLoop(), ioLoop);
+    refusalPacer =
+        new RefusalPacer(
+            System::nanoTime,
+            task -> {
+              var _ =
+                  ioLoop.schedule(
+                      () -> NodeEventLoop.runGuarded(task),
+                      RefusalPacer.TICK.toNanos(),
+                      TimeUnit.NANOSECONDS);
+            });
     NodeEventLoop.scheduleRepeating(ioLoop, SWEEP_INTERVAL, this::sweepBusyConnections);
     NodeEventLoop.scheduleRepeating(
         ioLoop,

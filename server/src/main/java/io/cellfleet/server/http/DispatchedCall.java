@@ -34,7 +34,9 @@ record DispatchedCall(
       ConnectionProblems.OVERLOADED.toResponse();
 
   void submitToEventLoop() {
-    if (call.needsAdmission()) {
+    if (call.needsAdmission() && server.admissionQueue.isFull()) {
+      responseHandler.accept(OVERLOAD_RESPONSE.retain());
+    } else if (call.needsAdmission()) {
       server.admissionQueue.submitRequest(AdmissionQueue.Source.CLIENT, this);
     } else {
       NodeEventLoop.runOnLoop(server.loop.getNettyLoop(), this::start);

@@ -25,6 +25,7 @@ final class Exchange {
   final RequestLabels labels;
   boolean awaitsContinue;
   boolean dispatched;
+  boolean awaitsPacer;
 
   /** When the end of the body reached the socket, which may be long before it was read. */
   long receivedNanos;

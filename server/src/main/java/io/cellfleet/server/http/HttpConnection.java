@@ -236,6 +236,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     while (channel.isWritable() && !unanswered.isEmpty() && !unanswered.element().dispatched) {
       Exchange exchange = unanswered.element();
       switch (exchange.getRoute()) {
+        case Problem problem when isOverloadRefusal(problem.status()) ->
+            paceRefusal(exchange, problem.toResponse());
         case Problem problem -> sendResponse(exchange, problem.toResponse());
 
         case Route.Ping _ ->
@@ -273,8 +275,25 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
             call,
             exchange.receivedNanos,
             group.responseExecutor,
-            response -> finishRequest(exchange, response))
+            response -> {
+              if (isOverloadRefusal(response.status())) {
+                paceRefusal(exchange, response);
+              } else {
+                finishRequest(exchange, response);
+              }
+            })
         .submitToEventLoop();
+  }
+
+  private static boolean isOverloadRefusal(HttpResponseStatus status) {
+    return status.equals(HttpResponseStatus.TOO_MANY_REQUESTS);
+  }
+
+  private void paceRefusal(Exchange exchange, FullHttpResponse response) {
+    exchange.dispatched = true;
+    exchange.awaitsPacer = true;
+    exchange.releaseBudget();
+    group.refusalPacer.submitRefusal(() -> finishRequest(exchange, response));
   }
 
   private void finishRequest(Exchange exchange, FullHttpResponse response) {
@@ -301,7 +320,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   /** Keeps the deadline even if the event loop is too busy to apply the core's timeout. */
   private void expireRunningRequest(long nowNanos) {
     Exchange running = unanswered.peek();
-    if (running == null || !running.dispatched) {
+    if (running == null || !running.dispatched || running.awaitsPacer) {
       return;
     }
     long ageNanos = nowNanos - running.receivedNanos;

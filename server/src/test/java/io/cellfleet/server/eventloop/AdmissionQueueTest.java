@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellfleet.core.spi.Scheduler;
 import io.cellfleet.server.eventloop.AdmissionQueue.Source;
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,6 +26,8 @@ final class AdmissionQueueTest {
   private final List<Source> refusals = new ArrayList<>();
   private long nowNanos;
   private long reportedDelayNanos;
+  private boolean checksFullness;
+  private int earlyRefusalCount;
   private final AdmissionQueue queue =
       new AdmissionQueue(
           new Scheduler() {
@@ -85,6 +88,26 @@ final class AdmissionQueueTest {
     assertThat(startDelaysNanos.getLast()).isLessThan(5 * MILLISECOND);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {20, 40})
+  void predictsEveryRefusalOfStandingQueueAndThenRecovers(int requestsPerMillisecond) {
+    checksFullness = true;
+    offerLoad(requestsPerMillisecond, 0, 2000);
+    refusals.clear();
+    startDelaysNanos.clear();
+
+    offerLoad(requestsPerMillisecond, 0, 1000);
+    assertThat(refusals).isEmpty();
+    assertThat(startDelaysNanos).hasSize(10_000);
+
+    offerLoad(8, 0, 500);
+    earlyRefusalCount = 0;
+    offerLoad(2500, 0, 1);
+    offerLoad(0, 0, 1000);
+    assertThat(earlyRefusalCount).isZero();
+    assertThat(refusals).isEmpty();
+  }
+
   @Test
   void standingQueueRefusesForwardedRequestsOnlyIfTheyAloneExceedCapacity() {
     offerLoad(8, 8, 2000);
@@ -114,6 +137,10 @@ final class AdmissionQueueTest {
   }
 
   private void submitRequest(Source source) {
+    if (checksFullness && source == Source.CLIENT && queue.isFull()) {
+      earlyRefusalCount++;
+      return;
+    }
     long submitNanos = nowNanos;
     queue.submitRequest(
         source,
