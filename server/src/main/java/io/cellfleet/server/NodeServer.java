@@ -89,7 +89,7 @@ public final class NodeServer implements AutoCloseable {
   public static NodeServer bind(ServerConfig config, NodeFactory nodeFactory) throws IOException {
     // Loading Micrometer is slow, so it overlaps with the rest.
     CompletableFuture<NodeMetrics> metrics = CompletableFuture.supplyAsync(NodeMetrics::new);
-    var loop = LoopPerCore.LOOP_COUNT > 1 ? new NodeEventLoop() : NodeEventLoop.createForCores(Runtime.getRuntime().availableProcessors());
+    var loop = NodeEventLoop.createForCores(Runtime.getRuntime().availableProcessors());
     try {
       return new NodeServer(config, nodeFactory, loop, metrics);
     } catch (IOException | RuntimeException e) {
@@ -167,8 +167,11 @@ public final class NodeServer implements AutoCloseable {
             .getPort();
     var ports =
         new BoundPorts(peerPort, cellServer.getAddress().getPort(), config.certificate() != null);
-    var network = new TcpPeerTransport(loop, detector, resultBudget);
-    hosted = nodeFactory.createNode(loop, detector, LoopPerCore.LOOP_COUNT > 1 ? new LoopPerCore(loop, admissionQueue, nodeFuture, network, peerPort) : network,
+    hosted =
+        nodeFactory.createNode(
+            loop,
+            detector,
+            new TcpPeerTransport(loop, detector, resultBudget),
             resultBudget,
             ports);
     metrics = metricsFuture.join();

@@ -1,11 +1,9 @@
 package io.cellfleet.cli.node;
 
-import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.cli.Termination;
 import io.cellfleet.cli.logging.Logging;
 import io.cellfleet.server.FleetNodeFactory;
 import io.cellfleet.server.NodeServer;
-import io.cellfleet.server.LoopPerCore;
 import io.cellfleet.server.http.ApiCertificate;
 import io.cellfleet.server.warmup.HeapPreallocator;
 import io.cellfleet.server.warmup.WarmUp;
@@ -89,8 +87,6 @@ final class NodeCommand implements Callable<Integer> {
           logJoin(server);
           CompletableFuture.anyOf(server.startNode(), signal).join();
           warmUp.close();
-          String nodeId = node.nodeId;
-          LoopPerCore.startFurtherLoops(listeners.createServerConfig(certificate), index -> renameNode(factory, nodeId + "-loop" + index));
           joinHandler.run();
           signal.join();
           LoggerFactory.getLogger(NodeCommand.class).info("Node {} is shutting down", node.nodeId);
@@ -98,11 +94,6 @@ final class NodeCommand implements Callable<Integer> {
         server.stopGracefully();
       }
     }
-  }
-
-  private static FleetNodeFactory renameNode(FleetNodeFactory factory, String nodeId) {
-    return new FleetNodeFactory(factory.application(), factory.storeFactory(), factory.configForPorts().andThen(config ->
-      new NodeConfig(nodeId, config.peerHost(), config.peerPort(), config.cellUrl(), config.machineId(), config.appVersion(), config.schema(), config.zone(), config.memoryLimitBytes(), config.commitInterval(), config.witnessReads(), config.tuning())));
   }
 
   private void logJoin(NodeServer server) {

@@ -18,8 +18,6 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
-import io.netty.channel.unix.UnixChannelOption;
-import io.cellfleet.server.LoopPerCore;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -108,7 +106,6 @@ public final class Listener {
             .group(loop.getNettyLoop())
             .channelFactory(channelFactory)
             .option(ChannelOption.SO_REUSEADDR, true)
-.option(UnixChannelOption.SO_REUSEPORT, LoopPerCore.LOOP_COUNT > 1 ? true : null)
             // Netty's epoll transport otherwise accepts one connection per event loop iteration.
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
