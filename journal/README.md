@@ -69,6 +69,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Making a Kubernetes rolling update wait for the gate](rolling-update.md)
 - [Operator commands: where each gets its facts](operator-commands.md)
 - [Showing failures to operators](failure-visibility.md)
+- [Dividing a request's time into stages](request-stages.md)
 
 ## Verification
 

@@ -14,6 +14,7 @@ import io.cellfleet.bench.history.EventLog;
 import io.cellfleet.bench.history.EventType;
 import io.cellfleet.bench.history.Json;
 import io.cellfleet.bench.history.Operation;
+import io.cellfleet.bench.load.NetworkProbe;
 import io.cellfleet.bench.load.Partition;
 import io.cellfleet.bench.load.Workload;
 import io.cellfleet.client.Outcome.FailureKind;
@@ -196,6 +197,7 @@ class RunStatisticsTest {
     Path second = writeSummary(directory, new Partition(1, 2), List.of());
     assertThat(expected.steps().getFirst().requests().writes().p99Ms())
         .isCloseTo(990, withinPercentage(0.1));
+    assertThat(expected.steps().getFirst().requests().networkProbe().p99Ms()).isEqualTo(0.99);
     assertThat(expected.timeSeries()).hasSize(10);
     assertThat(expected.faults().getFirst().writes().count()).isEqualTo(1_000);
     assertThat(RunSummary.writeMergedReport(List.of(second, first), directory)).isEqualTo(expected);
@@ -226,6 +228,7 @@ class RunStatisticsTest {
     var statistics = new RunStatistics(new EventLog(events));
     for (int index = partition.index(); index < 1_000; index += partition.count()) {
       long scheduledMs = originMs + 10L * index;
+      statistics.addProbeSample(new NetworkProbe.Sample(1_000 * scheduledMs, index + 1));
       statistics.addCell(
           List.of(
               createWrite(
