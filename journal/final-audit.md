@@ -402,4 +402,4 @@ changes after 055ede8. The large writes do not assert that a transfer was spille
 A model that wrote none of the code ran `bin/test-faults promises` at `c12cfaa`. The 26 histories, of 849,789 operations, had no lost
 write, wrong answer or missed deadline. One scenario, `keepsOneOrderThroughShortPartitions`, failed because the relay could not
 bind its port again after the fleet was killed, so its checks of the ledger, alarms and messages did not run. The probable cause is
-that `RelayNetwork.detachNode` returns before the socket is released. That is not fixed.
+that `RelayNetwork.detachNode` returns before the socket is released. A test reproduced that later, and the relay now waits for the port.

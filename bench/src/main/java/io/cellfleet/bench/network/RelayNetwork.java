@@ -1,6 +1,7 @@
 package io.cellfleet.bench.network;
 
 import com.google.common.net.InetAddresses;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -14,6 +15,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -41,6 +43,14 @@ public final class RelayNetwork implements AutoCloseable {
   private static final String EXTERNAL = "";
 
   private static final int FIRST_PRIVATE_ADDRESS = 0x7f_01_00_01;
+
+  /**
+   * A closed listener keeps its port until its selector's next iteration, and while a child process
+   * that is being spawned holds a copy of its descriptor. No event announces the release.
+   */
+  private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration BIND_RETRY_INTERVAL = Duration.ofMillis(5);
 
   /** A node's private address, and the ports on which it serves peers and clients there. */
   public record Node(String nodeId, InetAddress address, int peerPort, List<Integer> apiPorts) {}
@@ -147,7 +157,7 @@ public final class RelayNetwork implements AutoCloseable {
 
   private void openListener(InetAddress address, Route route) throws IOException {
     var listenAddress = new InetSocketAddress(address, route.targetAddress().getPort());
-    ChannelFuture binding =
+    ServerBootstrap bootstrap =
         new ServerBootstrap()
             .group(eventLoops)
             .channel(NioServerSocketChannel.class)
@@ -159,9 +169,14 @@ public final class RelayNetwork implements AutoCloseable {
                   protected void initChannel(Channel inbound) {
                     connectTarget(inbound, route);
                   }
-                })
-            .bind(listenAddress)
-            .awaitUninterruptibly();
+                });
+    long startNanos = System.nanoTime();
+    ChannelFuture binding = bootstrap.bind(listenAddress).awaitUninterruptibly();
+    while (binding.cause() instanceof BindException
+        && System.nanoTime() - startNanos < PORT_RELEASE_TIMEOUT.toNanos()) {
+      Uninterruptibles.sleepUninterruptibly(BIND_RETRY_INTERVAL);
+      binding = bootstrap.bind(listenAddress).awaitUninterruptibly();
+    }
     if (!binding.isSuccess()) {
       throw new IOException("The relay cannot listen on " + listenAddress, binding.cause());
     }

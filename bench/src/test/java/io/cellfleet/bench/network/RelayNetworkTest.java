@@ -13,6 +13,9 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +93,48 @@ class RelayNetworkTest {
             return true;
           }
         });
+  }
+
+  @Test
+  void attachesNodeAgainRightAfterItsDetachment() throws Exception {
+    ServerSocket listener = listeners.get(1);
+    for (int count = 0; count < 50; count++) {
+      network.detachNode("node1");
+      network.attachNode(
+          new RelayNetwork.Node(
+              "node1", listener.getInetAddress(), listener.getLocalPort(), List.of()));
+    }
+    resources.register(connectToTarget()).getOutputStream().write(1);
+
+    assertThat(resources.register(listener.accept()).getInputStream().read()).isEqualTo(1);
+  }
+
+  @Test
+  void waitsForPortThatIsStillBound() throws Exception {
+    ServerSocket listener =
+        resources.register(new ServerSocket(0, 1, RelayNetwork.getPrivateAddress(3)));
+    ServerSocket occupant =
+        resources.register(
+            new ServerSocket(listener.getLocalPort(), 1, listeners.getFirst().getInetAddress()));
+    var attachment =
+        new FutureTask<>(() -> {
+          network.attachNode(
+              new RelayNetwork.Node(
+                  "node3", listener.getInetAddress(), listener.getLocalPort(), List.of()));
+          return null;
+        });
+    Thread.startVirtualThread(attachment);
+    assertThatThrownBy(() -> attachment.get(200, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+
+    occupant.close();
+
+    attachment.get();
+    resources
+        .register(new Socket(occupant.getInetAddress(), listener.getLocalPort()))
+        .getOutputStream()
+        .write(1);
+    assertThat(resources.register(listener.accept()).getInputStream().read()).isEqualTo(1);
   }
 
   private Socket connectToTarget() throws IOException {
