@@ -48,19 +48,7 @@ final class EventLoopStallTest {
           pausedNanos = isMonotonicClockStopped ? 0 : Duration.ofMinutes(3).toNanos();
           return pauseAndReturn(FakeNode.createReply(ByteString.EMPTY));
         };
-    var api = node.createCellApi(loop, BearerToken.NONE);
-    var server =
-        new HttpServer(
-            loop,
-            loop.getIoLoops(),
-            detector,
-            TestConfigs.createAdmissionQueue(loop),
-            ANY_PORT,
-            null,
-            api,
-            HttpLimits.DEFAULT,
-            ResultBudget.createForHeap(),
-            (_, _, _) -> {});
+    HttpServer server = startHttpServer();
 
     try (var client = new RawHttpClient(server.getAddress())) {
       client.sendText("POST /v1/cells/cart/c1/add HTTP/1.1\r\nHost: localhost\r\n\r\n".repeat(2));
@@ -85,19 +73,7 @@ final class EventLoopStallTest {
           backlogFilled.join();
           return pauseAndReturn(FakeNode.createReply(ByteString.EMPTY));
         };
-    var api = node.createCellApi(loop, BearerToken.NONE);
-    var server =
-        new HttpServer(
-            loop,
-            loop.getIoLoops(),
-            detector,
-            TestConfigs.createAdmissionQueue(loop),
-            ANY_PORT,
-            null,
-            api,
-            HttpLimits.DEFAULT,
-            ResultBudget.createForHeap(),
-            (_, _, _) -> {});
+    HttpServer server = startHttpServer();
     String request = "POST /v1/cells/cart/c1/add HTTP/1.1\r\nHost: localhost\r\n\r\n";
 
     try (var accepted = new RawHttpClient(server.getAddress())) {
@@ -141,5 +117,20 @@ final class EventLoopStallTest {
   private <T> CompletableFuture<T> pauseAndReturn(T response) {
     wallTime = Instant.ofEpochSecond(180);
     return completedFuture(response);
+  }
+
+  private HttpServer startHttpServer() throws IOException {
+    var api = node.createCellApi(loop, BearerToken.NONE);
+    return new HttpServer(
+        loop,
+        loop.getIoLoops(),
+        detector,
+        TestConfigs.createAdmissionQueue(loop),
+        ANY_PORT,
+        null,
+        api,
+        HttpLimits.DEFAULT,
+        ResultBudget.createForHeap(),
+        (_, _, _) -> {});
   }
 }

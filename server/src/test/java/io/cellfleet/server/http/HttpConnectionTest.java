@@ -216,12 +216,7 @@ final class HttpConnectionTest extends HttpServerFixture {
   @Test
   void closesConnectionWhoseClientDoesNotReadAndFreesItsBudget() throws IOException {
     startServer(new HttpLimits(100, 9, 1000, SHORT, LONG, LONG, LONG), BearerToken.NONE);
-    var echo = node.clientHandler;
-    heldReply.complete(FakeNode.createReply(ByteString.copyFrom(new byte[32 << 20])));
-    node.clientHandler = _ -> heldReply;
-    RawHttpClient client = openConnection().sendRequest(COMMAND, "");
-    waitForRequestCount(1);
-    node.clientHandler = echo;
+    RawHttpClient client = requestLargeResponse();
 
     assertThat(fetchResponse(COMMAND, "").status()).isEqualTo(200);
     await().until(() -> resultBudget.getReservedBytes() == 0);
@@ -232,12 +227,7 @@ final class HttpConnectionTest extends HttpServerFixture {
   @Test
   void reservesLargeResponseUntilItIsReadAndServesOtherRequests() throws IOException {
     startServer(new HttpLimits(100, 9, 1000, LONG, LONG, LONG, LONG), BearerToken.NONE);
-    var echo = node.clientHandler;
-    heldReply.complete(FakeNode.createReply(ByteString.copyFrom(new byte[32 << 20])));
-    node.clientHandler = _ -> heldReply;
-    RawHttpClient client = openConnection().sendRequest(COMMAND, "");
-    waitForRequestCount(1);
-    node.clientHandler = echo;
+    RawHttpClient client = requestLargeResponse();
 
     assertThat(fetchResponse(COMMAND, "").status()).isEqualTo(200);
     assertThat(resultBudget.getReservedBytes()).isEqualTo(32 << 20);
@@ -323,5 +313,16 @@ final class HttpConnectionTest extends HttpServerFixture {
 
   private void releaseReplies() {
     loop.execute(() -> heldReply.complete(FakeNode.createReply(ByteString.EMPTY)));
+  }
+
+  /** Returns a client that has not yet read its response of 32 MiB. */
+  private RawHttpClient requestLargeResponse() throws IOException {
+    var echo = node.clientHandler;
+    heldReply.complete(FakeNode.createReply(ByteString.copyFrom(new byte[32 << 20])));
+    node.clientHandler = _ -> heldReply;
+    RawHttpClient client = openConnection().sendRequest(COMMAND, "");
+    waitForRequestCount(1);
+    node.clientHandler = echo;
+    return client;
   }
 }
