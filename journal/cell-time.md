@@ -62,7 +62,9 @@ before, since the GET is also its read check.
 Two details were easy to miss. A message that leaves the queue is overtaken by its successor, which then fails as out of order, so that
 failure waits for the check too. And cell code can catch the error that ends its first run, so the context remembers it.
 
-The simulator no longer excuses any lag for a node's clocks, only for a wrong `Date`.
+The simulator no longer excuses any lag for a node's clocks, only for a wrong `Date`. Without the check, 3 of 18 focused
+seeds fire an alarm early. Three older mutations, which ignored the store's latency, the wall clock and a stale header, now fail none of
+150 seeds each, because the bound no longer depends on a clock. We removed them; unit tests still cover those rules.
 
 ## Wrong guesses
 

@@ -181,7 +181,7 @@ class StoreClockTest {
   }
 
   @Test
-  void ignoresResponseFromBeforeSuspensionThatArrivesLast() {
+  void ordersResponsesWhileClocksStandStill() {
     observeHeaders(20, 0);
     Runnable olderResponse = startRequest();
     trueOffsetMillis += 3_000;

@@ -194,8 +194,8 @@ public final class ZombieFault {
 
   /** An ownership check from before the fence completes after a successor's write. */
   private void delayConfirmations(Optional<NodeProcess> witness) {
-    // With a stopped clock the check has no timeout.
-    slowClock(zombie, 0);
+    // With a stopped clock the check has no timeout. With a slow one, later checks start too.
+    slowClock(zombie, random.drawChoice(Choice.SLOW_ZOMBIE_CLOCK, 0.3) ? 0.1 : 0);
     MessageFaults delays = messages.withProbability(0.5);
     delays.failStoreRequests(
         zombie, FaultKind.STORE_DELAY, "bucket barriers", new StoreRequest.Get(leaseKey)::equals);

@@ -1,0 +1,88 @@
+package io.cellfleet.core.lease;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellfleet.core.async.Counters;
+import io.cellfleet.core.bucket.Bucket;
+import io.cellfleet.core.bucket.Priority;
+import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.spi.ObjectStore;
+import io.cellfleet.core.spi.StoreResponse;
+import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.core.testing.TestEnvironment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class BucketBarrierTest {
+  private static final String INCARNATION = "incarnation";
+
+  private record PendingRead(StoreResult result, CompletableFuture<StoreResponse> response) {
+    void deliverResponse() {
+      response.complete(new StoreResponse(result, 0));
+    }
+  }
+
+  private final TestEnvironment environment = new TestEnvironment(1);
+  private final List<PendingRead> reads = new ArrayList<>();
+  private BucketBarrier barrier;
+
+  @BeforeEach
+  void createBarrier() {
+    Lease lease = Lease.newBuilder().setIncarnation(INCARNATION).build();
+    environment.scope.spawn(
+        new LeaseStore(environment.scope, environment.createBucket())
+            .writeLease(lease.toBuilder(), null, Priority.LEASE));
+    environment.loop.runFor(Duration.ofSeconds(1));
+    ObjectStore store =
+        (request, _, _) -> {
+          reads.add(
+              new PendingRead(environment.store.applyRequest(request), new CompletableFuture<>()));
+          return reads.getLast().response();
+        };
+    var leases =
+        new LeaseStore(
+            environment.scope,
+            new Bucket(environment.scope, store, environment.storeClock, new Counters()));
+    barrier =
+        new BucketBarrier(
+            environment.scope,
+            leases,
+            new LeaseKeeper(environment.scope, leases, lease, _ -> {}),
+            new Counters());
+  }
+
+  @Test
+  void readThatStartedBeforeTheCallDoesNotConfirmIt() {
+    CompletableFuture<Void> first = startCheck();
+    CompletableFuture<Void> second = startCheck();
+
+    reads.getFirst().deliverResponse();
+    assertThat(first).isCompleted();
+    assertThat(second).isNotDone();
+
+    reads.getLast().deliverResponse();
+    assertThat(second).isCompleted();
+  }
+
+  @Test
+  void laterReadAlsoConfirmsEarlierCalls() {
+    CompletableFuture<Void> first = startCheck();
+    CompletableFuture<Void> second = startCheck();
+
+    reads.getLast().deliverResponse();
+
+    assertThat(List.of(first, second)).allMatch(CompletableFuture::isDone);
+  }
+
+  private CompletableFuture<Void> startCheck() {
+    int readCount = reads.size();
+    CompletableFuture<Void> confirmation = barrier.confirmOwnership();
+    environment.loop.runFor(Duration.ofMillis(30));
+    assertThat(reads).hasSize(readCount + 1);
+    return confirmation;
+  }
+}
