@@ -61,7 +61,7 @@ public final class Messages {
   }
 
   /** Returns the message type of a peer request. */
-  static String classifyPeerRequest(ByteString request) {
+  public static String classifyPeerRequest(ByteString request) {
     return parsePeerRequest(request).getBodyCase().name();
   }
 

@@ -2,7 +2,6 @@ package io.cellfleet.simulator.environment;
 
 import io.cellfleet.core.Node;
 import io.cellfleet.core.config.NodeConfig;
-import io.cellfleet.core.spi.PeerAddress;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -79,7 +78,7 @@ public final class NodeProcess {
   }
 
   public Optional<String> getIncarnation() {
-    return node.getPeerAddress().map(PeerAddress::incarnation);
+    return SimulatedNodes.findIncarnation(node);
   }
 
   @Override

@@ -151,11 +151,9 @@ public final class SimulatedNetwork {
 
     void handleRequest(Endpoint endpoint) {
       NodeProcess receiver = endpoint.process;
-      Optional<PeerAddress> address = receiver.getNode().getPeerAddress();
-      if (!address.equals(Optional.of(target))) {
-        sendResult(
-            endpoint,
-            address.isPresent() ? new PeerResult.Gone() : new PeerResult.NotSent("no incarnation"));
+      Optional<PeerResult> refusal = SimulatedNodes.findRefusal(receiver.getNode(), target);
+      if (refusal.isPresent()) {
+        sendResult(endpoint, refusal.get());
         return;
       }
       recordEvent(receiver, "received");

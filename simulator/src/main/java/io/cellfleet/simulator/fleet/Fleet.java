@@ -1,8 +1,6 @@
 package io.cellfleet.simulator.fleet;
 
 import com.google.protobuf.ByteString;
-import io.cellfleet.core.config.NodeConfig;
-import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.StoreRequest;
@@ -16,6 +14,7 @@ import io.cellfleet.simulator.environment.NodeProcess;
 import io.cellfleet.simulator.environment.SeededRandom;
 import io.cellfleet.simulator.environment.SimulatedExecutor;
 import io.cellfleet.simulator.environment.SimulatedNetwork;
+import io.cellfleet.simulator.environment.SimulatedNodes;
 import io.cellfleet.simulator.environment.SimulatedStore;
 import io.cellfleet.simulator.environment.StepFaults;
 import io.cellfleet.simulator.environment.World;
@@ -42,7 +41,7 @@ public final class Fleet {
   private final SimulatedNetwork network;
   private final Map<String, Host> hostsByName = new HashMap<>();
   private final List<NodeProcess> liveProcesses = new ArrayList<>();
-  private final String zone;
+  private final SimulatedNodes.Settings settings;
   private int neighborCount;
   private int addressCount;
   private int processCount;
@@ -72,7 +71,13 @@ public final class Fleet {
     stepFaults = new StepFaults(world, scenario.faultKinds());
     network = original == null ? new SimulatedNetwork(world, stepFaults) : original.network;
     int fleetIndex = original == null ? 0 : ++original.neighborCount;
-    zone = "zone" + fleetIndex;
+    settings =
+        new SimulatedNodes.Settings(
+            "zone" + fleetIndex,
+            scenario.memoryLimitBytes(),
+            scenario.commitInterval(),
+            scenario.witnessReads(),
+            scenario.tuning());
     addressCount = fleetIndex * ADDRESSES_PER_FLEET;
   }
 
@@ -158,20 +163,7 @@ public final class Fleet {
   }
 
   private NodeProcess startProcess(String nodeId, Host host, int port) {
-    var config =
-        new NodeConfig(
-            nodeId,
-            host.name(),
-            port,
-            /* cellUrl= */ "",
-            host.name(),
-            getAppVersion(),
-            ApplicationSchema.getDefaultInstance(),
-            zone,
-            scenario.memoryLimitBytes(),
-            scenario.commitInterval(),
-            scenario.witnessReads(),
-            scenario.tuning());
+    var config = settings.createConfig(nodeId, host.name(), port, getAppVersion());
     var loop = new EventLoop(nodeId + ".p" + processCount++, world.queue(), world.trace(), host);
     var process =
         new NodeProcess(

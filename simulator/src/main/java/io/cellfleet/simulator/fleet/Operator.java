@@ -1,16 +1,14 @@
 package io.cellfleet.simulator.fleet;
 
 import io.cellfleet.core.Node;
-import io.cellfleet.core.rollout.GateDecision;
-import io.cellfleet.core.rollout.GateQuery;
 import io.cellfleet.core.spi.Scheduler;
 import io.cellfleet.simulator.environment.EventLoop;
 import io.cellfleet.simulator.environment.EventQueue;
 import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.NodeProcess;
+import io.cellfleet.simulator.environment.SimulatedNodes;
 import io.cellfleet.simulator.environment.World;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -89,17 +87,7 @@ public final class Operator {
       fleet.addNode();
     } else if (fleet.getProcesses().stream().allMatch(NodeProcess::isReady)) {
       NodeProcess process = world.random().pickElement(fleet.getProcesses());
-      callNode(
-          process,
-          node ->
-              node.checkRolloutGate(
-                      new GateQuery(
-                          1,
-                          Optional.empty(),
-                          /* allowRegressions= */ false,
-                          /* allowDowntime= */ true))
-                  .thenApply(GateDecision::reasons),
-          this::handleGateReasons);
+      callNode(process, node -> SimulatedNodes.checkGate(node, 1), this::handleGateReasons);
     }
   }
 

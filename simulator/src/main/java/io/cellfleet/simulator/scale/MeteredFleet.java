@@ -1,11 +1,8 @@
 package io.cellfleet.simulator.scale;
 
 import io.cellfleet.core.Node;
-import io.cellfleet.core.config.NodeConfig;
-import io.cellfleet.core.proto.ApplicationSchema;
-import io.cellfleet.core.rollout.GateDecision;
-import io.cellfleet.core.rollout.GateQuery;
 import io.cellfleet.simulator.environment.Nanos;
+import io.cellfleet.simulator.environment.SimulatedNodes;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,6 +24,7 @@ final class MeteredFleet {
   private static final long GATE_POLL_NANOS = 250 * Nanos.MILLISECOND;
 
   private final ScaleOptions options;
+  private final SimulatedNodes.Settings settings;
   private final ActorSystem system;
   private final SplittableRandom random;
   private final ThrottledStore store;
@@ -48,6 +46,13 @@ final class MeteredFleet {
       ThrottledStore store,
       Supplier<Measurements> measurements) {
     this.options = options;
+    this.settings =
+        new SimulatedNodes.Settings(
+            "zone",
+            /* memoryLimitBytes= */ 1L << 30,
+            Duration.ofMillis(2),
+            /* witnessReads= */ false,
+            options.buildTuning());
     this.system = system;
     this.random = random;
     this.store = store;
@@ -129,14 +134,7 @@ final class MeteredFleet {
     pendingStops
         .element()
         .callNode(
-            node ->
-                node.checkRolloutGate(
-                        new GateQuery(
-                            options.maxUnavailable,
-                            Optional.empty(),
-                            /* allowRegressions= */ false,
-                            /* allowDowntime= */ true))
-                    .thenApply(GateDecision::reasons),
+            node -> SimulatedNodes.checkGate(node, options.maxUnavailable),
             violations -> {
               if (violations.isEmpty()) {
                 stopProcess(pendingStops.remove(), restart);
@@ -164,20 +162,7 @@ final class MeteredFleet {
   private void startProcess(int port, long delayNanos) {
     unavailableCount++;
     String name = "n" + port;
-    var config =
-        new NodeConfig(
-            name,
-            name,
-            port,
-            /* cellUrl= */ "",
-            name,
-            "v" + releaseNumber,
-            ApplicationSchema.getDefaultInstance(),
-            "zone",
-            /* memoryLimitBytes= */ 1L << 30,
-            Duration.ofMillis(2),
-            /* witnessReads= */ false,
-            options.buildTuning());
+    var config = settings.createConfig(name, name, port, "v" + releaseNumber);
     system
         .getController()
         .scheduleTask(

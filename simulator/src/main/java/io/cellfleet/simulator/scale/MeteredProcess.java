@@ -3,9 +3,7 @@ package io.cellfleet.simulator.scale;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.FleetNode;
 import io.cellfleet.core.Node;
-import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.config.NodeConfig;
-import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.spi.PeerResult;
@@ -13,11 +11,14 @@ import io.cellfleet.core.spi.Scheduler;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.simulator.environment.Messages;
 import io.cellfleet.simulator.environment.Nanos;
+import io.cellfleet.simulator.environment.SimulatedNodes;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -96,7 +97,7 @@ final class MeteredProcess implements Scheduler {
   }
 
   String getIncarnation() {
-    return node.getPeerAddress().map(PeerAddress::incarnation).orElse("");
+    return SimulatedNodes.findIncarnation(node).orElse("");
   }
 
   /**
@@ -158,7 +159,7 @@ final class MeteredProcess implements Scheduler {
 
   private CompletableFuture<PeerResult> callPeer(
       PeerAddress target, ByteString request, Duration timeout) {
-    peerCalls.addAmount(classifyRequest(request), 1);
+    peerCalls.addAmount(Messages.classifyPeerRequest(request), 1);
     peerBytes += request.size();
     calledPorts.set(target.port());
     var future = new CompletableFuture<PeerResult>();
@@ -180,11 +181,10 @@ final class MeteredProcess implements Scheduler {
   }
 
   private void servePeer(PeerAddress target, ByteString request, Consumer<PeerResult> caller) {
-    if (exited || !getIncarnation().equals(target.incarnation())) {
-      caller.accept(
-          exited || node.getPeerAddress().isPresent()
-              ? new PeerResult.Gone()
-              : new PeerResult.NotSent("no incarnation"));
+    Optional<PeerResult> refusal =
+        exited ? Optional.of(new PeerResult.Gone()) : SimulatedNodes.findRefusal(node, target);
+    if (refusal.isPresent()) {
+      caller.accept(refusal.get());
       return;
     }
     inboundCalls.add(caller);
@@ -228,9 +228,5 @@ final class MeteredProcess implements Scheduler {
           throw new IllegalStateException(
               "Unexpected exception on node " + config.nodeId(), failure);
         });
-  }
-
-  private static String classifyRequest(ByteString request) {
-    return Frames.parsePayload("peer request", request, PeerRequest.parser()).getBodyCase().name();
   }
 }
