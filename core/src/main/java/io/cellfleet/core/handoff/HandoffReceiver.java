@@ -156,7 +156,7 @@ public final class HandoffReceiver {
     double newShare = getProjectedShare() + new ShardId(offer.getShard()).getShare();
     return terms.allowsShare(newShare)
         && switch (terms) {
-          case HandoffTerms.Drain _, HandoffTerms.Offload _ -> true;
+          case HandoffTerms.Drain _, HandoffTerms.Offload _, HandoffTerms.Evacuation _ -> true;
           // The target must end with less than the source had, so no sequence of moves can cycle.
           case HandoffTerms.Balance balance ->
               newShare < balance.sourceShare()

@@ -21,6 +21,14 @@ public sealed interface HandoffTerms {
     }
   }
 
+  /** The source's machine is much slower than the others. */
+  record Evacuation() implements HandoffTerms {
+    @Override
+    public double maxTargetShare() {
+      return UNLIMITED_SHARE;
+    }
+  }
+
   /** Returns the share above which the target refuses. */
   double maxTargetShare();
 
@@ -29,6 +37,7 @@ public sealed interface HandoffTerms {
     return switch (offer.getReason()) {
       case "balance" -> new Balance(offer.getSourceShare(), maxShare);
       case "hot_shard" -> new Offload();
+      case "slow_node" -> new Evacuation();
       default -> new Drain(maxShare);
     };
   }
@@ -46,6 +55,7 @@ public sealed interface HandoffTerms {
       case Drain _ -> offer.setReason("drain");
       case Balance balance -> offer.setReason("balance").setSourceShare(balance.sourceShare());
       case Offload _ -> offer.setReason("hot_shard");
+      case Evacuation _ -> offer.setReason("slow_node");
     };
   }
 }

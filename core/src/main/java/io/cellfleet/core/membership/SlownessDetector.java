@@ -1,5 +1,6 @@
 package io.cellfleet.core.membership;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.math.Quantiles;
 import io.cellfleet.core.async.TaskScope;
@@ -14,17 +15,24 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The statistic is the median round trip, which one slow peer does not raise, plus a trimmed
  * mean of timer lag, which ignores an isolated pause and reacts the sooner the longer the lag is.
- * Losing load and roles may be what makes the node fast again, so the result holds for {@code
- * MIN_SLOW_DURATION}.
+ * Losing load and roles may be what makes the node fast again, so the result holds for minutes, and
+ * twice as long each time.
  */
 final class SlownessDetector {
   private static final Logger logger = LoggerFactory.getLogger(SlownessDetector.class);
 
-  private static final int SAMPLE_COUNT = 20;
+  /** About 15 s of heartbeats, which outlasts the bursts of noise on a shared host. */
+  private static final int ROUND_TRIP_COUNT = 60;
+
+  private static final int LAG_COUNT = 20;
   private static final int OUTLIER_COUNT = 3;
-  private static final double MAX_RATIO = 1.7;
-  private static final Duration MIN_DIFFERENCE = Duration.ofMillis(2);
-  private static final Duration MIN_SLOW_DURATION = Duration.ofMinutes(3);
+
+  /** Healthy virtual machines differ by a factor of two; see {@code journal/slow-machines.md}. */
+  private static final double MAX_RATIO = 2.5;
+
+  private static final Duration MIN_DIFFERENCE = Duration.ofMillis(4);
+  private static final Duration MIN_SLOW_PERIOD = Duration.ofMinutes(3);
+  private static final Duration MAX_SLOW_PERIOD = Duration.ofHours(1);
 
   /** Every node is slow while it compiles its code, which the slow start already accounts for. */
   private static final Duration MIN_AGE = Duration.ofSeconds(CapacityWeight.ROLE_AGE_SECONDS);
@@ -32,9 +40,10 @@ final class SlownessDetector {
   private final TaskScope scope;
   private final Runnable changeListener;
   private final long startNanos;
-  private final Queue<Long> ownSamples = EvictingQueue.create(SAMPLE_COUNT);
-  private final Queue<Long> peerRoundTrips = EvictingQueue.create(SAMPLE_COUNT);
-  private final Queue<Long> timerLags = EvictingQueue.create(SAMPLE_COUNT);
+  private final Queue<Long> ownSamples = EvictingQueue.create(ROUND_TRIP_COUNT);
+  private final Queue<Long> peerRoundTrips = EvictingQueue.create(ROUND_TRIP_COUNT);
+  private final Queue<Long> timerLags = EvictingQueue.create(LAG_COUNT);
+  private Duration slowPeriod = MIN_SLOW_PERIOD;
   private long roundTripNanos;
   private boolean slow;
 
@@ -83,7 +92,8 @@ final class SlownessDetector {
           roundTripNanos / 1_000,
           typicalNanos / 1_000);
       setSlow(true);
-      scope.schedule(scope.addJitter(MIN_SLOW_DURATION), () -> setSlow(false));
+      scope.schedule(scope.addJitter(slowPeriod), () -> setSlow(false));
+      slowPeriod = Comparators.min(slowPeriod.multipliedBy(2), MAX_SLOW_PERIOD);
     }
   }
 

@@ -14,7 +14,8 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
- * Evens out the nodes' shares of the hash space, for example after a node has joined.
+ * Evens out the nodes' shares of the hash space, for example after a node has joined, and empties a
+ * node whose machine is slow.
  *
  * <p>{@link PlacementPolicy} chooses the moves, and this class their time: it waits until the
  * imbalance has lasted, skips shards that have just moved, and pauses during a deploy.
@@ -79,12 +80,25 @@ public final class Balancer {
     }
     NodeLoad source = mover.describeSource();
     List<NodeLoad> peers = mover.describePeers();
-    planBalance(source, peers)
-        .or(() -> planCanary(source, peers))
+    (mover.isEvacuated()
+            ? planEvacuation(peers)
+            : planBalance(source, peers).or(() -> planCanary(source, peers)))
         .ifPresent(move -> {
           scope.spawn(mover.moveShard(move, scope.readNanos() + STATE_TRANSFER_TIMEOUT.toNanos()));
           startMoves();
         });
+  }
+
+  private Optional<PlannedMove> planEvacuation(List<NodeLoad> peers) {
+    if (!mover.getShardsInFlight().isEmpty()) {
+      return Optional.empty();
+    }
+    return mover
+        .getPolicy()
+        .planEvacuation(
+            listMovableShards(/* ignoreCooldown= */ true),
+            peers.stream().filter(mover::isAvailable).toList(),
+            PlacementPolicy.computeMeanShare(peers.size()));
   }
 
   private Optional<PlannedMove> planCanary(NodeLoad source, List<NodeLoad> peers) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /**
  * Chooses which shard moves to which node. Every method is a pure function; of equal candidates,
@@ -40,6 +41,9 @@ record PlacementPolicy(long hotRequestRate) {
   /** A shard may itself be what makes each owner slow, so offloading stops after this many. */
   private static final int MAX_RECENT_OWNERS = 3;
 
+  /** At most one node in this many owns nothing because it is slow, so capacity hardly falls. */
+  private static final int NODES_PER_EVACUATED_NODE = 10;
+
   record PlannedMove(ShardLoad shard, NodeLoad target, HandoffTerms terms) {}
 
   /** The node that replaces a draining one, which owned {@code share} when its drain began. */
@@ -48,6 +52,11 @@ record PlacementPolicy(long hotRequestRate) {
   /** Returns each node's share in a balanced fleet of the source and {@code peerCount} peers. */
   static double computeMeanShare(int peerCount) {
     return 1.0 / (1 + peerCount);
+  }
+
+  /** Returns those of the slow nodes that should own no shard. Every node chooses the same ones. */
+  static List<String> selectEvacuatedNodes(Stream<String> slowIncarnations, int nodeCount) {
+    return slowIncarnations.sorted().limit(nodeCount / NODES_PER_EVACUATED_NODE).toList();
   }
 
   /** Requests wait behind state transfers, so a node of low weight gets fewer at once. */
@@ -115,6 +124,22 @@ record PlacementPolicy(long hotRequestRate) {
                         : maxShare.applyAsDouble(target))));
   }
 
+  /** Places a shard of a slow node as a drain would, but never by eviction or on a recent owner. */
+  Optional<PlannedMove> planEvacuation(
+      List<ShardLoad> shards, List<NodeLoad> targets, double meanShare) {
+    return shards.stream()
+        .flatMap(shard ->
+            planDrain(
+                shard,
+                targets.stream().filter(shard::fitsWithoutReturning).toList(),
+                meanShare,
+                /* successor= */ Optional.empty(),
+                /* urgent= */ true)
+                .stream())
+        .findFirst()
+        .map(move -> new PlannedMove(move.shard(), move.target(), new HandoffTerms.Evacuation()));
+  }
+
   /** Moves the hottest shard for which one of {@code targets} has much more capacity. */
   Optional<PlannedMove> planOffload(
       NodeLoad source, List<ShardLoad> shards, List<NodeLoad> targets) {
@@ -127,8 +152,7 @@ record PlacementPolicy(long hotRequestRate) {
         .flatMap(shard ->
             targets.stream()
                 .filter(target ->
-                    !shard.wouldReturnTo(target)
-                        && shard.heapBytes() <= target.spareBytes()
+                    shard.fitsWithoutReturning(target)
                         && target.computeUtilization(shard.requestRate()) <= maxUtilization)
                 .min(comparingDouble(target -> target.computeUtilization(shard.requestRate())))
                 .map(target -> new PlannedMove(shard, target, new HandoffTerms.Offload()))

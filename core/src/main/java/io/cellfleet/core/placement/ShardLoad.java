@@ -13,6 +13,10 @@ record ShardLoad(ShardId id, long requestRate, long heapBytes, List<String> rece
     return recentOwners.contains(target.incarnation());
   }
 
+  boolean fitsWithoutReturning(NodeLoad target) {
+    return heapBytes <= target.spareBytes() && !wouldReturnTo(target);
+  }
+
   double computeNewShare(NodeLoad target) {
     return target.share() + id.getShare();
   }

@@ -95,9 +95,25 @@ public final class ShardMover {
         /* inboundMoveCount= */ 0);
   }
 
-  /** Describes the peers that accept shards, in random order. */
+  /** Returns whether this node is so slow that it should give all of its shards away. */
+  boolean isEvacuated() {
+    return statuses.isSlow() && listEvacuatedNodes().contains(lease.getIncarnation());
+  }
+
+  private List<String> listEvacuatedNodes() {
+    List<Member> peers = membership.listMembers(Member::isAcceptingShards);
+    return PlacementPolicy.selectEvacuatedNodes(
+        Stream.concat(
+            peers.stream().filter(peer -> peer.getStatus().getSlow()).map(Member::getIncarnation),
+            statuses.isSlow() ? Stream.of(lease.getIncarnation()) : Stream.empty()),
+        1 + peers.size());
+  }
+
+  /** Describes the peers that accept shards and are not evacuated, in random order. */
   List<NodeLoad> describePeers() {
     List<Member> peers = new ArrayList<>(membership.listMembers(Member::isAcceptingShards));
+    List<String> evacuated = listEvacuatedNodes();
+    peers.removeIf(peer -> evacuated.contains(peer.getIncarnation()));
     Collections.shuffle(peers, scope.getRandom());
     return peers.stream().map(this::describePeer).toList();
   }

@@ -13,7 +13,13 @@ class SlownessDetectorTest {
   private final SlownessDetector detector = new SlownessDetector(environment.scope, () -> {});
 
   @ParameterizedTest
-  @CsvSource({"9000,3000,true", "9000,8000,false", "900,100,false", "9000,0,false"})
+  @CsvSource({
+    "9000,3000,true",
+    "4500,2200,false",
+    "9000,8000,false",
+    "900,100,false",
+    "9000,0,false"
+  })
   void comparesRoundTripsWithThoseOfPeers(long ownMicros, long peerMicros, boolean expected) {
     recordHeartbeats(30, ownMicros, peerMicros);
     assertThat(detector.isSlow()).isEqualTo(expected);
@@ -30,7 +36,7 @@ class SlownessDetectorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3,500,false", "4,60,true", "20,1,false"})
+  @CsvSource({"3,500,false", "4,90,true", "20,1,false"})
   void detectsRepeatedPausesThatRoundTripsOmit(int pauseCount, long lagMillis, boolean expected) {
     recordHeartbeats(30, 1_000, 1_000);
     for (int index = 0; index < 20; index++) {

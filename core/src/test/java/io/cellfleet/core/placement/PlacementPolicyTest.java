@@ -8,6 +8,7 @@ import io.cellfleet.core.ownership.ShardId;
 import io.cellfleet.core.placement.PlacementPolicy.PlannedMove;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -114,6 +115,32 @@ class PlacementPolicyTest {
         name,
         policy.planCanary(parseNode("s"), List.of(parseShard("rate=10")), parseNodes(peers)),
         expected);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          lowest share  | rate=10 | a; b shards=14       | b
+          newer version | rate=10 | a shards=2; b newer  | b
+          no return     | left:a  | a                    | none
+          no memory     | rate=10 | a spare=0; b spare=0 | none
+          """)
+  void plansEvacuation(String name, String shard, String peers, String expected) {
+    assertTarget(
+        name,
+        policy.planEvacuation(List.of(parseShard(shard)), parseNodes(peers), MEAN_SHARE),
+        expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9,''", "10,a", "25,ab", "60,abc"})
+  void evacuatesAtMostOneTenthOfTheFleet(int nodeCount, String expected) {
+    assertThat(
+            String.join(
+                "", PlacementPolicy.selectEvacuatedNodes(Stream.of("c", "a", "b"), nodeCount)))
+        .isEqualTo(expected);
   }
 
   private static void assertTarget(String name, Optional<PlannedMove> plan, String expected) {
