@@ -33,6 +33,17 @@ record BucketSnapshot(SortedMap<String, ByteString> objects) {
     return new BucketSnapshot(objects);
   }
 
+  /** Returns the objects below {@code prefix}, as a bucket of their own. */
+  BucketSnapshot selectPrefix(String prefix) {
+    SortedMap<String, ByteString> selected = new TreeMap<>();
+    objects.forEach((key, body) -> {
+      if (key.startsWith(prefix)) {
+        selected.put(key.substring(prefix.length()), body);
+      }
+    });
+    return new BucketSnapshot(selected);
+  }
+
   void writeArchive(OutputStream output) throws IOException {
     try (var zip = new ZipOutputStream(output)) {
       for (Map.Entry<String, ByteString> object : objects.entrySet()) {

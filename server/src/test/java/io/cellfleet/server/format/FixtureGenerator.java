@@ -1,5 +1,10 @@
 package io.cellfleet.server.format;
 
+import com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import io.cellfleet.core.proto.BackupRequest;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -135,6 +140,23 @@ final class FixtureGenerator {
     crashAndWriteArchive();
   }
 
+  /** Backs up the base archive, and adds the target and the source's request during the pause. */
+  @Test
+  void writeBackupArchive() throws IOException {
+    fleet = new FixtureFleet(START_DATE, TUNING);
+    fleet.uploadBucket(BucketSnapshot.readArchive(getClass().getResourceAsStream("/buckets/format-1.zip")));
+    CompletableFuture<?> backup = fleet.startBackup("copy");
+    waitUntil(bucket -> bucket.decodeObjects("backup-request", BackupRequest.parser()).stream().anyMatch(BackupRequest::getMessagesPaused));
+    BucketSnapshot paused = fleet.downloadBucket();
+    backup.join();
+
+    SortedMap<String, ByteString> objects = new TreeMap<>();
+    objects.put("source/backup-request", paused.objects().get("backup-request"));
+    paused.selectPrefix("copy/").objects().forEach((key, body) -> objects.put("incomplete/" + key, body));
+    fleet.downloadBucket().selectPrefix("copy/").objects().forEach((key, body) -> objects.put("complete/" + key, body));
+    writeArchive(new BucketSnapshot(objects));
+  }
+
   /** Records a rejection and a reply without a write, neither of which a new execution repeats. */
   private void recordOutcomes(String key) {
     for (int index = 0; index < SMALL_CELL_COUNT; index++) {
@@ -154,8 +176,12 @@ final class FixtureGenerator {
 
   private void crashAndWriteArchive() throws IOException {
     fleet.crashNodes();
+    writeArchive(fleet.downloadBucket());
+  }
+
+  private static void writeArchive(BucketSnapshot bucket) throws IOException {
     Path outputFile = Path.of(System.getProperty("fixture.output"));
-    fleet.downloadBucket().writeArchive(Files.newOutputStream(outputFile, CREATE_NEW));
+    bucket.writeArchive(Files.newOutputStream(outputFile, CREATE_NEW));
   }
 
   /** A layer of 200 KB is too large to be merged with a later one of 40 KB. */

@@ -1,10 +1,15 @@
 package io.cellfleet.server.format;
 
+import io.cellfleet.core.proto.BackupRequest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Optional;
 import static io.cellfleet.server.format.FixtureGenerator.SMALL_CELL_COUNT;
 import static io.cellfleet.server.format.FixtureGenerator.assertSuccess;
 import static io.cellfleet.server.format.FixtureGenerator.formatEntry;
 import static io.cellfleet.server.format.FixtureGenerator.formatMessage;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.cellfleet.core.bucket.Frames;
@@ -34,7 +39,8 @@ import tools.jackson.databind.JsonNode;
 final class StorageFormatTest {
   private static final String BASE_ARCHIVE = "format-1.zip";
   private static final String REVISION_ONE_ARCHIVE = "format-1-revision-1.zip";
-  private static final List<String> PHASES =
+  private static final String BACKUP_ARCHIVE = "format-1-backup.zip";
+private static final List<String> PHASES =
       List.of("first", "inline", "roll-up", "shared-log", "own-log");
 
   private static final String EXPECTED_ROW =
@@ -66,9 +72,10 @@ final class StorageFormatTest {
     assertCellsWithoutAlarm();
   }
 
-  @Test
-  void firesAlarmAndDeliversMessagesOnceAfterTwoDays() throws IOException {
-    openBucketAfter(readArchive(BASE_ARCHIVE), Duration.ofDays(2));
+  @ParameterizedTest
+  @CsvSource({BASE_ARCHIVE + ",''", BACKUP_ARCHIVE + ",complete/"})
+  void firesAlarmAndDeliversMessagesOnceAfterTwoDays(String archive, String prefix) throws IOException {
+    openBucketAfter(readArchive(archive).selectPrefix(prefix), Duration.ofDays(2));
 
     await()
         .atMost(FixtureFleet.TIMEOUT)
@@ -81,6 +88,15 @@ final class StorageFormatTest {
         .atMost(FixtureFleet.TIMEOUT)
         .untilAsserted(() ->
             assertThat(parseLines(fleet.dumpState("receiver"))).containsExactly("received=1;2;3;"));
+  }
+
+  @Test
+  void refusesIncompleteBackupAndDecodesItsRequest() throws IOException {
+    BucketSnapshot archive = readArchive(BACKUP_ARCHIVE);
+
+    assertThatThrownBy(() -> openBucketAfter(archive.selectPrefix("incomplete/"), Duration.ZERO)).hasMessageContaining("incomplete backup");
+    assertThat(archive.selectPrefix("source/").decodeObjects("backup-request", BackupRequest.parser()))
+        .singleElement().matches(request -> request.getMessagesPaused() && request.getStepId() != 0);
   }
 
   @Test
