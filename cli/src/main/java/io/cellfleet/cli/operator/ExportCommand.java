@@ -24,13 +24,9 @@ public final class ExportCommand implements Runnable {
     selection.scanCells(
         bucket,
         (record, owner, cells) -> {
-          cells.forEach((cell, state) ->
-              stdout.println(
-                  Output.formatJson(
-                      CellDetails.decodeState(
-                          CellSummary.of(record, owner, cell, state),
-                          state.data(),
-                          Integer.MAX_VALUE))));
+          cells.entrySet().stream().toList().parallelStream()
+   .map(cell -> CellDetails.decodeState(CellSummary.of(record, owner, cell.getKey(), cell.getValue()), cell.getValue().data(), Integer.MAX_VALUE))
+   .map(Output::formatJson).forEachOrdered(stdout::println);
           if (System.out.checkError()) {
             throw new CommandException("cannot write to stdout, so the export is incomplete");
           }

@@ -1,5 +1,6 @@
 package io.cellfleet.core.backup;
 
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -25,18 +26,24 @@ class BackupTest {
   private final TestEnvironment source = new TestEnvironment(1);
   private final TestEnvironment target = new TestEnvironment(2);
 
-  @BeforeEach
+  private FleetNode node;
+
+@BeforeEach
   void startFleet() {
-    FleetNode node = source.startNode(1L << 30, source.services.executor());
-    source.scope.spawn(
-        node.handleClientRequest(
-            CellRequest.newBuilder()
-                .setType("cart")
-                .setId("alice")
-                .setMethod("set")
-                .setCommand(true)
-                .build()));
+    node = source.startNode(1L << 30, source.services.executor());
+    writeCell();
     source.loop.runFor(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void failsWhileNodeCommitsWithoutConfirmingPause() {
+    source.store.handler = request -> request.equals(new StoreRequest.Get(BackupRequestStore.KEY)) ? new StoreResult.Indeterminate("lost") : source.store.applyRequest(request);
+    source.scope.repeat(Duration.ofMillis(20), this::writeCell);
+
+    var backup = startBackup(source.scope);
+    source.loop.runFor(Duration.ofMinutes(2));
+
+    assertThat(backup.exceptionNow()).hasMessageContaining("did not confirm");
   }
 
   @Test
@@ -98,22 +105,17 @@ class BackupTest {
         && Frames.decode(BackupRequestStore.KEY, frame, BackupRequest.parser()).getMessagesPaused();
   }
 
-  private CompletableFuture<Backup.Progress> startBackup(TaskScope scope) {
-    ObjectStore targetStore =
-        (request, _, _) ->
-            source.loop.compute(() ->
-                new StoreResponse(
-                    target.store.handler.apply(request), source.store.getDateSeconds()));
-    return new Backup(
-            scope,
-            createBucket(scope, source.store),
-            createBucket(scope, targetStore),
-            Backup.DEFAULT_BYTES_PER_SECOND,
-            _ -> {})
-        .copyFleet();
+  private void writeCell() {
+    source.scope.spawn(node.handleClientRequest(CellRequest.newBuilder().setType("cart").setId("alice").setMethod("set").setCommand(true).build()));
   }
 
-  private static Bucket createBucket(TaskScope scope, ObjectStore store) {
+  /** The handler of the source store applies only to the node. */
+  private CompletableFuture<Backup.Progress> startBackup(TaskScope scope) {
+    return new Backup(scope, createBucket(scope, source.store::applyRequest), createBucket(scope, request -> target.store.handler.apply(request)), Backup.DEFAULT_BYTES_PER_SECOND, _ -> {}).copyFleet();
+  }
+
+  private Bucket createBucket(TaskScope scope, Function<StoreRequest, StoreResult> handler) {
+    ObjectStore store = (request, _, _) -> scope.sleep(Duration.ofMillis(50)).thenApply(_ -> new StoreResponse(handler.apply(request), source.store.getDateSeconds()));
     return new Bucket(scope, store, new StoreClock(scope), new Counters());
   }
 }

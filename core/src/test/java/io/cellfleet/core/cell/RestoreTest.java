@@ -1,0 +1,64 @@
+package io.cellfleet.core.cell;
+
+import io.cellfleet.core.state.CellState;
+import org.junit.jupiter.api.Test;
+import io.cellfleet.core.proto.CellReply;
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.FleetNode;
+import io.cellfleet.core.testing.TestEnvironment;
+import java.util.Optional;
+import java.time.Duration;
+import io.cellfleet.core.state.Table;
+import io.cellfleet.core.proto.CellRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.Map;
+import io.cellfleet.core.state.ApplicationState;
+import io.cellfleet.core.spi.ExecutionResult;
+class RestoreTest {
+  private final TestEnvironment environment = new TestEnvironment(1);
+  private final FleetNode node = environment.startNode(64 << 20, environment.services.executor());
+
+  @Test
+  void repeatedRestoreDoesNotUndoLaterWrite() {
+    CellRequest.Builder restore = buildRestore(10).setIdempotencyKey("restore");
+    assertThat(sendRequest(restore).getVersion()).isEqualTo(1);
+    sendRequest(buildCommand().setMethod("later"));
+
+    assertThat(sendRequest(restore).getReplayed()).isTrue();
+
+    CellReply dryRun = sendRequest(buildRestore(10).setCommand(false));
+    assertThat(dryRun.getBody().toStringUtf8()).isEqualTo("1");
+    assertThat(dryRun.getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void keepsIdempotencyRecordsOfEarlierCommands() {
+    CellRequest.Builder command = buildCommand().setMethod("earlier").setIdempotencyKey("earlier");
+    sendRequest(command);
+
+    assertThat(sendRequest(buildRestore(10)).getVersion()).isEqualTo(2);
+
+    assertThat(sendRequest(command).getReplayed()).isTrue();
+  }
+
+  @Test
+  void admitsCellAboveLimitOfRequestBytes() {
+    assertThat(sendRequest(buildRestore(10 << 20)).getVersion()).isEqualTo(1);
+  }
+
+  private CellReply sendRequest(CellRequest.Builder request) {
+    var response = node.handleClientRequest(request.build());
+    environment.loop.runFor(Duration.ofSeconds(5));
+    assertThat(response.resultNow().hasReply()).as("%s", response.resultNow().getError()).isTrue();
+    return response.resultNow().getReply();
+  }
+
+  private static CellRequest.Builder buildRestore(int valueBytes) {
+    var write = new ExecutionResult.Returned(ByteString.EMPTY, Map.of(ByteString.copyFromUtf8("key"), Optional.of(ByteString.copyFrom(new byte[valueBytes]))));
+    return buildCommand().setRestore(true).setArgument(ApplicationState.extractRun(new CellState(1, CellState.EMPTY.data().applyResult(write), CellState.EMPTY.replies(), 0)));
+  }
+
+  private static CellRequest.Builder buildCommand() {
+    return CellRequest.newBuilder().setType("cart").setId("alice").setCommand(true);
+  }
+}
