@@ -1,28 +1,29 @@
 package io.cellfleet.faults;
 
-import java.io.IOException;
-import java.util.LinkedHashMap;
-import tools.jackson.databind.JsonNode;
-import java.util.concurrent.ThreadLocalRandom;
 import static com.google.common.base.Preconditions.checkState;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.CompletableFuture;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.cellfleet.bench.fleet.NodeMonitor;
+import io.cellfleet.bench.fleet.Polling;
+import io.cellfleet.bench.history.Json;
+import io.cellfleet.core.proto.BackupRequest;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.cellfleet.bench.fleet.Polling;
-import io.cellfleet.bench.fleet.NodeMonitor;
-import java.util.TreeSet;
-import org.junit.jupiter.api.Tag;
-import com.google.common.collect.Multiset;
-import io.cellfleet.bench.history.Json;
-import java.time.Duration;
-import java.nio.file.Files;
-import io.cellfleet.core.proto.BackupRequest;
 import java.util.Set;
-import java.lang.ProcessBuilder.Redirect;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import com.google.common.collect.HashMultiset;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** Backups run while nodes fail and cells exchange messages. A node then starts on each copy. */
 @Tag("promises")
@@ -37,21 +38,28 @@ class BackupScenarios extends LedgerScenario {
   void copiesEveryWriteAndMessageOnceThroughFaults() throws Exception {
     addCellTypes(RecordingCell.class);
     startFleet();
-    runWithClients(List.of(new TransactionSender()), () -> {
-      backUpDuring("deploy", () -> runSteps("deploy"));
-      backUpDuring("crash", () -> {
-        waitForPause();
-        crashLargestOwner(fleet.getNodes());
-      });
-      backUpDuring("pause", () -> {
-        NodeMonitor writer = inspector.findLogWriter(fleet.getNodes());
-        permitFencing(List.of(writer));
-        pauseNode(writer, 9_000);
-      });
-      interruptBackup();
-    });
+    runWithClients(
+        List.of(new TransactionSender()),
+        () -> {
+          backUpDuring("deploy", () -> runSteps("deploy"));
+          backUpDuring(
+              "crash",
+              () -> {
+                waitForPause();
+                crashLargestOwner(fleet.getNodes());
+              });
+          backUpDuring(
+              "pause",
+              () -> {
+                NodeMonitor writer = inspector.findLogWriter(fleet.getNodes());
+                permitFencing(List.of(writer));
+                pauseNode(writer, 9_000);
+              });
+          interruptBackup();
+        });
     for (Map.Entry<String, Set<String>> copy : requiredNamesByCopy.entrySet()) {
-      Process node = startUnmonitoredNode("cellfleet/" + copy.getKey(), "copy", Host.allocatePorts());
+      Process node =
+          startUnmonitoredNode("cellfleet/" + copy.getKey(), "copy", Host.allocatePorts());
       checkEvents("cellfleet/" + copy.getKey(), copy.getValue());
       node.destroyForcibly().waitFor();
     }
@@ -75,44 +83,68 @@ class BackupScenarios extends LedgerScenario {
     Process node = startUnmonitoredNode("cellfleet/interrupted", "copy", Host.allocatePorts());
     boolean failed = node.waitFor(TIMEOUT) && node.exitValue() == 1;
     String output = Files.readString(directory.resolve(UNMONITORED_LOG));
-    results.recordCheck("refusal of the interrupted copy", failed, failed && output.contains("incomplete backup"));
+    results.recordCheck(
+        "refusal of the interrupted copy", failed, failed && output.contains("incomplete backup"));
   }
 
   private Process startBackup(String name) throws IOException {
-    Process backup = createCommand("backup", "cellfleet", "--to=s3://cellfleet/" + name)
-        .redirectErrorStream(true).redirectOutput(directory.resolve("logs/backup-" + name + ".log").toFile()).start();
+    Process backup =
+        createCommand("backup", "cellfleet", "--to=s3://cellfleet/" + name)
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("logs/backup-" + name + ".log").toFile())
+            .start();
     resources.register(backup::destroyForcibly);
     return backup;
   }
 
   private void waitForPause() throws InterruptedException {
-    Polling.waitUntil("the backup pauses messages", TIMEOUT,
+    Polling.waitUntil(
+        "the backup pauses messages",
+        TIMEOUT,
         () -> bucket.readMessage("backup-request", BackupRequest.parser()).getMessagesPaused());
   }
 
   private void checkEvents(String bucketPath, Set<String> requiredNames) throws Exception {
-    Polling.waitUntil(bucketPath + " has no pending alarm or message", TIMEOUT,
-        () -> exportCells(bucketPath).stream().allMatch(cell -> cell.at("/outbox/size").asInt() + cell.at("/alarms/size").asInt() == 0));
+    Polling.waitUntil(
+        bucketPath + " has no pending alarm or message",
+        TIMEOUT,
+        () ->
+            exportCells(bucketPath).stream()
+                .allMatch(cell ->
+                    cell.at("/outbox/size").asInt() + cell.at("/alarms/size").asInt() == 0));
     Multiset<String> events = HashMultiset.create();
-    exportCells(bucketPath).forEach(cell -> events.addAll(cell.at("/maps/events").findValuesAsString("name")));
+    exportCells(bucketPath)
+        .forEach(cell -> events.addAll(cell.at("/maps/events").findValuesAsString("name")));
     Set<String> names = new TreeSet<>(requiredNames);
     events.forEach(event -> names.add(event.substring(event.indexOf(':') + 1)));
-    List<String> violations = names.stream()
-        .flatMap(name -> Stream.of("write:" + name, "alarm:" + name, "message:" + name))
-        .filter(event -> events.count(event) != 1).toList();
-    results.expectAtLeast("acknowledged transactions for " + bucketPath, requiredNames.size(), CELL_COUNT);
-    results.recordCheck("lost or repeated events in " + bucketPath, violations, violations.isEmpty());
+    List<String> violations =
+        names.stream()
+            .flatMap(name -> Stream.of("write:" + name, "alarm:" + name, "message:" + name))
+            .filter(event -> events.count(event) != 1)
+            .toList();
+    results.expectAtLeast(
+        "acknowledged transactions for " + bucketPath, requiredNames.size(), CELL_COUNT);
+    results.recordCheck(
+        "lost or repeated events in " + bucketPath, violations, violations.isEmpty());
   }
 
   private List<JsonNode> exportCells(String bucketPath) throws IOException, InterruptedException {
-    Process export = createCommand("export", bucketPath, "--type=recording").redirectError(Redirect.INHERIT).start();
+    Process export =
+        createCommand("export", bucketPath, "--type=recording")
+            .redirectError(Redirect.INHERIT)
+            .start();
     List<JsonNode> cells = export.inputReader().lines().map(Json.MAPPER::readTree).toList();
     checkState(export.waitFor() == 0, "The export of %s failed", bucketPath);
     return cells;
   }
 
   private ProcessBuilder createCommand(String command, String bucketPath, String argument) {
-    return new ProcessBuilder(Host.LAUNCHER.toString(), command, "--bucket=s3://" + bucketPath, "--endpoint=http://127.0.0.1:" + bucket.port(), argument);
+    return new ProcessBuilder(
+        Host.LAUNCHER.toString(),
+        command,
+        "--bucket=s3://" + bucketPath,
+        "--endpoint=http://127.0.0.1:" + bucket.port(),
+        argument);
   }
 
   /** Each transaction records an event, and causes one by an alarm and one by a message. */
@@ -120,8 +152,10 @@ class BackupScenarios extends LedgerScenario {
     @Override
     public void sendCommands(int clientIndex, int iteration) throws InterruptedException {
       String name = clientIndex + "-" + iteration;
-      callMethod("recording/" + selectCellId() + "/runTransaction",
-          "{\"name\":\"%s\",\"receiverId\":\"%s\",\"outcome\":\"RETURN\"}".formatted(name, selectCellId()));
+      callMethod(
+          "recording/" + selectCellId() + "/runTransaction",
+          "{\"name\":\"%s\",\"receiverId\":\"%s\",\"outcome\":\"RETURN\"}"
+              .formatted(name, selectCellId()));
       acknowledgedNames.add(name);
     }
 

@@ -25,8 +25,13 @@ public final class ExportCommand implements Runnable {
         bucket,
         (record, owner, cells) -> {
           cells.entrySet().stream().toList().parallelStream()
-   .map(cell -> CellDetails.decodeState(CellSummary.of(record, owner, cell.getKey(), cell.getValue()), cell.getValue().data(), Integer.MAX_VALUE))
-   .map(Output::formatJson).forEachOrdered(stdout::println);
+              .map(cell ->
+                  CellDetails.decodeState(
+                      CellSummary.of(record, owner, cell.getKey(), cell.getValue()),
+                      cell.getValue().data(),
+                      Integer.MAX_VALUE))
+              .map(Output::formatJson)
+              .forEachOrdered(stdout::println);
           if (System.out.checkError()) {
             throw new CommandException("cannot write to stdout, so the export is incomplete");
           }

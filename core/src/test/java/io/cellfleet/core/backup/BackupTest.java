@@ -1,6 +1,5 @@
 package io.cellfleet.core.backup;
 
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -19,6 +18,7 @@ import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -28,7 +28,7 @@ class BackupTest {
 
   private FleetNode node;
 
-@BeforeEach
+  @BeforeEach
   void startFleet() {
     node = source.startNode(1L << 30, source.services.executor());
     writeCell();
@@ -37,7 +37,11 @@ class BackupTest {
 
   @Test
   void failsWhileNodeCommitsWithoutConfirmingPause() {
-    source.store.handler = request -> request.equals(new StoreRequest.Get(BackupRequestStore.KEY)) ? new StoreResult.Indeterminate("lost") : source.store.applyRequest(request);
+    source.store.handler =
+        request ->
+            request.equals(new StoreRequest.Get(BackupRequestStore.KEY))
+                ? new StoreResult.Indeterminate("lost")
+                : source.store.applyRequest(request);
     source.scope.repeat(Duration.ofMillis(20), this::writeCell);
 
     var backup = startBackup(source.scope);
@@ -106,16 +110,34 @@ class BackupTest {
   }
 
   private void writeCell() {
-    source.scope.spawn(node.handleClientRequest(CellRequest.newBuilder().setType("cart").setId("alice").setMethod("set").setCommand(true).build()));
+    source.scope.spawn(
+        node.handleClientRequest(
+            CellRequest.newBuilder()
+                .setType("cart")
+                .setId("alice")
+                .setMethod("set")
+                .setCommand(true)
+                .build()));
   }
 
   /** The handler of the source store applies only to the node. */
   private CompletableFuture<Backup.Progress> startBackup(TaskScope scope) {
-    return new Backup(scope, createBucket(scope, source.store::applyRequest), createBucket(scope, request -> target.store.handler.apply(request)), Backup.DEFAULT_BYTES_PER_SECOND, _ -> {}).copyFleet();
+    return new Backup(
+            scope,
+            createBucket(scope, source.store::applyRequest),
+            createBucket(scope, request -> target.store.handler.apply(request)),
+            Backup.DEFAULT_BYTES_PER_SECOND,
+            _ -> {})
+        .copyFleet();
   }
 
   private Bucket createBucket(TaskScope scope, Function<StoreRequest, StoreResult> handler) {
-    ObjectStore store = (request, _, _) -> scope.sleep(Duration.ofMillis(50)).thenApply(_ -> new StoreResponse(handler.apply(request), source.store.getDateSeconds()));
+    ObjectStore store =
+        (request, _, _) ->
+            scope
+                .sleep(Duration.ofMillis(50))
+                .thenApply(
+                    _ -> new StoreResponse(handler.apply(request), source.store.getDateSeconds()));
     return new Bucket(scope, store, new StoreClock(scope), new Counters());
   }
 }

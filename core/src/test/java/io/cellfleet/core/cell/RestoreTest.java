@@ -1,19 +1,20 @@
 package io.cellfleet.core.cell;
 
-import io.cellfleet.core.state.CellState;
-import org.junit.jupiter.api.Test;
-import io.cellfleet.core.proto.CellReply;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.FleetNode;
-import io.cellfleet.core.testing.TestEnvironment;
-import java.util.Optional;
-import java.time.Duration;
-import io.cellfleet.core.state.Table;
+import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellRequest;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.Map;
-import io.cellfleet.core.state.ApplicationState;
 import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.state.ApplicationState;
+import io.cellfleet.core.state.CellState;
+import io.cellfleet.core.testing.TestEnvironment;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
 class RestoreTest {
   private final TestEnvironment environment = new TestEnvironment(1);
   private final FleetNode node = environment.startNode(64 << 20, environment.services.executor());
@@ -54,8 +55,18 @@ class RestoreTest {
   }
 
   private static CellRequest.Builder buildRestore(int valueBytes) {
-    var write = new ExecutionResult.Returned(ByteString.EMPTY, Map.of(ByteString.copyFromUtf8("key"), Optional.of(ByteString.copyFrom(new byte[valueBytes]))));
-    return buildCommand().setRestore(true).setArgument(ApplicationState.extractRun(new CellState(1, CellState.EMPTY.data().applyResult(write), CellState.EMPTY.replies(), 0)));
+    var write =
+        new ExecutionResult.Returned(
+            ByteString.EMPTY,
+            Map.of(
+                ByteString.copyFromUtf8("key"),
+                Optional.of(ByteString.copyFrom(new byte[valueBytes]))));
+    return buildCommand()
+        .setRestore(true)
+        .setArgument(
+            ApplicationState.extractRun(
+                new CellState(
+                    1, CellState.EMPTY.data().applyResult(write), CellState.EMPTY.replies(), 0)));
   }
 
   private static CellRequest.Builder buildCommand() {

@@ -1,16 +1,15 @@
 package io.cellfleet.server.format;
 
-import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.time.StoreClock;
-import io.cellfleet.core.bucket.Bucket;
-import io.cellfleet.core.async.Counters;
-import io.cellfleet.core.backup.Backup;
 import static io.cellfleet.server.testing.RawHttpClient.fetchResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.FleetNode;
+import io.cellfleet.core.async.Counters;
+import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.backup.Backup;
+import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.config.Tuning;
 import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.spi.NodeEnvironment;
@@ -20,6 +19,7 @@ import io.cellfleet.core.spi.PeerTransport;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.core.time.StoreClock;
 import io.cellfleet.executor.Application;
 import io.cellfleet.executor.ApplicationExecutor;
 import io.cellfleet.executor.ResultBudget;
@@ -143,14 +143,29 @@ final class FixtureFleet implements AutoCloseable {
 
   /** Starts a backup of the bucket to the prefix {@code targetPrefix} inside it. */
   CompletableFuture<Backup.Progress> startBackup(String targetPrefix) {
-    var target = new S3ObjectStore(clientLoop.getNettyLoop(), BucketLocation.parse("s3://cellfleet/fixture/" + targetPrefix), store.getEndpoint());
-    var environment = new NodeEnvironment(System::nanoTime, clientLoop, new SecureRandom(), client,
-        (_, _, _, _) -> new CompletableFuture<>(), (_, _) -> new CompletableFuture<>(), violations::add);
+    var target =
+        new S3ObjectStore(
+            clientLoop.getNettyLoop(),
+            BucketLocation.parse("s3://cellfleet/fixture/" + targetPrefix),
+            store.getEndpoint());
+    var environment =
+        new NodeEnvironment(
+            System::nanoTime,
+            clientLoop,
+            new SecureRandom(),
+            client,
+            (_, _, _, _) -> new CompletableFuture<>(),
+            (_, _) -> new CompletableFuture<>(),
+            violations::add);
     var scope = new TaskScope(environment, violations::add);
-    return clientLoop.submit(() -> new Backup(scope,
-            new Bucket(scope, client, new StoreClock(scope), new Counters()),
-            new Bucket(scope, target, new StoreClock(scope), new Counters()),
-            Backup.DEFAULT_BYTES_PER_SECOND, _ -> {}).copyFleet());
+    return clientLoop.submit(() ->
+        new Backup(
+                scope,
+                new Bucket(scope, client, new StoreClock(scope), new Counters()),
+                new Bucket(scope, target, new StoreClock(scope), new Counters()),
+                Backup.DEFAULT_BYTES_PER_SECOND,
+                _ -> {})
+            .copyFleet());
   }
 
   /** Crashes all nodes at once, so that none recovers another. */

@@ -1,17 +1,14 @@
 package io.cellfleet.server.format;
 
-import com.google.protobuf.ByteString;
-import java.util.concurrent.CompletableFuture;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import io.cellfleet.core.proto.BackupRequest;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.config.Tuning;
 import io.cellfleet.core.ownership.ShardId;
+import io.cellfleet.core.proto.BackupRequest;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.spi.StoreRequest;
@@ -23,6 +20,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -144,16 +144,26 @@ final class FixtureGenerator {
   @Test
   void writeBackupArchive() throws IOException {
     fleet = new FixtureFleet(START_DATE, TUNING);
-    fleet.uploadBucket(BucketSnapshot.readArchive(getClass().getResourceAsStream("/buckets/format-1.zip")));
+    fleet.uploadBucket(
+        BucketSnapshot.readArchive(getClass().getResourceAsStream("/buckets/format-1.zip")));
     CompletableFuture<?> backup = fleet.startBackup("copy");
-    waitUntil(bucket -> bucket.decodeObjects("backup-request", BackupRequest.parser()).stream().anyMatch(BackupRequest::getMessagesPaused));
+    waitUntil(bucket ->
+        bucket.decodeObjects("backup-request", BackupRequest.parser()).stream()
+            .anyMatch(BackupRequest::getMessagesPaused));
     BucketSnapshot paused = fleet.downloadBucket();
     backup.join();
 
     SortedMap<String, ByteString> objects = new TreeMap<>();
     objects.put("source/backup-request", paused.objects().get("backup-request"));
-    paused.selectPrefix("copy/").objects().forEach((key, body) -> objects.put("incomplete/" + key, body));
-    fleet.downloadBucket().selectPrefix("copy/").objects().forEach((key, body) -> objects.put("complete/" + key, body));
+    paused
+        .selectPrefix("copy/")
+        .objects()
+        .forEach((key, body) -> objects.put("incomplete/" + key, body));
+    fleet
+        .downloadBucket()
+        .selectPrefix("copy/")
+        .objects()
+        .forEach((key, body) -> objects.put("complete/" + key, body));
     writeArchive(new BucketSnapshot(objects));
   }
 

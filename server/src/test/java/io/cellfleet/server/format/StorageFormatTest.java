@@ -1,9 +1,5 @@
 package io.cellfleet.server.format;
 
-import io.cellfleet.core.proto.BackupRequest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Optional;
 import static io.cellfleet.server.format.FixtureGenerator.SMALL_CELL_COUNT;
 import static io.cellfleet.server.format.FixtureGenerator.assertSuccess;
 import static io.cellfleet.server.format.FixtureGenerator.formatEntry;
@@ -14,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.proto.BackupRequest;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
@@ -29,6 +26,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -40,7 +39,7 @@ final class StorageFormatTest {
   private static final String BASE_ARCHIVE = "format-1.zip";
   private static final String REVISION_ONE_ARCHIVE = "format-1-revision-1.zip";
   private static final String BACKUP_ARCHIVE = "format-1-backup.zip";
-private static final List<String> PHASES =
+  private static final List<String> PHASES =
       List.of("first", "inline", "roll-up", "shared-log", "own-log");
 
   private static final String EXPECTED_ROW =
@@ -74,7 +73,8 @@ private static final List<String> PHASES =
 
   @ParameterizedTest
   @CsvSource({BASE_ARCHIVE + ",''", BACKUP_ARCHIVE + ",complete/"})
-  void firesAlarmAndDeliversMessagesOnceAfterTwoDays(String archive, String prefix) throws IOException {
+  void firesAlarmAndDeliversMessagesOnceAfterTwoDays(String archive, String prefix)
+      throws IOException {
     openBucketAfter(readArchive(archive).selectPrefix(prefix), Duration.ofDays(2));
 
     await()
@@ -94,9 +94,12 @@ private static final List<String> PHASES =
   void refusesIncompleteBackupAndDecodesItsRequest() throws IOException {
     BucketSnapshot archive = readArchive(BACKUP_ARCHIVE);
 
-    assertThatThrownBy(() -> openBucketAfter(archive.selectPrefix("incomplete/"), Duration.ZERO)).hasMessageContaining("incomplete backup");
-    assertThat(archive.selectPrefix("source/").decodeObjects("backup-request", BackupRequest.parser()))
-        .singleElement().matches(request -> request.getMessagesPaused() && request.getStepId() != 0);
+    assertThatThrownBy(() -> openBucketAfter(archive.selectPrefix("incomplete/"), Duration.ZERO))
+        .hasMessageContaining("incomplete backup");
+    assertThat(
+            archive.selectPrefix("source/").decodeObjects("backup-request", BackupRequest.parser()))
+        .singleElement()
+        .matches(request -> request.getMessagesPaused() && request.getStepId() != 0);
   }
 
   @Test
