@@ -64,13 +64,13 @@ failures follow, as they were written at the time; a note at the top says what a
 ## Operations
 
 - [Stopping without losing a request](graceful-stop.md)
-- [A backup pauses messages, not writes](backup-cut.md)
 - [Surge deploys](surge.md)
 - [Comparing versions in the rollout gate](version-comparison.md)
 - [Making a Kubernetes rolling update wait for the gate](rolling-update.md)
 - [Operator commands: where each gets its facts](operator-commands.md)
 - [Showing failures to operators](failure-visibility.md)
 - [Dividing a request's time into stages](request-stages.md)
+- [A backup pauses messages, not writes](backup-cut.md)
 
 ## Verification
 
