@@ -40,6 +40,18 @@ Concurrent queries that return a whole cell, on one node with a 1 GiB heap and t
 The first row is the cost: the budget refuses work that this otherwise empty heap could hold. The last row shows that a refused
 scan has used CPU time until its refusal.
 
+Refused calls therefore wait now (`BudgetQueue`). A call runs again from its start with twice the bytes at which it was refused.
+Waiting on the worker would keep its bytes, so scans that grow together would deadlock. With two nodes of 1 GiB on a saturated machine:
+
+| Cell | Queries | Outcome |
+| --- | --- | --- |
+| 10,000 entries of 2 KB | 8, five runs | All succeed, in 1.9-2.6 s |
+| | 64 | 14 succeed and 50 get 429, in 5.0 s |
+| 200,000 entries of 90 bytes | 8, five runs | All succeed, in 3.2-3.5 s |
+| | 64 | 9 succeed and 55 get 429, in 6.8 s |
+
+Of the 2,500 queries for 2 MB, 912 now succeed. An entry node still does not wait: it would have to fetch the result again.
+
 We had guessed that scans were quarantined because they exhausted the heap together. That did not reproduce. A single scan of small
 entries did: a JSON parser allocates 864 bytes per value, which counted towards the call's allocation limit. The watchdog now
 deducts that garbage. A timeout or `OutOfMemoryError` of one among several large scans is also 429 now, since it proves no defect.
