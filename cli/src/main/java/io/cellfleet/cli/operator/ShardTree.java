@@ -1,5 +1,6 @@
 package io.cellfleet.cli.operator;
 
+import io.cellfleet.core.ownership.ShardOwner;
 import com.google.common.collect.Range;
 import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.ownership.ShardId;
@@ -18,7 +19,7 @@ final class ShardTree {
   private static final int MAX_CONCURRENT_READS = 64;
 
   /** A stored record that holds cells: a leaf, or a parent whose split is pending. */
-  record Assignment(ShardId shard, String owner) {}
+  record Assignment(ShardId shard, ShardOwner owner) {}
 
   private record Visit(List<Assignment> assignments, List<ShardId> children) {}
 
@@ -81,7 +82,7 @@ final class ShardTree {
       OwnershipRecord record = connection.callReader(reader -> reader.readRecord(shard));
       return record.getSplitState() == SplitState.SPLIT_COMPLETE
           ? new Visit(List.of(), shard.getChildren())
-          : new Visit(List.of(new Assignment(shard, record.getOwner())), List.of());
+          : new Visit(List.of(new Assignment(shard, ShardOwner.of(record))), List.of());
     } catch (CorruptObjectException corruption) {
       damageHandler.accept(corruption);
       boolean hasDescendant =
