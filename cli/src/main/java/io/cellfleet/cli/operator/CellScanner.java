@@ -82,7 +82,10 @@ final class CellScanner {
             .entrySet(),
         MAX_CONCURRENT_OWNERS,
         owner -> {
-          OwnerLog log = owner.getKey() instanceof ShardOwner.Assigned(String incarnation) ? readOwnerLog(incarnation) : OwnerLog.EMPTY;
+          OwnerLog log =
+              owner.getKey() instanceof ShardOwner.Assigned(String incarnation)
+                  ? readOwnerLog(incarnation)
+                  : OwnerLog.EMPTY;
           runConcurrently(
               owner.getValue(),
               MAX_CONCURRENT_SHARDS,

@@ -1,9 +1,9 @@
 package io.cellfleet.cli.operator;
 
-import io.cellfleet.core.ownership.ShardOwner;
 import com.google.common.collect.Range;
 import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.ownership.ShardId;
+import io.cellfleet.core.ownership.ShardOwner;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.SplitState;
 import io.cellfleet.core.recovery.BucketReader;

@@ -8,6 +8,7 @@ import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.ownership.ShardId;
+import io.cellfleet.core.ownership.ShardOwner;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.OwnershipRecord;
@@ -62,7 +63,8 @@ final class CutReader {
             readLeaves()
                 .thenApply(second ->
                     first.equals(second)
-                            && second.stream().allMatch(leaf -> leaf.getOwner().isEmpty())
+                            && second.stream()
+                                .allMatch(leaf -> ShardOwner.of(leaf) instanceof ShardOwner.None)
                         ? Optional.of(buildImages(second, List.of()))
                         : Optional.empty()));
   }
@@ -137,8 +139,8 @@ final class CutReader {
         .thenCompose(listed -> {
           Set<String> others = new TreeSet<>(listed);
           leaves.stream()
+              .filter(leaf -> ShardOwner.of(leaf) instanceof ShardOwner.Assigned)
               .map(OwnershipRecord::getOwner)
-              .filter(owner -> !owner.isEmpty())
               .forEach(others::add);
           members.forEach(member -> others.remove(member.getIncarnation()));
           return Futures.runAll(
