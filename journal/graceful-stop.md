@@ -1,7 +1,7 @@
 # Stopping without losing a request
 
-**Decision.** A stopping node completes the TCP handshakes that have begun, and answers idle connections with 503. It waits for
-the next request of a recently used connection, unless the client opts out.
+**Decision.** A stopping node completes the TCP handshakes that have begun, and answers idle connections with 503. The fixed wait for
+idle connections and its header were [later replaced](load-balancers.md).
 
 In a [deploy of 600 nodes](real-machines.md), 12 attempts broke promise 4, and the 11 that were listed had lost their connection. The
 guess was the 100 ms that a stopping node gave a request in transit on an idle connection.
