@@ -27,6 +27,9 @@ early, lacks. In the other order, the receiver has a message that was never sent
 33. In 100 seeds it detected neither trusting a node that does not confirm, which `BackupTest` now covers, nor pausing only senders,
 which matters only when a shard leaves such a node.
 
+On real processes, `BackupScenarios` at first passed even without the pause, probably because one shared log is read almost at
+once. Since the backup's requests there take up to 1 s, all three of its copies fail without the pause.
+
 **Measurements.** Six nodes at 3,000 requests/s on a busy shared machine, with 20-150 ms of store latency. Latencies are in ms.
 
 | Cells, bytes | Backup, s | Write p99 / p99.9 before | During the backup |

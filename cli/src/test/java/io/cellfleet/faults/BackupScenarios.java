@@ -38,6 +38,8 @@ class BackupScenarios extends LedgerScenario {
   void copiesEveryWriteAndMessageOnceThroughFaults() throws Exception {
     addCellTypes(RecordingCell.class);
     startFleet();
+    // With fast reads of one shared log, even a backup that pauses nothing is usually consistent.
+    fleet.getStore().setFaults(Map.of("accessKeyId", "backup", "maxLatencyMs", 1_000));
     runWithClients(
         List.of(new TransactionSender()),
         () -> {
@@ -139,12 +141,24 @@ class BackupScenarios extends LedgerScenario {
   }
 
   private ProcessBuilder createCommand(String command, String bucketPath, String argument) {
-    return new ProcessBuilder(
-        Host.LAUNCHER.toString(),
-        command,
-        "--bucket=s3://" + bucketPath,
-        "--endpoint=http://127.0.0.1:" + bucket.port(),
-        argument);
+    var builder =
+        new ProcessBuilder(
+            Host.LAUNCHER.toString(),
+            command,
+            "--bucket=s3://" + bucketPath,
+            "--endpoint=http://127.0.0.1:" + bucket.port(),
+            argument);
+    builder
+        .environment()
+        .putAll(
+            Map.of(
+                "AWS_ACCESS_KEY_ID",
+                command,
+                "AWS_SECRET_ACCESS_KEY",
+                "unused",
+                "AWS_REGION",
+                "us-east-1"));
+    return builder;
   }
 
   /** Each transaction records an event, and causes one by an alarm and one by a message. */
