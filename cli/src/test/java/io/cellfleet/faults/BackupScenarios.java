@@ -27,9 +27,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Backups run while nodes fail and cells exchange messages. A node then starts on each copy. */
 @Tag("promises")
-class BackupScenarios extends LedgerScenario {
+class BackupScenarios extends BackupScenario {
   private static final int CELL_COUNT = 32;
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private final Set<String> acknowledgedNames = ConcurrentHashMap.newKeySet();
   private final Map<String, Set<String>> requiredNamesByCopy = new LinkedHashMap<>();
@@ -47,7 +46,7 @@ class BackupScenarios extends LedgerScenario {
           backUpDuring(
               "crash",
               () -> {
-                waitForPause();
+                waitForMessagePause(true);
                 crashLargestOwner(fleet.getNodes());
               });
           backUpDuring(
@@ -80,30 +79,13 @@ class BackupScenarios extends LedgerScenario {
   /** The final check of the original fleet shows that its messages have resumed. */
   private void interruptBackup() throws Exception {
     Process backup = startBackup("interrupted");
-    waitForPause();
+    waitForMessagePause(true);
     backup.destroyForcibly().waitFor();
     Process node = startUnmonitoredNode("cellfleet/interrupted", "copy", Host.allocatePorts());
     boolean failed = node.waitFor(TIMEOUT) && node.exitValue() == 1;
     String output = Files.readString(directory.resolve(UNMONITORED_LOG));
     results.recordCheck(
         "refusal of the interrupted copy", failed, failed && output.contains("incomplete backup"));
-  }
-
-  private Process startBackup(String name) throws IOException {
-    Process backup =
-        createCommand("backup", "cellfleet", "--to=s3://cellfleet/" + name)
-            .redirectErrorStream(true)
-            .redirectOutput(directory.resolve("logs/backup-" + name + ".log").toFile())
-            .start();
-    resources.register(backup::destroyForcibly);
-    return backup;
-  }
-
-  private void waitForPause() throws InterruptedException {
-    Polling.waitUntil(
-        "the backup pauses messages",
-        TIMEOUT,
-        () -> bucket.readMessage("backup-request", BackupRequest.parser()).getMessagesPaused());
   }
 
   private void checkEvents(String bucketPath, Set<String> requiredNames) throws Exception {
@@ -138,27 +120,6 @@ class BackupScenarios extends LedgerScenario {
     List<JsonNode> cells = export.inputReader().lines().map(Json.MAPPER::readTree).toList();
     checkState(export.waitFor() == 0, "The export of %s failed", bucketPath);
     return cells;
-  }
-
-  private ProcessBuilder createCommand(String command, String bucketPath, String argument) {
-    var builder =
-        new ProcessBuilder(
-            Host.LAUNCHER.toString(),
-            command,
-            "--bucket=s3://" + bucketPath,
-            "--endpoint=http://127.0.0.1:" + bucket.port(),
-            argument);
-    builder
-        .environment()
-        .putAll(
-            Map.of(
-                "AWS_ACCESS_KEY_ID",
-                command,
-                "AWS_SECRET_ACCESS_KEY",
-                "unused",
-                "AWS_REGION",
-                "us-east-1"));
-    return builder;
   }
 
   /** Each transaction records an event, and causes one by an alarm and one by a message. */

@@ -19,6 +19,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
@@ -60,6 +61,13 @@ public record BucketClient(HttpClient http, int port) {
 
   <T> T readMessage(String key, Parser<T> parser) throws IOException, InterruptedException {
     return Frames.decode(key, ByteString.copyFrom(readObject(key)), parser);
+  }
+
+  <T> Optional<T> findMessage(String key, Parser<T> parser) throws IOException, InterruptedException {
+    HttpResponse<byte[]> response = fetchResponse("GET", "cellfleet/" + key, new byte[0]);
+    return response.statusCode() == 404
+        ? Optional.empty()
+        : Optional.of(Frames.decode(key, ByteString.copyFrom(response.body()), parser));
   }
 
   public byte[] readObject(String key) throws IOException, InterruptedException {

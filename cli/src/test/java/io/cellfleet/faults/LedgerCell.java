@@ -24,10 +24,12 @@ public final class LedgerCell {
 
   public record Names(List<String> names) {}
 
+  private final CellContext context;
   private final StoredMap<Long, String> names;
   private final StoredMap<Long, String> payloads;
 
   public LedgerCell(CellContext context) {
+    this.context = context;
     names = context.openMap("names", Long.class, String.class);
     payloads = context.openMap("payloads", Long.class, String.class);
   }
@@ -45,6 +47,14 @@ public final class LedgerCell {
     names.put(size, addition.name());
     payloads.put(size % PAYLOAD_COUNT, addition.payload());
     return new Receipt(true, size + 1);
+  }
+
+  /** The first run ends after its write, and is repeated once the store has confirmed the time. */
+  @Command
+  public Receipt appendNameAndReadTime(Addition addition) {
+    Receipt receipt = appendName(addition);
+    var _ = context.getCurrentTime();
+    return receipt;
   }
 
   @Query

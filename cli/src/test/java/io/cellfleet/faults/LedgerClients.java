@@ -56,6 +56,11 @@ final class LedgerClients implements CheckedClients {
 
   int minPayloadBytes = 16;
 
+  int activeCellCount = CELL_COUNT;
+
+  /** Whether every third command reads the time. */
+  boolean readsTime;
+
   private final FleetScenario scenario;
   private final Transport transport;
   private final FleetClient client;
@@ -84,7 +89,7 @@ final class LedgerClients implements CheckedClients {
   @Override
   public void sendCommands(int clientIndex, int iteration) throws Exception {
     var random = ThreadLocalRandom.current();
-    int cellIndex = random.nextInt(CELL_COUNT);
+    int cellIndex = random.nextInt(activeCellCount);
     String name = clientIndex + "-" + iteration;
     int payloadBytes =
         random.nextInt(8) == 0 ? random.nextInt(minPayloadBytes, maxPayloadBytes) : minPayloadBytes;
@@ -92,7 +97,7 @@ final class LedgerClients implements CheckedClients {
         histories.get(cellIndex).recordCommand(name, createPayload(name, payloadBytes));
     var request = new Request(cellIndex, command, payloadBytes, scenario.history.getTimeUs());
     sendCommand(request);
-    sendQuery(random.nextInt(CELL_COUNT));
+    sendQuery(random.nextInt(activeCellCount));
 
     Queue<Request> repeats = repeatsByClient.get(clientIndex);
     repeats.removeIf(repeat -> scenario.getElapsedMs(repeat.startUs()) > MAX_REPEAT_DELAY_MS);
@@ -156,7 +161,7 @@ final class LedgerClients implements CheckedClients {
       Reply<Receipt> reply =
           client
               .getCell("ledger", getCellId(request.cellIndex()))
-              .sendCommand("appendName", addition, Receipt.class, addition.name());
+              .sendCommand(selectMethod(addition), addition, Receipt.class, addition.name());
       recordReceipt(request, reply.value(), reply.version());
     } catch (CellRejectedException _) {
       recordAnswer(request, Outcome.REJECTED, NO_VERSION);
@@ -171,7 +176,7 @@ final class LedgerClients implements CheckedClients {
     Response response =
         scenario.probes.sendRequest(
             selectNode(),
-            "ledger/" + getCellId(request.cellIndex()) + "/appendName",
+            "ledger/" + getCellId(request.cellIndex()) + "/" + selectMethod(addition),
             Json.MAPPER.writeValueAsString(addition),
             "Idempotency-Key",
             addition.name());
@@ -216,6 +221,10 @@ final class LedgerClients implements CheckedClients {
       history.recordRead(
           minVersion, response.version(), Json.MAPPER.treeToValue(response.body(), Summary.class));
     }
+  }
+
+  private String selectMethod(Addition addition) {
+    return readsTime && addition.name().hashCode() % 3 == 0 ? "appendNameAndReadTime" : "appendName";
   }
 
   private NodeMonitor selectNode() {

@@ -12,7 +12,7 @@ abstract class LedgerScenario extends FleetScenario {
 
   /** Starts the fleet, and returns one group of clients per transport. */
   List<LedgerClients> startLedgerFleet() throws Exception {
-    addCellTypes(LedgerCell.class, RecordingCell.class);
+    addCellTypes(LedgerCell.class, RecordingCell.class, AccountCell.class);
     startFleet();
     return Stream.of(Transport.values())
         .map(transport -> new LedgerClients(this, transport))

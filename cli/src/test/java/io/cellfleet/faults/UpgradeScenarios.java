@@ -65,6 +65,31 @@ class UpgradeScenarios extends LedgerScenario {
         });
   }
 
+  /** Each release recovers nodes of the other, whose batches are spread over several logs. */
+  @Test
+  void survivesLogWriterFaultsDuringUpgradeAndRollback() throws Exception {
+    runFault(
+        startPreviousRelease(),
+        () -> {
+          List<NodeMonitor> nodes = fleet.getNodes();
+          var faults = new LogWriterFaults(this);
+          deployNodes(nodes.subList(0, 2), CURRENT);
+          expectRevisions(1, 1, 0, 0);
+          faults.pauseWriters(900);
+          faults.killOwnerDuringHedge();
+          deployNodes(nodes.subList(2, 4), CURRENT);
+          deployNodes(nodes.subList(0, 1), PREVIOUS);
+          expectRevisions(0, 1, 1, 1);
+          faults.killWriters();
+          NodeMonitor writer = faults.findWriters().getFirst();
+          List<NodeMonitor> clients = listOtherNodes(List.of(writer));
+          faults.killDuringPause(List.of(writer), 300, clients);
+          fleet.getProcesses().killNodes(List.of(writer));
+          startNodes(nodes, PREVIOUS);
+          expectRevisions(0, 0, 0, 0);
+        });
+  }
+
   private List<LedgerClients> startPreviousRelease() throws Exception {
     String checkout =
         requireNonNull(

@@ -1,0 +1,195 @@
+package io.cellfleet.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellfleet.bench.fleet.NodeMonitor;
+import io.cellfleet.bench.fleet.Polling;
+import io.cellfleet.client.FleetClient;
+import io.cellfleet.client.FleetUnavailableException;
+import io.cellfleet.core.proto.BackupRequest;
+import io.cellfleet.faults.AccountCell.Account;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Backups and restores run during deploys and faults, and a staging node starts on each copy. */
+@Tag("promises")
+class StagingScenarios extends BackupScenario {
+
+  private final AccountClients accounts = new AccountClients(this);
+
+  /** The commands that each complete copy must contain, by its prefix. */
+  private final Map<String, List<Long>> minCommandCounts = new LinkedHashMap<>();
+
+  @Test
+  void conservesMoneyInBackupsDuringDeploy() throws Exception {
+    startLedgerFleet();
+    runWithClients(
+        List.of(accounts),
+        () ->
+            repeatDuring(
+                () -> copyFleet("copy" + history.getTimeUs()), () -> runSteps("deploy:4,deploy:4")));
+    checkCopies();
+  }
+
+  @Test
+  void conservesMoneyInBackupsDuringCrashes() throws Exception {
+    settings.nodeCount = 5;
+    startLedgerFleet();
+    var faults = new LogWriterFaults(this);
+    runWithClients(
+        List.of(accounts),
+        () -> {
+          runBackup("owner", () -> crashLargestOwner(fleet.getNodes()));
+          List<NodeMonitor> writers = faults.findWriters();
+          runBackup("writers", () -> crashNodes(writers));
+          runBackup("pause", () -> pauseNode(findLargestOwner(fleet.getNodes()), 3_000));
+          fleet.getProcesses().killNodes(fleet.getNodes());
+          copyFleet("crashed");
+          restartFleet();
+        });
+    checkCopies();
+  }
+
+  @Test
+  void conservesMoneyInBackupThatWasPaused() throws Exception {
+    startLedgerFleet();
+    runWithClients(
+        List.of(accounts),
+        () -> {
+          // The nodes revoke the request of this backup, which then continues with an outdated cut.
+          List<Long> counts = accounts.listAcknowledgedCounts();
+          Process paused = startBackup("paused");
+          waitForMessagePause(true);
+          Thread.sleep(700);
+          Host.runCommand("sh", "-c", "kill -STOP " + paused.pid());
+          waitForMessagePause(false);
+          Host.runCommand("sh", "-c", "kill -CONT " + paused.pid());
+          results.expectAtMost("exit code of the paused backup", paused.waitFor(), 0);
+          minCommandCounts.put("paused", counts);
+        });
+    checkCopies();
+  }
+
+  @Test
+  void restoresCellOnceUnderWritesAndCrashes() throws Exception {
+    startLedgerFleet();
+    var clients = new RestoreClients(this);
+    for (int iteration = 0; iteration < 20; iteration++) {
+      clients.sendCommands(CheckedClients.CLIENT_COUNT, iteration);
+    }
+    clients.backupNames = clients.listNames();
+    copyFleet("copy");
+    NodeMonitor entryNode = listOtherNodes(List.of(findOwner())).getFirst();
+    permitFencing(fleet.getNodes());
+    runWithClients(
+        List.of(clients),
+        () ->
+            repeatDuring(
+                () -> clients.restoreCount += restoreCell(entryNode),
+                () -> {
+                  for (int round = 0; round < 3; round++) {
+                    NodeMonitor owner = findOwner();
+                    NodeMonitor target =
+                        owner.equals(entryNode) ? findLargestOwner(listOtherNodes(List.of(owner))) : owner;
+                    pauseNode(target, 2_000);
+                    crashNodes(List.of(target));
+                    runSteps("steady:3s");
+                  }
+                }));
+  }
+
+  private NodeMonitor findOwner() throws InterruptedException {
+    String nodeId = sendRequest(RestoreClients.CELL + "/getSummary", "").owner();
+    return fleet.getNodes().stream()
+        .filter(node -> node.getNodeId().equals(nodeId))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns 1 if the restore changed the cell, and otherwise 0. */
+  private int restoreCell(NodeMonitor entryNode) throws IOException, InterruptedException {
+    String output =
+        Host.runCommand(
+            Host.LAUNCHER.toString(),
+            "restore",
+            "--from=s3://cellfleet/copy",
+            "--endpoint=http://127.0.0.1:" + bucket.port(),
+            "--admin=" + entryNode.getAddress().adminUrl(),
+            RestoreClients.CELL);
+    return output.contains(RestoreClients.CELL + ": ") ? 1 : 0;
+  }
+
+  private static void repeatDuring(Callable<?> action, Fault fault) throws Exception {
+    var stopped = new AtomicBoolean();
+    var repetition =
+        new FutureTask<>(
+            () -> {
+              while (!stopped.get()) {
+                action.call();
+              }
+              return null;
+            });
+    Thread.startVirtualThread(repetition);
+    try {
+      fault.injectFault();
+    } finally {
+      stopped.set(true);
+    }
+    repetition.get();
+  }
+
+  /** Injects {@code fault} while the backup determines its cut. */
+  private void runBackup(String prefix, Fault fault) throws Exception {
+    var backup = new FutureTask<>(() -> copyFleet(prefix));
+    Thread.startVirtualThread(backup);
+    waitForMessagePause(true);
+    fault.injectFault();
+    backup.get();
+  }
+
+  /** Returns the commands that the copy must contain. */
+  private List<Long> copyFleet(String prefix) throws IOException, InterruptedException {
+    List<Long> counts = accounts.listAcknowledgedCounts();
+    assertThat(startBackup(prefix).waitFor()).as("exit code of the backup to %s", prefix).isZero();
+    minCommandCounts.put(prefix, counts);
+    return counts;
+  }
+
+  private void checkCopies() throws Exception {
+    results.expectAtLeast("complete copies", minCommandCounts.size(), 1);
+    int port = Host.allocatePorts();
+    for (Map.Entry<String, List<Long>> copy : minCommandCounts.entrySet()) {
+      Process node = startUnmonitoredNode("cellfleet/" + copy.getKey(), "staging", port);
+      try (FleetClient client = FleetClient.builder("http://127.0.0.1:" + port).build()) {
+        Polling.waitUntil("the staging node serves", TIMEOUT, () -> isServing(client));
+        accounts.checkAccounts(copy.getKey(), copy.getValue(), index -> readAccount(client, index));
+      }
+      node.destroyForcibly().waitFor();
+    }
+  }
+
+  private static boolean isServing(FleetClient client) {
+    try {
+      readAccount(client, 0);
+      return true;
+    } catch (FleetUnavailableException _) {
+      return false;
+    }
+  }
+
+  private static Account readAccount(FleetClient client, int index) {
+    return client.getCell("account", Integer.toString(index)).sendQuery("getAccount", Account.class).value();
+  }
+}
