@@ -1,6 +1,7 @@
 package io.cellfleet.cli.operator;
 
 import com.google.common.base.Throwables;
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.core.async.Counters;
@@ -86,7 +87,7 @@ final class BucketConnection implements AutoCloseable {
   ObjectStore openStore(BucketLocation bucket, @Nullable URI endpoint, SslContextBuilder tls) {
     var client = new S3ObjectStore(loop.getNettyLoop(), bucket, endpoint, tls);
     clients.add(client);
-    return new RetryLimitingStore(client, bucket);
+    return new RetryLimitingStore(client, bucket, Ticker.systemTicker());
   }
 
   /** Copies this bucket's fleet to {@code target}, which is a result of {@link #openStore}. */

@@ -1,6 +1,7 @@
 package io.cellfleet.cli.operator;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.ObjectStore.Pool;
@@ -21,12 +22,26 @@ final class RetryLimitingStore implements ObjectStore {
   private static final Duration FIRST_RESPONSE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
 
+  /** In a process that is short of CPU time, the first attempt alone can exceed a timeout. */
+  private static final int MIN_ATTEMPTS = 3;
+
+  private static final class Attempts {
+    final Stopwatch stopwatch;
+    int failureCount;
+
+    Attempts(Ticker ticker) {
+      stopwatch = Stopwatch.createStarted(ticker);
+    }
+  }
+
+  private final Ticker ticker;
   private final ObjectStore delegate;
   private final BucketLocation location;
-  private final Map<StoreRequest, Stopwatch> unresolvedRequests = new HashMap<>();
+  private final Map<StoreRequest, Attempts> unresolvedRequests = new HashMap<>();
   private Duration retryTimeout = FIRST_RESPONSE_TIMEOUT;
 
-  RetryLimitingStore(ObjectStore delegate, BucketLocation location) {
+  RetryLimitingStore(ObjectStore delegate, BucketLocation location, Ticker ticker) {
+    this.ticker = ticker;
     this.delegate = delegate;
     this.location = location;
   }
@@ -37,20 +52,21 @@ final class RetryLimitingStore implements ObjectStore {
 
   @Override
   public CompletableFuture<StoreResponse> send(StoreRequest request, Pool pool, Duration timeout) {
-    Stopwatch stopwatch =
-        unresolvedRequests.computeIfAbsent(request, _ -> Stopwatch.createStarted());
+    Attempts attempts = unresolvedRequests.computeIfAbsent(request, _ -> new Attempts(ticker));
     return delegate
         .send(request, pool, timeout)
         .thenApply(response -> {
+          if (!(response.result() instanceof StoreResult.Indeterminate)) {
+            retryTimeout = RETRY_TIMEOUT;
+          }
           if (!isTransient(response.result())) {
             unresolvedRequests.remove(request);
-            retryTimeout = RETRY_TIMEOUT;
-          } else if (stopwatch.elapsed().compareTo(retryTimeout) > 0) {
+          } else if (++attempts.failureCount >= MIN_ATTEMPTS && attempts.stopwatch.elapsed().compareTo(retryTimeout) > 0) {
             throw new CommandException(
                 "%s is unavailable after %d s of retries: %s"
                     .formatted(
                         location,
-                        stopwatch.elapsed().toSeconds(),
+                        attempts.stopwatch.elapsed().toSeconds(),
                         response.result() instanceof StoreResult.Indeterminate(String reason)
                             ? reason
                             : "the store throttles every attempt"));

@@ -1,0 +1,48 @@
+package io.cellfleet.cli.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import io.cellfleet.core.spi.ObjectStore;
+import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.spi.StoreResponse;
+import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.server.s3.BucketLocation;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RetryLimitingStoreTest {
+  private long nowNanos;
+
+  @ParameterizedTest
+  @CsvSource({"false, 100, 21", "false, 4000, 3", "true, 1000, 31"})
+  void failsRequestAfterTimeoutAndSeveralAttempts(
+      boolean throttled, long attemptMillis, int expectedAttemptCount) {
+    StoreResult result =
+        throttled ? new StoreResult.Throttled() : new StoreResult.Indeterminate("timeout");
+    var store =
+        new RetryLimitingStore(
+            (_, _, timeout) -> {
+              nowNanos += timeout.toNanos();
+              return CompletableFuture.completedFuture(new StoreResponse(result, 0));
+            },
+            BucketLocation.parse("s3://bucket"),
+            new Ticker() {
+              @Override
+              public long read() {
+                return nowNanos;
+              }
+            });
+
+    for (int attempt = 1; attempt <= expectedAttemptCount; attempt++) {
+      CompletableFuture<StoreResponse> response =
+          store.send(
+              new StoreRequest.Get("key"), ObjectStore.Pool.GENERAL, Duration.ofMillis(attemptMillis));
+      assertThat(response.isCompletedExceptionally())
+          .as("failure of attempt %d", attempt)
+          .isEqualTo(attempt == expectedAttemptCount);
+    }
+  }
+}
