@@ -248,7 +248,10 @@ final class NodeServerTest {
       Thread.sleep(SHUTDOWN_DELAY.multipliedBy(3));
 
       assertThat(client.hasUnreadInput()).isFalse();
-      Response response = client.sendRequest(COMMAND, "").readResponse();
+      String body = " ".repeat(256 << 10);
+      client.sendText(
+          "%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n".formatted(COMMAND, body.length()));
+      Response response = client.sendText(body).readResponse();
       assertThat(response.status()).isEqualTo(200);
       assertThat(response.headers()).containsEntry("Connection", "close");
     }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
@@ -77,6 +78,28 @@ class LogSealerTest {
                         : CompletableFuture.completedFuture(response));
 
     assertSealed(log, List.of(environment.loop.awaitResult(log.recoverRecords())));
+  }
+
+  /** A takeover seals without reading the lease again, so it must not start below the floor. */
+  @Test
+  void sealsAboveTheFloorOfLogWithoutSegments() {
+    var log = new LiveLog(1);
+    TestEnvironment environment = log.environment;
+    environment.loop.runFor(Duration.ofSeconds(2));
+    log.idle = true;
+    environment.loop.runFor(Duration.ofSeconds(2));
+    log.releasedSequence = log.confirmedSequence;
+    environment.loop.awaitResult(log.collectGarbage());
+    assertThat(log.floorSlot).isEqualTo(log.writer.getLatestSlot());
+    Supplier<CompletableFuture<LogContent>> sealing =
+        new LogSealer(log.bucket, new LeaseStore(environment.scope, log.bucket), LOG, Priority.OWNERSHIP)
+            .prepareSealing(log.floorSlot);
+    environment.loop.runFor(Duration.ofSeconds(2));
+
+    environment.loop.awaitResult(sealing.get());
+    log.idle = false;
+
+    assertSealed(log, List.of(new Recovery(Set.of(), log.releasedSequence)));
   }
 
   @Test
@@ -138,6 +161,7 @@ class LogSealerTest {
     long confirmedSequence;
     boolean sealed;
     boolean closed;
+    boolean idle;
 
     private final Bucket bucket;
     private final LogWriter writer;
@@ -195,7 +219,7 @@ class LogSealerTest {
     }
 
     private void appendRecord() {
-      if (!sealed) {
+      if (!sealed && !idle) {
         long sequence = ++appendedSequence;
         long index =
             writer.appendBatch(
