@@ -23,7 +23,8 @@ final class Host {
   static final Path LAUNCHER = Path.of(System.getProperty("cellfleet.launcher"));
   static final Path CHECKOUT = LAUNCHER.getParent().getParent();
 
-  private static final int PORTS_PER_RANGE = 20;
+  private static final int PORTS_PER_NODE = 3;
+  private static final int MIN_NODE_COUNT = 6;
 
   @SuppressWarnings("TimeInStaticInitializer") // All scenarios of a run share the directory.
   private static final Path RESULT_DIRECTORY =
@@ -37,9 +38,15 @@ final class Host {
 
   /** Returns the first of enough consecutive free ports for a store and six nodes. */
   static int allocatePorts() {
+    return allocatePorts(MIN_NODE_COUNT);
+  }
+
+  /** The same for {@code nodeCount} nodes, if that is more. */
+  static int allocatePorts(int nodeCount) {
+    int portCount = 2 + PORTS_PER_NODE * Math.max(MIN_NODE_COUNT, nodeCount);
     while (true) {
-      int basePort = nextPort.getAndAdd(PORTS_PER_RANGE);
-      if (IntStream.range(basePort, basePort + PORTS_PER_RANGE).allMatch(Host::isPortFree)) {
+      int basePort = nextPort.getAndAdd(portCount);
+      if (IntStream.range(basePort, basePort + portCount).allMatch(Host::isPortFree)) {
         return basePort;
       }
     }

@@ -1,7 +1,9 @@
 package io.cellfleet.faults;
 
 import io.cellfleet.bench.fleet.NodeMonitor;
+import io.cellfleet.bench.fleet.Polling;
 import io.cellfleet.bench.network.Cut;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
@@ -47,6 +49,28 @@ class TakeoverScenarios extends LedgerScenario {
             fleet.waitUntilReady(fleet.getNodes());
           }
           expectTakeover();
+        });
+  }
+
+  /** The shards leave an owner that is paused for 60 of every 85 ms, and keeps its lease. */
+  @Test
+  void keepsOneOrderWhileSlowNodeIsEvacuated() throws Exception {
+    settings.nodeCount = 10; // A smaller fleet evacuates no node.
+    runFault(
+        startLedgerFleet(),
+        () -> {
+          NodeMonitor slowNode = inspector.findLogWriter(fleet.getNodes());
+          String script =
+              "trap 'kill -CONT $1; exit' TERM;"
+                  + " while kill -STOP $1; do sleep 0.06; kill -CONT $1; sleep 0.025; done";
+          Process pauses =
+              new ProcessBuilder("sh", "-c", script, "sh", inspector.getProcessId(slowNode)).start();
+          resources.register(pauses::destroy);
+          boolean evacuated =
+              Polling.waitAtMost(Duration.ofMinutes(3), () -> slowNode.getStatus().getOwnedShare() == 0);
+          results.recordTimingCheck("share of the slow node", slowNode.getStatus().getOwnedShare(), evacuated);
+          pauses.destroy();
+          pauses.waitFor();
         });
   }
 
