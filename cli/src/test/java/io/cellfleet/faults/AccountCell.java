@@ -16,7 +16,9 @@ public final class AccountCell {
   public record Account(long balance, long commandCount, long messageCount) {
     Account add(Account other) {
       return new Account(
-          balance + other.balance, commandCount + other.commandCount, messageCount + other.messageCount);
+          balance + other.balance,
+          commandCount + other.commandCount,
+          messageCount + other.messageCount);
     }
   }
 

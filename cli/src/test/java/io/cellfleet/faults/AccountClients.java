@@ -1,6 +1,5 @@
 package io.cellfleet.faults;
 
-import io.cellfleet.bench.fleet.Polling;
 import io.cellfleet.bench.history.Json;
 import io.cellfleet.faults.AccountCell.Account;
 import io.cellfleet.faults.AccountCell.Transfer;
@@ -9,7 +8,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 
 /** Expects the fleet, or a copy of it, to complete each transfer of an {@link AccountCell} once. */
@@ -44,7 +42,8 @@ final class AccountClients implements CheckedClients {
             random.ints(ROUTE_LENGTH, 0, ACCOUNT_COUNT).mapToObj(Integer::toString).toList());
     long commandCount =
         scenario
-            .callMethod("account/" + index + "/startTransfer", Json.MAPPER.writeValueAsString(transfer))
+            .callMethod(
+                "account/" + index + "/startTransfer", Json.MAPPER.writeValueAsString(transfer))
             .required("commandCount")
             .asLong();
     acknowledgedCounts.accumulateAndGet(index, commandCount, Math::max);

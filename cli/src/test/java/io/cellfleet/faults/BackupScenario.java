@@ -11,7 +11,9 @@ abstract class BackupScenario extends LedgerScenario {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   /** Starts a backup of the fleet to {@code prefix} in its own bucket. */
-  Process startBackup(String prefix) throws IOException {
+  Process startBackup(String prefix) throws IOException, InterruptedException {
+    // With fast reads of one shared log, even a backup that pauses nothing is usually consistent.
+    fleet.getStore().setFaults(Map.of("accessKeyId", "backup", "maxLatencyMs", 1_000));
     Process backup =
         createCommand("backup", "cellfleet", "--to=s3://cellfleet/" + prefix)
             .redirectErrorStream(true)

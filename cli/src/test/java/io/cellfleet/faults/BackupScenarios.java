@@ -7,11 +7,9 @@ import com.google.common.collect.Multiset;
 import io.cellfleet.bench.fleet.NodeMonitor;
 import io.cellfleet.bench.fleet.Polling;
 import io.cellfleet.bench.history.Json;
-import io.cellfleet.core.proto.BackupRequest;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,8 +35,6 @@ class BackupScenarios extends BackupScenario {
   void copiesEveryWriteAndMessageOnceThroughFaults() throws Exception {
     addCellTypes(RecordingCell.class);
     startFleet();
-    // With fast reads of one shared log, even a backup that pauses nothing is usually consistent.
-    fleet.getStore().setFaults(Map.of("accessKeyId", "backup", "maxLatencyMs", 1_000));
     runWithClients(
         List.of(new TransactionSender()),
         () -> {

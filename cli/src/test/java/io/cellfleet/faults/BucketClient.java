@@ -63,7 +63,8 @@ public record BucketClient(HttpClient http, int port) {
     return Frames.decode(key, ByteString.copyFrom(readObject(key)), parser);
   }
 
-  <T> Optional<T> findMessage(String key, Parser<T> parser) throws IOException, InterruptedException {
+  <T> Optional<T> findMessage(String key, Parser<T> parser)
+      throws IOException, InterruptedException {
     HttpResponse<byte[]> response = fetchResponse("GET", "cellfleet/" + key, new byte[0]);
     return response.statusCode() == 404
         ? Optional.empty()

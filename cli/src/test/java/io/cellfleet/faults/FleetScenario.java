@@ -130,7 +130,8 @@ abstract class FleetScenario {
   void startFleet() throws Exception {
     var random = new SplittableRandom(seed);
     workload = settings.toWorkload(directory.getFileName().toString());
-    options = settings.toOptions(Host.installLauncher(directory), Host.allocatePorts(settings.nodeCount));
+    options =
+        settings.toOptions(Host.installLauncher(directory), Host.allocatePorts(settings.nodeCount));
     var population = new CellPopulation(workload, random.nextLong());
     var plan =
         new LaunchPlan(

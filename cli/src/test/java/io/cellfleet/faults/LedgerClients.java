@@ -224,7 +224,9 @@ final class LedgerClients implements CheckedClients {
   }
 
   private String selectMethod(Addition addition) {
-    return readsTime && addition.name().hashCode() % 3 == 0 ? "appendNameAndReadTime" : "appendName";
+    return readsTime && addition.name().hashCode() % 3 == 0
+        ? "appendNameAndReadTime"
+        : "appendName";
   }
 
   private NodeMonitor selectNode() {

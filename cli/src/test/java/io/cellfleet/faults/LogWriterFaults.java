@@ -42,7 +42,8 @@ final class LogWriterFaults {
   /** Pauses the writer, then the standby, and then both. */
   void pauseWriters(int pauseMs) throws Exception {
     List<NodeMonitor> writers = findWriters();
-    for (List<NodeMonitor> paused : List.of(writers.subList(0, 1), writers.subList(1, 2), writers)) {
+    for (List<NodeMonitor> paused :
+        List.of(writers.subList(0, 1), writers.subList(1, 2), writers)) {
       pauseNodes(paused, Duration.ofMillis(pauseMs), () -> {});
     }
   }
@@ -73,12 +74,11 @@ final class LogWriterFaults {
   void killDuringPause(List<NodeMonitor> paused, int delayMs, List<NodeMonitor> killed)
       throws Exception {
     var kill =
-        new FutureTask<>(
-            () -> {
-              TimeUnit.MILLISECONDS.sleep(delayMs);
-              scenario.fleet.getProcesses().killNodes(killed);
-              return null;
-            });
+        new FutureTask<>(() -> {
+          TimeUnit.MILLISECONDS.sleep(delayMs);
+          scenario.fleet.getProcesses().killNodes(killed);
+          return null;
+        });
     pauseNodes(paused, Duration.ofMillis(100), kill);
     kill.get();
   }

@@ -34,7 +34,9 @@ final class RestoreClients implements CheckedClients {
   }
 
   List<String> listNames() throws InterruptedException {
-    return Json.MAPPER.treeToValue(scenario.callMethod(CELL + "/listNames", ""), Names.class).names();
+    return Json.MAPPER
+        .treeToValue(scenario.callMethod(CELL + "/listNames", ""), Names.class)
+        .names();
   }
 
   /** The last attempt may follow a restore, which must keep the idempotency record. */
@@ -44,19 +46,22 @@ final class RestoreClients implements CheckedClients {
     String body = Json.MAPPER.writeValueAsString(new Addition(name, name));
     var responses =
         new ArrayList<>(
-            ProbeClient.runConcurrently(2, _ -> scenario.sendRequest(CELL + "/appendName", body, name)));
+            ProbeClient.runConcurrently(
+                2, _ -> scenario.sendRequest(CELL + "/appendName", body, name)));
     responses.add(scenario.sendRequest(CELL + "/appendName", body, name));
     Response first = responses.getFirst();
     checkState(
         List.of(200, 409).contains(first.status())
             && responses.stream()
-                .allMatch(other -> other.version() == first.version() && other.body().equals(first.body())),
+                .allMatch(other ->
+                    other.version() == first.version() && other.body().equals(first.body())),
         "name=%s got %s, expected equal answers",
         name,
         responses);
     if (first.body().path("appended").asBoolean(false)) {
       Append other =
-          appendsByVersion.put(first.version(), new Append(name, first.body().required("size").asLong()));
+          appendsByVersion.put(
+              first.version(), new Append(name, first.body().required("size").asLong()));
       checkState(other == null, "name=%s has the version of %s", name, other);
     }
   }

@@ -25,7 +25,8 @@ class SharedLogScenarios extends LedgerScenario {
           }
           long resentCount = 0;
           for (NodeMonitor node : fleet.getNodes()) {
-            resentCount += inspector.fetchReport(node).requiredAt("/counters/batches_resent").asLong();
+            resentCount +=
+                inspector.fetchReport(node).requiredAt("/counters/batches_resent").asLong();
           }
           results.expectAtLeast("resent batches", resentCount, 1);
         });

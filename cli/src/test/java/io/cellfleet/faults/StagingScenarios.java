@@ -6,19 +6,13 @@ import io.cellfleet.bench.fleet.NodeMonitor;
 import io.cellfleet.bench.fleet.Polling;
 import io.cellfleet.client.FleetClient;
 import io.cellfleet.client.FleetUnavailableException;
-import io.cellfleet.core.proto.BackupRequest;
 import io.cellfleet.faults.AccountCell.Account;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
-import java.nio.file.Files;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -110,7 +104,9 @@ class StagingScenarios extends BackupScenario {
                   for (int round = 0; round < 3; round++) {
                     NodeMonitor owner = findOwner();
                     NodeMonitor target =
-                        owner.equals(entryNode) ? findLargestOwner(listOtherNodes(List.of(owner))) : owner;
+                        owner.equals(entryNode)
+                            ? findLargestOwner(listOtherNodes(List.of(owner)))
+                            : owner;
                     pauseNode(target, 2_000);
                     crashNodes(List.of(target));
                     runSteps("steady:3s");
@@ -142,13 +138,12 @@ class StagingScenarios extends BackupScenario {
   private static void repeatDuring(Callable<?> action, Fault fault) throws Exception {
     var stopped = new AtomicBoolean();
     var repetition =
-        new FutureTask<>(
-            () -> {
-              while (!stopped.get()) {
-                action.call();
-              }
-              return null;
-            });
+        new FutureTask<>(() -> {
+          while (!stopped.get()) {
+            action.call();
+          }
+          return null;
+        });
     Thread.startVirtualThread(repetition);
     try {
       fault.injectFault();
@@ -198,6 +193,9 @@ class StagingScenarios extends BackupScenario {
   }
 
   private static Account readAccount(FleetClient client, int index) {
-    return client.getCell("account", Integer.toString(index)).sendQuery("getAccount", Account.class).value();
+    return client
+        .getCell("account", Integer.toString(index))
+        .sendQuery("getAccount", Account.class)
+        .value();
   }
 }

@@ -64,11 +64,14 @@ class TakeoverScenarios extends LedgerScenario {
               "trap 'kill -CONT $1; exit' TERM;"
                   + " while kill -STOP $1; do sleep 0.06; kill -CONT $1; sleep 0.025; done";
           Process pauses =
-              new ProcessBuilder("sh", "-c", script, "sh", inspector.getProcessId(slowNode)).start();
+              new ProcessBuilder("sh", "-c", script, "sh", inspector.getProcessId(slowNode))
+                  .start();
           resources.register(pauses::destroy);
           boolean evacuated =
-              Polling.waitAtMost(Duration.ofMinutes(3), () -> slowNode.getStatus().getOwnedShare() == 0);
-          results.recordTimingCheck("share of the slow node", slowNode.getStatus().getOwnedShare(), evacuated);
+              Polling.waitAtMost(
+                  Duration.ofMinutes(3), () -> slowNode.getStatus().getOwnedShare() == 0);
+          results.recordTimingCheck(
+              "share of the slow node", slowNode.getStatus().getOwnedShare(), evacuated);
           pauses.destroy();
           pauses.waitFor();
         });

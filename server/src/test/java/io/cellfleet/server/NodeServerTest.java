@@ -250,7 +250,8 @@ final class NodeServerTest {
       assertThat(client.hasUnreadInput()).isFalse();
       String body = " ".repeat(256 << 10);
       client.sendText(
-          "%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n".formatted(COMMAND, body.length()));
+          "%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n"
+              .formatted(COMMAND, body.length()));
       Response response = client.sendText(body).readResponse();
       assertThat(response.status()).isEqualTo(200);
       assertThat(response.headers()).containsEntry("Connection", "close");

@@ -61,7 +61,8 @@ final class RetryLimitingStore implements ObjectStore {
           }
           if (!isTransient(response.result())) {
             unresolvedRequests.remove(request);
-          } else if (++attempts.failureCount >= MIN_ATTEMPTS && attempts.stopwatch.elapsed().compareTo(retryTimeout) > 0) {
+          } else if (++attempts.failureCount >= MIN_ATTEMPTS
+              && attempts.stopwatch.elapsed().compareTo(retryTimeout) > 0) {
             throw new CommandException(
                 "%s is unavailable after %d s of retries: %s"
                     .formatted(

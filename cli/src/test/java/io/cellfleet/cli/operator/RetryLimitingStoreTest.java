@@ -39,7 +39,9 @@ class RetryLimitingStoreTest {
     for (int attempt = 1; attempt <= expectedAttemptCount; attempt++) {
       CompletableFuture<StoreResponse> response =
           store.send(
-              new StoreRequest.Get("key"), ObjectStore.Pool.GENERAL, Duration.ofMillis(attemptMillis));
+              new StoreRequest.Get("key"),
+              ObjectStore.Pool.GENERAL,
+              Duration.ofMillis(attemptMillis));
       assertThat(response.isCompletedExceptionally())
           .as("failure of attempt %d", attempt)
           .isEqualTo(attempt == expectedAttemptCount);

@@ -92,7 +92,8 @@ class LogSealerTest {
     environment.loop.awaitResult(log.collectGarbage());
     assertThat(log.floorSlot).isEqualTo(log.writer.getLatestSlot());
     Supplier<CompletableFuture<LogContent>> sealing =
-        new LogSealer(log.bucket, new LeaseStore(environment.scope, log.bucket), LOG, Priority.OWNERSHIP)
+        new LogSealer(
+                log.bucket, new LeaseStore(environment.scope, log.bucket), LOG, Priority.OWNERSHIP)
             .prepareSealing(log.floorSlot);
     environment.loop.runFor(Duration.ofSeconds(2));
 
