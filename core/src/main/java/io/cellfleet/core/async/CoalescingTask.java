@@ -9,7 +9,7 @@ public final class CoalescingTask {
   private final Supplier<Duration> minInterval;
   private final Runnable task;
   private boolean scheduled;
-  private long lastRunNanos;
+  private long lastDueNanos;
 
   public CoalescingTask(TaskScope scope, Duration minInterval, Runnable task) {
     this(scope, () -> minInterval, task);
@@ -26,12 +26,12 @@ public final class CoalescingTask {
       return;
     }
     scheduled = true;
-    scope.scheduleAfter(
-        lastRunNanos,
-        minInterval.get(),
-        () -> {
+    long intervalNanos = minInterval.get().toNanos();
+    long dueNanos = Math.max(scope.readNanos(), lastDueNanos + intervalNanos);
+    scope.scheduleAfter(lastDueNanos, Duration.ofNanos(intervalNanos), () -> {
           scheduled = false;
-          lastRunNanos = scope.readNanos();
+          // Late timers do not lower the rate, and a stall causes no burst.
+          lastDueNanos = Math.max(dueNanos, scope.readNanos() - intervalNanos / 2);
           task.run();
         });
   }

@@ -1,5 +1,6 @@
 package io.cellfleet.core.bucket;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -48,6 +49,19 @@ public final class Frames {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+    return addHeader(key, frame);
+  }
+
+  /** Frames a message that is the concatenation of {@code parts}. */
+  public static ByteString encodeParts(String key, List<ByteString> parts) {
+    ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + parts.stream().mapToInt(ByteString::size).sum());
+    frame.position(HEADER_BYTES);
+    parts.forEach(part -> part.copyTo(frame));
+    return addHeader(key, frame.array());
+  }
+
+  private static ByteString addHeader(String key, byte[] frame) {
+    int payloadBytes = frame.length - HEADER_BYTES;
     ByteBuffer.wrap(frame)
         .putInt(MAGIC_AND_VERSION)
         .putInt(computeChecksum(key, ByteBuffer.wrap(frame, HEADER_BYTES, payloadBytes)));

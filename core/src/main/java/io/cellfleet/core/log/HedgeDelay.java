@@ -8,7 +8,7 @@ import java.time.Duration;
  */
 final class HedgeDelay {
 
-  private static final int DEVIATION_FACTOR = 5;
+  private static final int DEVIATION_FACTOR = 4;
 
   /** Consecutive batches share segments, so this many samples hold few independent ones. */
   private static final int SMOOTHING_SAMPLE_COUNT = 512;

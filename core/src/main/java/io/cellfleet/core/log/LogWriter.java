@@ -43,7 +43,10 @@ final class LogWriter {
   private record StartedSlot(
       long slot, long firstIndex, long lastIndex, StoreRequest.Create request) {}
 
-  private record CoverSlot(long slot, long lastIndex) {}
+  /** The batches that were new in one slot, encoded once for all segments that repeat them. */
+private record Chunk(int batchCount, long batchBytes, ByteString encoded) {}
+
+private record CoverSlot(long slot, long lastIndex) {}
 
   private final TaskScope scope;
   private final Bucket bucket;
@@ -54,14 +57,20 @@ final class LogWriter {
   private final CoalescingTask writeTask;
 
   private final Watermark confirmedIndex = new Watermark();
-  private final Queue<ByteString> unconfirmedBatches = new ArrayDeque<>();
+  
+/** The batches that no slot holds yet. */
+private final List<ByteString> newBatches = new ArrayList<>();
+
+private final Queue<Chunk> unconfirmedChunks = new ArrayDeque<>();
+
 
   /** Few confirmed slots, in ascending order, that hold every confirmed batch above the floor. */
   private final List<CoverSlot> cover = new ArrayList<>();
 
   private @Nullable StartedSlot latestSlot;
   private long appendedIndex;
-  private long unconfirmedBytes;
+  private int unconfirmedCount;
+private long unconfirmedBytes;
   private long highestConfirmedSlot;
   private long floorSlot;
   private long inFlightBytes;
@@ -96,7 +105,7 @@ final class LogWriter {
   /** Accepts a serialized {@link LogBatch} and returns its index, counted from 1. */
   long appendBatch(ByteString batch, int recordCount) {
     pacer.addRecords(recordCount);
-    unconfirmedBatches.add(batch);
+    newBatches.add(batch); unconfirmedCount++;
     unconfirmedBytes += batch.size();
     writeTask.requestRun();
     return ++appendedIndex;
@@ -136,16 +145,16 @@ final class LogWriter {
   /** Stops for good: no further batch is confirmed. */
   void stop() {
     stopped = true;
-    unconfirmedBatches.clear();
+    newBatches.clear(); unconfirmedChunks.clear(); unconfirmedCount = 0;
     confirmedIndex.advanceTo(Long.MAX_VALUE);
   }
 
   private void submitAttempt() {
-    if (stopped || awaitingAdmission || unconfirmedBatches.isEmpty()) {
+    if (stopped || awaitingAdmission || unconfirmedCount == 0) {
       return;
     }
-    boolean hasNewBatches = latestSlot == null || latestSlot.lastIndex() < appendedIndex;
-    boolean due = isWindowOpen() && (hasNewBatches || inFlightCount == 0);
+    
+    boolean due = isWindowOpen() && (!newBatches.isEmpty() || inFlightCount == 0);
     if (isSaturated() || !(due || scope.hasElapsed(latestAttemptNanos, HEDGE_DELAY))) {
       scheduleHedge();
       return;
@@ -185,7 +194,9 @@ final class LogWriter {
     }
   }
 
-  private boolean isSaturated() {
+  
+
+private boolean isSaturated() {
     return inFlightBytes >= IN_FLIGHT_BYTES_PER_SLOT * log.getWindow();
   }
 
@@ -213,14 +224,21 @@ final class LogWriter {
   }
 
   private StartedSlot buildNextSlot() {
-    Segment.Builder segment = Segment.newBuilder().addAllBatches(unconfirmedBatches);
+    if (!newBatches.isEmpty()) {
+      unconfirmedChunks.add(new Chunk(newBatches.size(), newBatches.stream().mapToLong(ByteString::size).sum(), Segment.newBuilder().addAllBatches(newBatches).build().toByteString()));
+      newBatches.clear();
+    }
+    Segment.Builder segment = Segment.newBuilder();
     cover.forEach(coverSlot -> segment.addCoverSlots(coverSlot.slot()));
+    // Concatenated messages parse as one, with their repeated fields concatenated.
+    List<ByteString> parts = new ArrayList<>(List.of(segment.build().toByteString()));
+    unconfirmedChunks.forEach(chunk -> parts.add(chunk.encoded()));
     String key = LogKeys.getSlotKey(log, getNextSlot());
     return new StartedSlot(
         getNextSlot(),
-        appendedIndex - unconfirmedBatches.size() + 1,
+        appendedIndex - unconfirmedCount + 1,
         appendedIndex,
-        new StoreRequest.Create(key, Frames.encode(key, segment.build())));
+        new StoreRequest.Create(key, Frames.encodeParts(key, parts)));
   }
 
   private void handleResult(StartedSlot slot, long startNanos, StoreResult result) {
@@ -256,7 +274,7 @@ final class LogWriter {
     if (stored && !stopped) {
       confirmSlot(slot);
     }
-    if (!unconfirmedBatches.isEmpty()) {
+    if (unconfirmedCount > 0) {
       writeTask.requestRun();
     }
   }
@@ -270,9 +288,10 @@ final class LogWriter {
       cover.removeLast();
     }
     cover.add(new CoverSlot(slot.slot(), slot.lastIndex()));
-    while (unconfirmedBatches.size() > appendedIndex - slot.lastIndex()) {
-      unconfirmedBytes -= unconfirmedBatches.remove().size();
-    }
+    while (unconfirmedCount > appendedIndex - slot.lastIndex()) {
+ Chunk chunk = unconfirmedChunks.remove();
+ unconfirmedCount -= chunk.batchCount();
+ unconfirmedBytes -= chunk.batchBytes(); }
     confirmedIndex.advanceTo(slot.lastIndex());
   }
 }

@@ -20,9 +20,9 @@ final class SegmentPacer {
 
   /**
    * Converts a PUT rate to milliseconds of latency. With this value, 15,000 records per second on a
-   * store with 20-150 ms of uniform latency just justify the minimum interval.
+   * store with 20-150 ms of uniform latency justify the minimum interval.
    */
-  private static final double PUT_PRICE = 800;
+  private static final double PUT_PRICE = 600;
 
   private static final int SAMPLE_COUNT = 1_024;
   private static final int SAMPLES_PER_PREDICTION = 128;

@@ -33,8 +33,8 @@ public final class WriterElection {
 
   private static final Duration MIN_BATCH_INTERVAL = Duration.ofMillis(1);
 
-  /** Bounds the calls that one writer receives to 25,000 per second. */
-  private static final Duration BATCH_INTERVAL_PER_CLIENT = Duration.ofNanos(40_000);
+  /** Bounds a writer's calls to 12,500 per second. More would queue for longer than this waits. */
+  private static final Duration BATCH_INTERVAL_PER_CLIENT = Duration.ofNanos(80_000);
 
   /** A log is dropped only after it has been unnecessary this long, so the count does not flap. */
   private static final long SHRINK_DELAY_SECONDS = 10;
