@@ -28,7 +28,10 @@ public final class CoalescingTask {
     scheduled = true;
     long intervalNanos = minInterval.get().toNanos();
     long dueNanos = Math.max(scope.readNanos(), lastDueNanos + intervalNanos);
-    scope.scheduleAfter(lastDueNanos, Duration.ofNanos(intervalNanos), () -> {
+    scope.scheduleAfter(
+        lastDueNanos,
+        Duration.ofNanos(intervalNanos),
+        () -> {
           scheduled = false;
           // Late timers do not lower the rate, and a stall causes no burst.
           lastDueNanos = Math.max(dueNanos, scope.readNanos() - intervalNanos / 2);

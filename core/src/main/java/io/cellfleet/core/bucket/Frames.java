@@ -1,6 +1,5 @@
 package io.cellfleet.core.bucket;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -54,7 +54,8 @@ public final class Frames {
 
   /** Frames a message that is the concatenation of {@code parts}. */
   public static ByteString encodeParts(String key, List<ByteString> parts) {
-    ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + parts.stream().mapToInt(ByteString::size).sum());
+    ByteBuffer frame =
+        ByteBuffer.allocate(HEADER_BYTES + parts.stream().mapToInt(ByteString::size).sum());
     frame.position(HEADER_BYTES);
     parts.forEach(part -> part.copyTo(frame));
     return addHeader(key, frame.array());

@@ -44,9 +44,9 @@ final class LogWriter {
       long slot, long firstIndex, long lastIndex, StoreRequest.Create request) {}
 
   /** The batches that were new in one slot, encoded once for all segments that repeat them. */
-private record Chunk(int batchCount, long batchBytes, ByteString encoded) {}
+  private record Chunk(int batchCount, long batchBytes, ByteString encoded) {}
 
-private record CoverSlot(long slot, long lastIndex) {}
+  private record CoverSlot(long slot, long lastIndex) {}
 
   private final TaskScope scope;
   private final Bucket bucket;
@@ -57,12 +57,11 @@ private record CoverSlot(long slot, long lastIndex) {}
   private final CoalescingTask writeTask;
 
   private final Watermark confirmedIndex = new Watermark();
-  
-/** The batches that no slot holds yet. */
-private final List<ByteString> newBatches = new ArrayList<>();
 
-private final Queue<Chunk> unconfirmedChunks = new ArrayDeque<>();
+  /** The batches that no slot holds yet. */
+  private final List<ByteString> newBatches = new ArrayList<>();
 
+  private final Queue<Chunk> unconfirmedChunks = new ArrayDeque<>();
 
   /** Few confirmed slots, in ascending order, that hold every confirmed batch above the floor. */
   private final List<CoverSlot> cover = new ArrayList<>();
@@ -70,7 +69,7 @@ private final Queue<Chunk> unconfirmedChunks = new ArrayDeque<>();
   private @Nullable StartedSlot latestSlot;
   private long appendedIndex;
   private int unconfirmedCount;
-private long unconfirmedBytes;
+  private long unconfirmedBytes;
   private long highestConfirmedSlot;
   private long floorSlot;
   private long inFlightBytes;
@@ -105,7 +104,8 @@ private long unconfirmedBytes;
   /** Accepts a serialized {@link LogBatch} and returns its index, counted from 1. */
   long appendBatch(ByteString batch, int recordCount) {
     pacer.addRecords(recordCount);
-    newBatches.add(batch); unconfirmedCount++;
+    newBatches.add(batch);
+    unconfirmedCount++;
     unconfirmedBytes += batch.size();
     writeTask.requestRun();
     return ++appendedIndex;
@@ -145,7 +145,9 @@ private long unconfirmedBytes;
   /** Stops for good: no further batch is confirmed. */
   void stop() {
     stopped = true;
-    newBatches.clear(); unconfirmedChunks.clear(); unconfirmedCount = 0;
+    newBatches.clear();
+    unconfirmedChunks.clear();
+    unconfirmedCount = 0;
     confirmedIndex.advanceTo(Long.MAX_VALUE);
   }
 
@@ -153,7 +155,7 @@ private long unconfirmedBytes;
     if (stopped || awaitingAdmission || unconfirmedCount == 0) {
       return;
     }
-    
+
     boolean due = isWindowOpen() && (!newBatches.isEmpty() || inFlightCount == 0);
     if (isSaturated() || !(due || scope.hasElapsed(latestAttemptNanos, HEDGE_DELAY))) {
       scheduleHedge();
@@ -194,9 +196,7 @@ private long unconfirmedBytes;
     }
   }
 
-  
-
-private boolean isSaturated() {
+  private boolean isSaturated() {
     return inFlightBytes >= IN_FLIGHT_BYTES_PER_SLOT * log.getWindow();
   }
 
@@ -225,7 +225,11 @@ private boolean isSaturated() {
 
   private StartedSlot buildNextSlot() {
     if (!newBatches.isEmpty()) {
-      unconfirmedChunks.add(new Chunk(newBatches.size(), newBatches.stream().mapToLong(ByteString::size).sum(), Segment.newBuilder().addAllBatches(newBatches).build().toByteString()));
+      unconfirmedChunks.add(
+          new Chunk(
+              newBatches.size(),
+              newBatches.stream().mapToLong(ByteString::size).sum(),
+              Segment.newBuilder().addAllBatches(newBatches).build().toByteString()));
       newBatches.clear();
     }
     Segment.Builder segment = Segment.newBuilder();
@@ -289,9 +293,10 @@ private boolean isSaturated() {
     }
     cover.add(new CoverSlot(slot.slot(), slot.lastIndex()));
     while (unconfirmedCount > appendedIndex - slot.lastIndex()) {
- Chunk chunk = unconfirmedChunks.remove();
- unconfirmedCount -= chunk.batchCount();
- unconfirmedBytes -= chunk.batchBytes(); }
+      Chunk chunk = unconfirmedChunks.remove();
+      unconfirmedCount -= chunk.batchCount();
+      unconfirmedBytes -= chunk.batchBytes();
+    }
     confirmedIndex.advanceTo(slot.lastIndex());
   }
 }

@@ -13,10 +13,10 @@ import org.slf4j.LoggerFactory;
  * Detects that this node's round trips are much longer than those of its peers, because its machine
  * is slow, busy or often paused. That reduces its {@link CapacityWeight}.
  *
- * <p>The statistic is the median round trip, which one slow peer does not raise, plus a trimmed
- * mean of timer lag, which ignores an isolated pause and reacts the sooner the longer the lag is.
- * Losing load and roles may be what makes the node fast again, so the result holds for minutes, and
- * twice as long each time.
+ * <p>The statistic is the lower quartile of the round trips, which neither a slow peer nor the
+ * traffic of a log's writer raises, plus a trimmed mean of timer lag, which ignores an isolated
+ * pause and reacts the sooner the longer the lag is. Losing load and roles may be what makes the
+ * node fast again, so the result holds for minutes, and twice as long each time.
  */
 final class SlownessDetector {
   private static final Logger logger = LoggerFactory.getLogger(SlownessDetector.class);
@@ -80,7 +80,8 @@ final class SlownessDetector {
   void recordHeartbeat(long elapsedNanos, long peerRoundTripNanos) {
     ownSamples.add(Math.max(0, elapsedNanos));
     peerRoundTrips.add(peerRoundTripNanos);
-    roundTripNanos = (long) Quantiles.median().compute(ownSamples) + computeMeanLagNanos();
+    roundTripNanos =
+        (long) Quantiles.quartiles().index(1).compute(ownSamples) + computeMeanLagNanos();
     long typicalNanos = (long) Quantiles.median().compute(peerRoundTrips);
     if (!slow
         && scope.hasElapsed(startNanos, MIN_AGE)

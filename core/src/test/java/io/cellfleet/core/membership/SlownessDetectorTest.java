@@ -47,6 +47,15 @@ class SlownessDetectorTest {
   }
 
   @Test
+  void ignoresQueueingThatDelaysMostButNotAllRoundTrips() {
+    for (int cycle = 0; cycle < 10; cycle++) {
+      recordHeartbeats(2, 12_000, 2_000);
+      recordHeartbeats(1, 3_000, 2_000);
+    }
+    assertThat(detector.isSlow()).isFalse();
+  }
+
+  @Test
   void ignoresOneLongRoundTrip() {
     recordHeartbeats(30, 3_000, 3_000);
     detector.recordHeartbeat(500_000_000, 3_000_000);
