@@ -38,6 +38,10 @@ public final class HotShardOffloader {
             .filter(shard ->
                 !shard.isBusy()
                     && shard.getRequestRate().getLatestRate() >= policy.hotRequestRate())
+            // A node at full weight absorbs a burst, which may end before a move has paid off.
+            .filter(shard ->
+                shard.getRequestRate().getSustainedRate() >= policy.hotRequestRate()
+                    || mover.describeSource().weight() < 1)
             .map(mover::describeShard)
             .toList();
     if (hotShards.isEmpty() || !enabled.getAsBoolean()) {
