@@ -403,3 +403,49 @@ A model that wrote none of the code ran `bin/test-faults promises` at `c12cfaa`.
 write, wrong answer or missed deadline. One scenario, `keepsOneOrderThroughShortPartitions`, failed because the relay could not
 bind its port again after the fleet was killed, so its checks of the ledger, alarms and messages did not run. The probable cause is
 that `RelayNetwork.detachNode` returns before the socket is released. A test reproduced that later, and the relay now waits for the port.
+
+## Round 14
+
+**No run lost a write or gave a wrong answer, and 8 of 23 failed for other reasons.** This round tests what changed after 78c5134c, at
+commits from a6f74c19 to 61b19ef1. Its histories have 1,968,759 operations. `bin/test-faults promises` includes its nine new scenarios.
+
+| Scenarios | Runs | Failed |
+| --- | --- | --- |
+| The log's writer and its standby are paused or killed, in turn and together; an owner dies with batches in two or three logs | 4 | 1 |
+| Such faults during an upgrade from 9fe86a9 and a rollback to it | 3 | 1 |
+| Concurrent duplicates on a hot cell, a third of which read the time, through a deploy and crashes | 2 | 1 |
+| Backups during deploys and crashes, of a crashed fleet, and paused until the nodes revoke them. A staging node on each of 34 copies conserved the money | 7 | 1 |
+| The existing `BackupScenarios`, which also kills a backup | 2 | 1 |
+| Repeated restores of a cell under writes, retries, pauses and crashes | 2 | 1 |
+| The evacuation of a log's writer that is paused for 60 of every 85 ms | 3 | 2 |
+
+With nodes that pause no message, both copies of a further run had wrong sums, so that check can fail. Only the last seven copies were
+taken with the slow backup requests that this needs.
+
+The first six failures came while seven fleets shared 18 cores with other work, at a load average of about 80. Four of those runs ended
+before their final checks of ledgers or copies. All six passed at a load average of 40-60.
+
+| Failure | Diagnosis |
+| --- | --- |
+| A backup and a restore ended with "unavailable after 3 s of retries" or 4 s | **Fixed.** One attempt in a cold process exceeded the timeout for a store that has never answered. It now takes three, and throttling counts as an answer |
+| Service took 11-20 s after a crash, in four runs | Nodes lacked CPU time, and so timed out each other's calls and sealed live logs. With less load it took at most 5.4 s |
+| A client gave up after 60 s, in two of those runs | The whole fleet was down for most of that time. One scenario was wrong to back up a crashed fleet while clients waited, and now stops them first |
+| No evacuation with 4 nodes | The scenario was wrong: a fleet below 10 nodes evacuates none |
+| No evacuation with 10 nodes | A healthy writer counted as slow and was the only node to be evacuated. The scenario passed after 26a7f55d. **Among more slow nodes than may be evacuated, the incarnation still decides, not the slowness** |
+
+Reading the changes to the log, command evaluation, the date check, backup and restore found no safety fault. The runbook named the
+wrong object for a backup's write permission. Not tested on real processes: `export` beyond `BackupScenarios`, wrong clocks together
+with the date check, several shared logs, and a backup to another store.
+
+| Changed test or mutation | Verdict |
+| --- | --- |
+| `seal-below-floor` | **Narrower.** It covers the takeover's shortcut (4 of 94 seeds), but nothing covered a listed log any more. The old one still fails 3 of 94, and is back as `seal-listed-log-below-floor`, with a case in `LogSealerTest` |
+| `release-before-roll-up`, `confirm-refused-barrier`, `use-log-before-lease`, `acknowledge-across-gap` | As strict: 3 detections took 3, 3, 8 and 22 seeds. None covered the standby log, so `drop-standby-before-roll-up` is new (3 of 270) |
+| `use-stale-speculation`, `admit-fenced-barrier`, `join-running-barrier` | As strict: 41, 5 and 27 seeds |
+| Three removed mutations of the clock, and `spill-without-purge-date` | Each fails a unit test when applied |
+| `SlownessDetectorTest` | **Weaker, as is the detector**: four pauses must last 90 ms instead of 60. A new row requires five of 60 ms |
+| `HttpServerStopTest`, `NodeServerTest` | **The large body that arrives separately was lost**, and is back. Otherwise stricter: 200 where 503 was allowed |
+| `DateErrors`, `StoreClockTest`, `ResultBudgetTest`, `OperatorCommandsIT`, `RolloutCommandTest`, `CellApiTest` | As strict or stricter |
+| `LoadShedderTest`, `SweepLagTest`, `ErrorRateCheckTest` | Removed with their classes, whose successors have tests |
+| `CellLimitsTest`, `IsolationTest`, `S3ApiTest`, `FleetClientTest` | They follow an intended change of a code, a count or a header |
+| The pinned seeds of `SimulationTest` | Replaced by a mutation and a case in `TransferBuilderTest` |
