@@ -63,8 +63,8 @@ failures follow, as they were written at the time; a note at the top says what a
 
 ## Operations
 
-- [Stopping without losing a request](graceful-stop.md)
 - [Deploys behind load balancers](load-balancers.md)
+- [Stopping without losing a request](graceful-stop.md)
 - [Surge deploys](surge.md)
 - [Comparing versions in the rollout gate](version-comparison.md)
 - [Making a Kubernetes rolling update wait for the gate](rolling-update.md)

@@ -3,6 +3,8 @@
 **Decision.** Owners send their records to a few shared logs. A log starts a PUT every 2 ms, and each segment repeats all
 unconfirmed records, so the fastest PUT commits.
 
+**Since replaced in part.** `5d924d0` changed the number of logs, and hedges a late batch to a standby log instead of probing its writer.
+
 ## Problem
 
 A write must be in a bucket that takes 20-150 ms, and the fleet may spend 0.07 PUTs on it. One plain PUT has a p50 / p99 of

@@ -4,6 +4,8 @@
 pure function of weights, shares and request rates. Log writers and witnesses are ordered by the weight capped at 0.5, so the rest of
 a slow start moves no role. 9fe86a9 publishes both inputs, so a mixed fleet needs no negotiation.
 
+**Since replaced in part.** `a4f1241` changed how slowness is detected, and moves all shards off a slow node.
+
 ## Problem
 
 Separate rules for cold, young, slow, lagging and saturated nodes conflicted. In [two audits](final-audit.md) a hot shard never left a
