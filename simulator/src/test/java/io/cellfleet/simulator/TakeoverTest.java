@@ -64,6 +64,23 @@ class TakeoverTest {
   }
 
   @Test
+  void keepsFencedNodeUnreadyWhileItStutters() {
+    var run = new FleetRun(0);
+    NodeProcess stuttering = run.fleet.getProcesses().getFirst();
+    for (int cycle = 0; cycle < 20; cycle++) {
+      Runnable resume = stuttering.getLoop().pause();
+      run.queue.runFor(700 * Nanos.MILLISECOND);
+      resume.run();
+      run.queue.runFor(300 * Nanos.MILLISECOND);
+      if (cycle > 0) {
+        assertThat(stuttering.isReady()).as("ready in cycle %d", cycle).isFalse();
+      }
+    }
+    run.queue.runFor(3 * Nanos.SECOND);
+    assertThat(stuttering.isReady()).isTrue();
+  }
+
+  @Test
   void fencesNodeThatAloneLosesStore() {
     var run = new FleetRun(0);
     NodeProcess failed = run.fleet.getProcesses().getFirst();

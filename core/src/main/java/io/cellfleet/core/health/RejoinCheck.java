@@ -26,11 +26,16 @@ public final class RejoinCheck {
   private static final int OBSERVER_COUNT = 3;
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
+  /** A stuttering process answers in time between its stalls, so it must also run this long without one. */
+  private static final Duration STALL_FREE_DURATION = Duration.ofMillis(1_200);
+
   private final TaskScope scope;
   private final Membership membership;
   private final PeerObserver observer;
   private final PeerAddress address;
-  private boolean warned;
+  private long pollNanos;
+private long stallNanos;
+private boolean warned;
 
   public RejoinCheck(
       TaskScope scope, Membership membership, PeerObserver observer, PeerAddress address) {
@@ -40,8 +45,27 @@ public final class RejoinCheck {
     this.address = address;
   }
 
-  /** Completes once a peer finds this node responsive, or none finds otherwise. */
+  /** Completes once this node runs steadily and a peer finds it responsive, or none finds otherwise. */
   public CompletableFuture<Void> awaitReachability(BooleanSupplier cancelled) {
+    return awaitStallFreePeriod(cancelled).thenCompose(_ -> awaitResponsiveness(cancelled));
+  }
+
+  /** Without a peer that can own the cells, even a stuttering node is better than none. */
+  private CompletableFuture<Void> awaitStallFreePeriod(BooleanSupplier cancelled) {
+    pollNanos = scope.readNanos();
+    stallNanos = pollNanos;
+    return scope.waitUntil(() -> {
+      if (scope.hasElapsed(pollNanos, PeerObserver.OBSERVATION_TIMEOUT)) {
+        stallNanos = scope.readNanos();
+      }
+      pollNanos = scope.readNanos();
+      return cancelled.getAsBoolean()
+          || scope.hasElapsed(stallNanos, STALL_FREE_DURATION)
+          || membership.listMembers(Member::isAcceptingShards).isEmpty();
+    });
+  }
+
+  private CompletableFuture<Void> awaitResponsiveness(BooleanSupplier cancelled) {
     List<Member> peers = new ArrayList<>(membership.listMembers(Member::isAcceptingShards));
     Collections.shuffle(peers, scope.getRandom());
     return Futures.mapAll(
@@ -59,7 +83,7 @@ public final class RejoinCheck {
                 "Not ready, because peers get no timely answer from {}; check --advertise-host and the network",
                 address);
           }
-          return scope.sleep(RETRY_INTERVAL).thenCompose(_ -> awaitReachability(cancelled));
+          return scope.sleep(RETRY_INTERVAL).thenCompose(_ -> awaitResponsiveness(cancelled));
         });
   }
 }
