@@ -26,7 +26,10 @@ public final class RejoinCheck {
   private static final int OBSERVER_COUNT = 3;
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
-  /** A stuttering process answers in time between its stalls, so it must also run this long without one. */
+  /**
+   * A stuttering process answers in time between its stalls, so it must also run this long without
+   * one.
+   */
   private static final Duration STALL_FREE_DURATION = Duration.ofMillis(1_200);
 
   private final TaskScope scope;
@@ -34,8 +37,8 @@ public final class RejoinCheck {
   private final PeerObserver observer;
   private final PeerAddress address;
   private long pollNanos;
-private long stallNanos;
-private boolean warned;
+  private long stallNanos;
+  private boolean warned;
 
   public RejoinCheck(
       TaskScope scope, Membership membership, PeerObserver observer, PeerAddress address) {
@@ -45,7 +48,9 @@ private boolean warned;
     this.address = address;
   }
 
-  /** Completes once this node runs steadily and a peer finds it responsive, or none finds otherwise. */
+  /**
+   * Completes once this node runs steadily and a peer finds it responsive, or none finds otherwise.
+   */
   public CompletableFuture<Void> awaitReachability(BooleanSupplier cancelled) {
     return awaitStallFreePeriod(cancelled).thenCompose(_ -> awaitResponsiveness(cancelled));
   }
