@@ -7,6 +7,7 @@ failures follow, as they were written at the time; a note at the top says what a
 ## Writes and reads
 
 - [The commit path](commit-path.md)
+- [One log, a standby, and a paced interval](one-log.md)
 - [Reads without a clock](read-barrier.md)
 - [Confirming reads without the bucket](witness-reads.md), replaced by [read-barrier.md](read-barrier.md)
 - [Replies without a write](replies-without-writes.md)
@@ -18,6 +19,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Why an ownership record covers a shard](shard-ownership.md)
 - [Pacing drains, placing shards and gating a rollout](drain-pacing.md)
 - [One capacity weight and one placement policy](placement.md)
+- [Slow machines](slow-machines.md)
 - [Takeover in about a second](takeover.md)
 - [A cold start under load](cold-start.md)
 - [Telling a bucket from its copy](fleet-identity.md)
