@@ -61,7 +61,10 @@ public final class LaunchPlan {
     long machineBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     long sufficientHeapBytes =
-        Math.max(2_048 * MIB, Math.max(4 * stateBytesPerNode, 2 * memoryLimitBytes));
+        Math.max(
+            // A node with its own cores has a machine's memory, and room for a stopped peer's cells.
+            2_048 * MIB * Math.max(1, options.nodeCoreCount()),
+            Math.max(4 * stateBytesPerNode, 2 * memoryLimitBytes));
     nodeHeapBytes =
         Math.clamp(
             (long) (machineBytes * NODE_HEAP_SHARE / nodeCount), 256 * MIB, sufficientHeapBytes);
