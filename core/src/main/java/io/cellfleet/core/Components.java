@@ -418,6 +418,7 @@ final class Components {
             witnessSelector,
             clock,
             bucket,
+            environment.heap(),
             startTimers);
     var leave =
         new LeaveSequence(

@@ -1,5 +1,6 @@
 package io.cellfleet.core;
 
+import io.cellfleet.core.spi.Heap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.async.TaskScope;
@@ -47,6 +48,7 @@ final class JoinSequence {
   private final WitnessSelector witnessSelector;
   private final StoreClock clock;
   private final Bucket bucket;
+  private final Heap heap;
   private final Runnable startTimers;
 
   JoinSequence(
@@ -68,6 +70,7 @@ final class JoinSequence {
       WitnessSelector witnessSelector,
       StoreClock clock,
       Bucket bucket,
+      Heap heap,
       Runnable startTimers) {
     this.scope = scope;
     this.config = config;
@@ -87,6 +90,7 @@ final class JoinSequence {
     this.witnessSelector = witnessSelector;
     this.clock = clock;
     this.bucket = bucket;
+    this.heap = heap;
     this.startTimers = startTimers;
   }
 
@@ -108,7 +112,7 @@ final class JoinSequence {
         .thenCompose(discovery::discoverIncarnations)
         .thenCompose(_ -> statuses.startExchanging())
         .thenCompose(_ ->
-            rejoining ? rejoinCheck.awaitReachability(state::isDraining) : completedFuture(null))
+            rejoining ? rejoinCheck.awaitReachability(state::isDraining) : prepareHeap())
         .thenCompose(
             _ -> routes.getUnownedShare() > 0 ? claimer.discoverShards() : completedFuture(null))
         .thenCompose(_ ->
@@ -130,6 +134,17 @@ final class JoinSequence {
           startTimers.run();
           statuses.announceChange();
         });
+  }
+
+  /** In a deploy, this node is about to receive all cells of one of its peers. */
+  private CompletableFuture<Void> prepareHeap() {
+    double meanResidentBytes =
+        membership.getMembers().stream()
+            .mapToLong(member -> member.getStatus().getResidentBytes())
+            .filter(bytes -> bytes > 0)
+            .average()
+            .orElse(0);
+    return scope.bind(() -> heap.prepareForState(Math.min((long) meanResidentBytes, config.memoryLimitBytes())));
   }
 
   private void fencePredecessor(String predecessor) {

@@ -54,7 +54,8 @@ public record FleetNodeFactory(
               FatalErrors.escalateIfFatal(violation);
               LOG.error("Invariant violation; the node will rejoin", violation);
             },
-            ProcessMonitor.getInstance());
+            ProcessMonitor.getInstance(),
+            stateBytes -> HeapPreallocator.prepareForState(stateBytes).thenRunAsync(() -> {}, loop));
     return new NodeServer.HostedNode(
         new FleetNode(configForPorts.apply(ports), environment),
         application,

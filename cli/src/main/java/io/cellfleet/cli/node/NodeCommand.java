@@ -5,7 +5,7 @@ import io.cellfleet.cli.logging.Logging;
 import io.cellfleet.server.FleetNodeFactory;
 import io.cellfleet.server.NodeServer;
 import io.cellfleet.server.http.ApiCertificate;
-import io.cellfleet.server.warmup.HeapPreallocator;
+import io.cellfleet.server.HeapPreallocator;
 import io.cellfleet.server.warmup.WarmUp;
 import io.cellfleet.store.FaultSettings;
 import io.cellfleet.store.LocalStore;

@@ -19,7 +19,8 @@ public record NodeEnvironment(
     PeerTransport transport,
     CellExecutor executor,
     Consumer<Throwable> invariantViolationHandler,
-    JvmMonitor jvmMonitor) {
+    JvmMonitor jvmMonitor,
+    Heap heap) {
   /** Creates the environment of a simulated node, which has no JVM of its own. */
   public NodeEnvironment(
       Clock clock,
@@ -37,6 +38,7 @@ public record NodeEnvironment(
         transport,
         executor,
         invariantViolationHandler,
-        JvmMonitor.NONE);
+        JvmMonitor.NONE,
+        Heap.NONE);
   }
 }

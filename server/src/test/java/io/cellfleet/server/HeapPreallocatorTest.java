@@ -1,20 +1,22 @@
-package io.cellfleet.server.warmup;
+package io.cellfleet.server;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 final class HeapPreallocatorTest {
-  /** Prints the committed and the used heap in MiB, after a preallocation and a collection. */
+  /** Prepares for the MiB of state in its argument, and prints the committed and the used MiB. */
   static final class HeapReporter {
     public static void main(String[] arguments) {
       HeapPreallocator.preallocateHeap().join();
       ManagementFactory.getMemoryMXBean().gc();
+      HeapPreallocator.prepareForState(Long.parseLong(arguments[0]) << 20).join();
       MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
       System.out.println(heap.getCommitted() >> 20);
       System.out.println(heap.getUsed() >> 20);
@@ -23,24 +25,27 @@ final class HeapPreallocatorTest {
     private HeapReporter() {}
   }
 
-  @Test
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({"an eighth of the maximum,0,128", "small state,20,128", "large state,100,250", "at most 60%,400,614"})
   @Timeout(60)
-  void leavesOneEighthOfMaximumHeapCommittedAndFree() throws Exception {
+  void leavesHeapCommittedAndFree(String name, String stateMebibytes, long expectedMebibytes) throws Exception {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:+UseZGC",
-                "-Xms16m",
+                "-XX:ActiveProcessorCount=4",
+"-Xms16m",
                 "-Xmx1g",
                 "-cp",
                 System.getProperty("java.class.path"),
-                HeapReporter.class.getName())
+                HeapReporter.class.getName(),
+ stateMebibytes)
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     List<Long> mebibytes = process.inputReader().lines().map(Long::valueOf).toList();
 
     assertThat(process.waitFor()).isZero();
-    assertThat(mebibytes.getFirst()).as("committed MiB").isBetween(128L, 192L);
+    assertThat(mebibytes.getFirst()).as("committed MiB for %s", name).isBetween(expectedMebibytes, expectedMebibytes + 64);
     assertThat(mebibytes.getLast()).as("used MiB").isLessThan(64);
   }
 }

@@ -1,0 +1,14 @@
+package io.cellfleet.core.spi;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The memory of the node's process. */
+public interface Heap {
+  Heap NONE = _ -> CompletableFuture.completedFuture(null);
+
+  /**
+   * Obtains the memory for {@code stateBytes} of resident cells from the operating system, so that
+   * no request waits for it later. Completes on the event loop, within a bounded time.
+   */
+  CompletableFuture<Void> prepareForState(long stateBytes);
+}

@@ -1,0 +1,81 @@
+package io.cellfleet.server;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+
+/**
+ * Grows the heap before a node serves requests.
+ *
+ * <p>ZGC commits memory on whichever thread allocates, and that thread then takes the page faults.
+ * On a virtual machine, that stalls the event loop for over 100 ms at a time. Large arrays commit
+ * and touch the memory beforehand, and the next collection frees it for other threads. {@code
+ * -XX:+AlwaysPreTouch} would need the size in advance, and would prolong every restart.
+ *
+ * <p>A commit delays safepoints, so this must not run while the node serves requests. {@code
+ * journal/tail-latency.md} and {@code journal/dense-deploy.md} have the measurements.
+ */
+public final class HeapPreallocator {
+  private static final Logger LOG = LoggerFactory.getLogger(HeapPreallocator.class);
+
+  private static final long MAX_INITIAL_BYTES = 640 << 20;
+
+  /** Leaves room for the garbage of a transfer, and for that between two collections. */
+  private static final double HEAP_BYTES_PER_STATE_BYTE = 2.5;
+
+  private static final double MAX_HEAP_SHARE = 0.6;
+
+  /** Small, because a joining node must answer heartbeats. */
+  private static final int ARRAY_BYTES = 8 << 20;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private HeapPreallocator() {}
+
+  /** Grows the heap by the amount that every node needs. */
+  public static CompletableFuture<Void> preallocateHeap() {
+    int bytes = (int) Math.min(MAX_INITIAL_BYTES, Runtime.getRuntime().maxMemory() / 8);
+    return runInBackground(() -> {
+      var _ = new byte[bytes];
+    });
+  }
+
+  /** Grows the heap until it can hold {@code stateBytes} of cells, or until {@link #TIMEOUT}. */
+  static CompletableFuture<Void> prepareForState(long stateBytes) {
+    Runtime runtime = Runtime.getRuntime();
+    double targetBytes =
+        Math.min(HEAP_BYTES_PER_STATE_BYTE * stateBytes, MAX_HEAP_SHARE * runtime.maxMemory());
+    if (runtime.totalMemory() >= targetBytes) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    // A collection would otherwise free the arrays, and the next ones would reuse their memory.
+    Queue<byte[]> retainedArrays = new ConcurrentLinkedQueue<>();
+    Runnable allocation =
+        () -> {
+          while (runtime.totalMemory() < targetBytes && System.nanoTime() - deadlineNanos < 0) {
+            retainedArrays.add(new byte[ARRAY_BYTES]);
+          }
+        };
+    return CompletableFuture.allOf(
+            Stream.generate(() -> runInBackground(allocation))
+                .limit(Math.max(1, runtime.availableProcessors() / 2))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenCompose(_ -> {
+          LOG.info("Grew the heap by {} MiB for the cells of a peer", retainedArrays.size() * (ARRAY_BYTES >> 20));
+          retainedArrays.clear();
+          // Some arrays are in the old generation, which is collected rarely.
+          return runInBackground(ManagementFactory.getMemoryMXBean()::gc);
+        });
+  }
+
+  private static CompletableFuture<Void> runInBackground(Runnable task) {
+    return CompletableFuture.runAsync(
+        task, Thread.ofPlatform().name("heap-preallocator").daemon()::start);
+  }
+}
