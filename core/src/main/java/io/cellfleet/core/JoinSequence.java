@@ -1,6 +1,5 @@
 package io.cellfleet.core;
 
-import io.cellfleet.core.spi.Heap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.async.TaskScope;
@@ -19,6 +18,7 @@ import io.cellfleet.core.recovery.FailureDetector;
 import io.cellfleet.core.recovery.LateObjectSweeper;
 import io.cellfleet.core.recovery.ShardClaimer;
 import io.cellfleet.core.routing.RouteTable;
+import io.cellfleet.core.spi.Heap;
 import io.cellfleet.core.time.StoreClock;
 import io.cellfleet.core.witness.WitnessSelector;
 import java.util.Optional;
@@ -111,8 +111,8 @@ final class JoinSequence {
         .thenCompose(_ -> leases.listIncarnations(Priority.OWNERSHIP))
         .thenCompose(discovery::discoverIncarnations)
         .thenCompose(_ -> statuses.startExchanging())
-        .thenCompose(_ ->
-            rejoining ? rejoinCheck.awaitReachability(state::isDraining) : prepareHeap())
+        .thenCompose(
+            _ -> rejoining ? rejoinCheck.awaitReachability(state::isDraining) : prepareHeap())
         .thenCompose(
             _ -> routes.getUnownedShare() > 0 ? claimer.discoverShards() : completedFuture(null))
         .thenCompose(_ ->
@@ -144,7 +144,8 @@ final class JoinSequence {
             .filter(bytes -> bytes > 0)
             .average()
             .orElse(0);
-    return scope.bind(() -> heap.prepareForState(Math.min((long) meanResidentBytes, config.memoryLimitBytes())));
+    return scope.bind(
+        () -> heap.prepareForState(Math.min((long) meanResidentBytes, config.memoryLimitBytes())));
   }
 
   private void fencePredecessor(String predecessor) {

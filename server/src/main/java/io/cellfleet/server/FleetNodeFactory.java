@@ -55,7 +55,8 @@ public record FleetNodeFactory(
               LOG.error("Invariant violation; the node will rejoin", violation);
             },
             ProcessMonitor.getInstance(),
-            stateBytes -> HeapPreallocator.prepareForState(stateBytes).thenRunAsync(() -> {}, loop));
+            stateBytes ->
+                HeapPreallocator.prepareForState(stateBytes).thenRunAsync(() -> {}, loop));
     return new NodeServer.HostedNode(
         new FleetNode(configForPorts.apply(ports), environment),
         application,

@@ -1,13 +1,13 @@
 package io.cellfleet.server;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Grows the heap before a node serves requests.
@@ -67,7 +67,9 @@ public final class HeapPreallocator {
                 .limit(Math.max(1, runtime.availableProcessors() / 2))
                 .toArray(CompletableFuture<?>[]::new))
         .thenCompose(_ -> {
-          LOG.info("Grew the heap by {} MiB for the cells of a peer", retainedArrays.size() * (ARRAY_BYTES >> 20));
+          LOG.info(
+              "Grew the heap by {} MiB for the cells of a peer",
+              retainedArrays.size() * (ARRAY_BYTES >> 20));
           retainedArrays.clear();
           // Some arrays are in the old generation, which is collected rarely.
           return runInBackground(ManagementFactory.getMemoryMXBean()::gc);

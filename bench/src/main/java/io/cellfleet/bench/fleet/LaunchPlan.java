@@ -62,7 +62,8 @@ public final class LaunchPlan {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     long sufficientHeapBytes =
         Math.max(
-            // A node with its own cores has a machine's memory, and room for a stopped peer's cells.
+            // A node with its own cores has a machine's memory, and room for a stopped peer's
+            // cells.
             2_048 * MIB * Math.max(1, options.nodeCoreCount()),
             Math.max(4 * stateBytesPerNode, 2 * memoryLimitBytes));
     nodeHeapBytes =

@@ -22,7 +22,8 @@ import java.util.stream.Stream;
  * weight. Hot shards are placed by utilization. All others are placed by their share of the hash
  * space, which unlike load and weight never changes, so balancing terminates.
  *
- * <p>Invariant: a shard returns to a recent owner only in a drain that has no other target.
+ * <p>Invariant: a shard returns to a recent owner only in a drain, and only if it would overfill
+ * every other target.
  */
 record PlacementPolicy(long hotRequestRate) {
   static final int MAX_CONCURRENT_MOVES = 6;
@@ -101,9 +102,13 @@ record PlacementPolicy(long hotRequestRate) {
         target -> Math.max(OVERFLOW_RATIO * meanShare, inheritedShare.applyAsDouble(target));
     Predicate<NodeLoad> overflows =
         target -> shard.computeNewShare(target) > maxShare.applyAsDouble(target);
+    // The shard has to move anyway, so a return is better than an overloaded node.
+    boolean avoidsReturn =
+        targets.stream()
+            .anyMatch(target -> !shard.wouldReturnTo(target) && !overflows.test(target));
     return targets.stream()
         .min(
-            comparing(shard::wouldReturnTo)
+            comparing((NodeLoad target) -> avoidsReturn && shard.wouldReturnTo(target))
                 .thenComparingDouble(target ->
                     isHot(shard, target) ? target.computeUtilization(shard.requestRate()) : 0)
                 .thenComparing(overflows::test)

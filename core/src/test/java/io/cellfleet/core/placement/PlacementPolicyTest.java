@@ -31,7 +31,9 @@ class PlacementPolicyTest {
           hot for a new node     | rate=200  | a newer shards=0 age=1; b               | false | b
           hot for a slow node    | rate=400  | a shards=2 slow; b                      | false | b
           hot for every node     | rate=9000 | a shards=2 rate=5000; b shards=20       | false | b
-          no return              | left:a    | a shards=0; b shards=30                 | false | b
+          no return              | left:a    | a shards=0; b shards=19                 | false | b
+          return before overflow | left:a    | a shards=0; b shards=20                 | false | a
+          all overflow           | left:a    | a shards=24; b shards=30                | false | a
           only a former owner    | left:a    | a                                       | false | a
           waits for the transfer | rate=10   | a shards=3 age=1 inbound=3; b           | false | none
           urgent                 | rate=10   | a shards=3 age=1 inbound=3; b           | true  | b
