@@ -120,3 +120,75 @@ None of these was measured by itself.
 - **The network.** Three bare UDP round trips under the load of 600 nodes took 13 / 53 / 133 ms at p50 / p99 / p99.9, against
   8 / 21 / 37 at 60 nodes, and a write makes five, with the partitioned store's. With the throttle, that probably leaves no room for the target of 156 ms
   on these machines, even without a deploy.
+
+## With one log and reads without a clock
+
+These runs are of 0d3631d, and later than the list above. Each VM's memory was touched once before its JVMs started.
+
+### Four deploys of 60 nodes
+
+One fleet ran `rumbold` with a plain client: 60 VMs of 4 cores, five generators and one store. The deploys followed each other, after
+30 s of warm-up. In the surge, up to four successors started ahead of their turn, each on the VM of the node that it replaced.
+
+| Figure | Steady | Deploy 1 | Deploy 2 | Deploy 3 | Surge |
+| --- | --- | --- | --- | --- | --- |
+| Write p50 / p99 / p99.9 | 67 / 135 / 187 | 63 / 115 / 155 | 69 / 146 / 219 | 66 / 166 / 306 | 62 / 123 / 233 |
+| Read p99 | 134 | 114 | 146 | 165 | 122 |
+| Slowest request | 514 | 679 | 497 | 719 | 985 |
+| Duration; longest drain, s | 30 | 448; 2.3 | 456; 2.3 | 456; 2.1 | 194; 4.2 |
+| Moves per cell | 0.04 | 1.06 | 1.18 | 1.21 | 1.15 |
+| Store writes per write; dollars a day | 0.038; 248 | 0.041; 268 | 0.041; 266 | 0.041; 270 | 0.043; 275 |
+| Nodes flagged as slow; shards evacuated | 2; 35 | 2; 19 | 9; 117 | 13; 184 | 3; 46 |
+| Highest steal of a generator; of a node, % | 2; 10 | 8; 18 | 16; 16 | 5; 28 | 1; 17 |
+| Schedule lag p99 | 4 | 6 | 11 | 8 | 3 |
+| Network probe p50 / p99 / p99.9 | 2 / 12 / 53 | 2 / 34 / 70 | 4 / 63 / 134 | 3 / 34 / 71 | 2 / 12 / 57 |
+| Main stage of the slowest 0.1% of writes | `network` 32% | `store` 36% | `unreported` 51% | `store` 69% | `entry` 43% |
+
+There was no refusal and no takeover, and no promise was broken in 50.0 million operations, which ended with SIGKILL to every node and
+a read-back. **Every deploy misses the targets for write latency and duration**, and meets that for cost. A node took 2.5 s to exit and
+4.7 s to become ready, or 8.6 s beside its predecessor. In the surge, 92% of the slowest writes crossed a young JVM. Deploy 3 had its
+slowest seconds within one minute, and 1,330 late store responses, against 52 and 156 in the other two.
+
+[The detector](slow-machines.md) still flags log writers. Both nodes that it flagged in the steady step were writers, with round trips of
+6.2 ms against 2.1; one of them had shown no steal just before.
+
+### Three faults
+
+A new fleet on the same VMs ran with `--route-to-owner`. The faults were 32 s apart. No healthy entry node returned an error, no healthy
+node was fenced, and no promise was broken in 5.3 million operations; promise 5 had nothing to check.
+
+| Fault | Slowest request for its cells (target) | From the fault to the fence; to the recovered log | Write p99.9 over 30 s | The same on four of the five generators |
+| --- | --- | --- | --- | --- |
+| SIGKILL of the log writer | 1,217 (600) | 225; 1,034 | 1,742 | 205-236 |
+| SIGSTOP of the next writer for 10 s | 1,244 (1,000) | 564; 1,114 | 1,635 | 179-994 |
+| SIGKILL of another node | 701 (600) | 241; 548 | 422 | 113-119 |
+
+The generator with the hottest cell had a schedule lag p99 of 1,451 ms, and the others 3-6. The probable cause is its pool: 20,000 file
+descriptors leave 141 connections to one owner, and reads now hold one as long as writes do. The preload also stayed near its least
+concurrency and took 223 s instead of 102, probably because it takes a hedged attempt for overload.
+
+### 600 nodes
+
+`growth` ran with `--size-scale 0.1` on 289 VMs: three nodes per VM of 6 cores, 80 generators and a coordinator of 3 cores, and eight
+store partitions. The warm-up took 55 s. The deploy, 25 nodes at once, was cut short after 106 nodes and 78 s for lack of machine time. Its
+canary fell into the steady step, and its own step covers the last 60 s.
+
+| Step | Write p50 / p99 / p99.9 | Slowest request | Refusals | Store writes/s; reads/s | Throttled | Takeovers | Flagged as slow |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Last 45 s of the warm-up | 127 / 678 / 7,373 | 20,742 | 39,231 | 1,850; 5,600 | 22,169 | 1 | 56 |
+| Steady | 109 / 268 / 408 | 1,112 | 0 | 1,860; 4,900 | 9,232 | 0 | 33 |
+| Deploy | 104 / 352 / 1,079 | 3,969 | 16,182 | 1,830; 4,400 | 8,876 | 2 | 44 |
+
+**The deploy's p99 and p99.9 are 2.4 and 4.9 times those of the median deploy above, against targets of 1.5 and 3.** Generator steal reached
+33%; in the deploy, schedule lag p99 was 19 ms and the probe took 4 / 39 / 174. No promise was broken in 49.4 million operations, but
+**the read-back did not finish**, and the nodes were not restarted before it.
+
+- **Reads reach the store's limit.** A barrier falls back to a GET of the lease after 120 ms, which is about a median write here. That
+  probably explains the 4,400-5,600 reads a second; 60 nodes made about 100. Two nodes were fenced in the deploy as "unresponsive or cut off
+  from the store", and three more while the fleet started. The throttle may be the cause; the logs do not say.
+- **A load without writes collapses.** An idle log refuses barriers, so 600 nodes send GETs. The read-back covered about 15% of the cells
+  in 70 s. On the VM that I examined, which was 14% busy, slow queries had spent 0.9-2.3 s in `read_check`. I ended the run there.
+- **Young owners still refuse.** Owners that were 2-15 s old had 75% of the deploy's slowest 0.1% of writes, mostly in `queue`.
+- **The detector flags a third of the fleet.** It fired 251 times on 217 of the 600 nodes in under six minutes.
+
+The search for the fewest nodes of 8 cores that carry 300,000 requests/s was not run.
