@@ -14,8 +14,11 @@ import java.util.List;
  * of the next, where it has the full limits and can quarantine the cell.
  */
 final class CommandBatch implements Invocation.Work {
-  /** No further command starts after this time. */
-  private static final Duration MAX_DURATION = Duration.ofMillis(2);
+  /**
+   * No further command starts after this time. A cell runs one batch per iteration of the event
+   * loop, so a shorter limit would cap its rate just when the event loop is busy.
+   */
+  private static final Duration MAX_DURATION = Watchdog.TICK_INTERVAL.dividedBy(2);
 
   private final TransactionRunner runner;
   private final CommandSequence sequence;

@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
  * command's turn finds the generation and the state that it assumed, and is dropped otherwise.
  */
 final class CommandQueue {
-  private static final int MAX_BATCH_COMMANDS = 128;
+  private static final int MAX_BATCH_COMMANDS = 512;
   private static final int MAX_COMMANDS = 4_096;
   private static final Duration MAX_WAIT = Duration.ofSeconds(3);
 
