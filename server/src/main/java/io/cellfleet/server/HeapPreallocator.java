@@ -33,6 +33,9 @@ public final class HeapPreallocator {
   /** Small, because a joining node must answer heartbeats. */
   private static final int ARRAY_BYTES = 8 << 20;
 
+  /** Each thread can exceed the target by one array. */
+  private static final int MAX_THREAD_COUNT = 4;
+
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private HeapPreallocator() {}
@@ -64,7 +67,7 @@ public final class HeapPreallocator {
         };
     return CompletableFuture.allOf(
             Stream.generate(() -> runInBackground(allocation))
-                .limit(Math.max(1, runtime.availableProcessors() / 2))
+                .limit(Math.clamp(runtime.availableProcessors() / 2, 1, MAX_THREAD_COUNT))
                 .toArray(CompletableFuture<?>[]::new))
         .thenCompose(_ -> {
           LOG.info(

@@ -39,7 +39,7 @@ final class HeapPreallocatorTest {
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:+UseZGC",
-                "-XX:ActiveProcessorCount=4",
+                "-XX:ActiveProcessorCount=64",
                 "-Xms16m",
                 "-Xmx1g",
                 "-cp",
