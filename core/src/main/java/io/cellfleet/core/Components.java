@@ -261,7 +261,8 @@ final class Components {
     // The request path, from the response back to the router.
     var witnessService = new WitnessService(scope, membership);
     var witnessSelector = new WitnessSelector(scope, clock, lease, membership, peers);
-    var barrier = new BucketBarrier(scope, leases, lease, counters);
+    var barrier =
+        new BucketBarrier(scope, leases, lease, () -> membership.getMembers().size(), counters);
     OwnershipCheck ownershipCheck =
         config.witnessReads()
             ? new WitnessCheck(scope, lease, witnessSelector, barrier, counters)

@@ -1,5 +1,6 @@
 package io.cellfleet.core.lease;
 
+import com.google.common.collect.Comparators;
 import io.cellfleet.core.async.CoalescingTask;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.TaskScope;
@@ -9,6 +10,7 @@ import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.proto.LeaseState;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 
 /**
  * Confirms ownership without a clock or a peer: a GET finds this incarnation's lease unfenced.
@@ -18,7 +20,11 @@ import java.util.concurrent.CompletableFuture;
  * overlap, and each one also releases the callers of all earlier ones.
  */
 public final class BucketBarrier implements OwnershipCheck {
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(25);
+  private static final Duration MIN_CHECK_INTERVAL = Duration.ofMillis(25);
+
+  /** A fleet of any size then makes at most 2,500 GETs per second, below half of S3's limit. */
+  private static final Duration CHECK_INTERVAL_PER_NODE = Duration.ofNanos(400_000);
+
   private static final int MAX_IN_FLIGHT = 6;
 
   private final TaskScope scope;
@@ -30,12 +36,24 @@ public final class BucketBarrier implements OwnershipCheck {
   private long startedCount;
   private int inFlightCount;
 
-  public BucketBarrier(TaskScope scope, LeaseStore leases, LeaseKeeper lease, Counters counters) {
+  public BucketBarrier(
+      TaskScope scope,
+      LeaseStore leases,
+      LeaseKeeper lease,
+      IntSupplier peerCount,
+      Counters counters) {
     this.scope = scope;
     this.leases = leases;
     this.lease = lease;
     this.counters = counters;
-    this.checkTask = new CoalescingTask(scope, CHECK_INTERVAL, this::startCheck);
+    this.checkTask =
+        new CoalescingTask(
+            scope,
+            () ->
+                Comparators.max(
+                    MIN_CHECK_INTERVAL,
+                    CHECK_INTERVAL_PER_NODE.multipliedBy(1L + peerCount.getAsInt())),
+            this::startCheck);
   }
 
   @Override

@@ -95,6 +95,10 @@ public final class BatchSender {
         .thenApply(AppendOutcome.DURABLE::equals);
   }
 
+  Duration getHedgeDelay() {
+    return hedgeDelay.getDelay();
+  }
+
   /** Returns how long the oldest unconfirmed batch has waited. */
   Duration getOldestAge() {
     return pendingBatches.isEmpty()

@@ -89,6 +89,11 @@ public final class CommitLog {
     return barriers.computeIfAbsent(nextBatchNumber, _ -> new CompletableFuture<>());
   }
 
+  /** Returns a time that few commits exceed. */
+  Duration getHedgeDelay() {
+    return sender.getHedgeDelay();
+  }
+
   long getNextBatchNumber() {
     return nextBatchNumber;
   }

@@ -2,6 +2,7 @@ package io.cellfleet.core.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.lease.BucketBarrier;
 import io.cellfleet.core.lease.OwnershipCheck;
@@ -13,8 +14,8 @@ import java.util.concurrent.CompletableFuture;
  * shares a segment with writes. If the log is idle or slow, a GET of the lease does it instead.
  */
 public final class LogBarrier implements OwnershipCheck {
-  /** Above a normal commit's latency. A barrier without records is sent only once. */
-  private static final Duration TIMEOUT = Duration.ofMillis(120);
+  /** Before this time, a GET would rarely answer first. */
+  private static final Duration MIN_TIMEOUT = Duration.ofMillis(120);
 
   private final TaskScope scope;
   private final CommitLog commitLog;
@@ -45,9 +46,11 @@ public final class LogBarrier implements OwnershipCheck {
             confirmation.complete(null);
           }
         }));
+    // A barrier without records is sent only once, so it needs a timeout.
+    Duration timeout = Comparators.max(MIN_TIMEOUT, commitLog.getHedgeDelay());
     scope.spawn(
         scope
-            .limitWait(barrier, TIMEOUT, false)
+            .limitWait(barrier, timeout, false)
             .thenCompose(durable -> durable ? completedFuture(null) : fallback.confirmOwnership())
             .thenRun(() -> confirmation.complete(null)));
     return confirmation;

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BucketBarrierTest {
   private static final String INCARNATION = "incarnation";
@@ -29,6 +31,7 @@ class BucketBarrierTest {
   private final TestEnvironment environment = new TestEnvironment(1);
   private final List<PendingRead> reads = new ArrayList<>();
   private BucketBarrier barrier;
+  private int peerCount;
 
   @BeforeEach
   void createBarrier() {
@@ -52,6 +55,7 @@ class BucketBarrierTest {
             environment.scope,
             leases,
             new LeaseKeeper(environment.scope, leases, lease, _ -> {}),
+            () -> peerCount,
             new Counters());
   }
 
@@ -76,6 +80,19 @@ class BucketBarrierTest {
     reads.getLast().deliverResponse();
 
     assertThat(List.of(first, second)).allMatch(CompletableFuture::isDone);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6,120", "60,120", "250,30", "600,12"})
+  void boundsTheReadRateOfTheFleet(int nodeCount, int expectedReadCount) {
+    peerCount = nodeCount - 1;
+    for (int millis = 0; millis < 3_000; millis++) {
+      var _ = barrier.confirmOwnership();
+      environment.loop.runFor(Duration.ofMillis(1));
+      List.copyOf(reads).forEach(PendingRead::deliverResponse);
+    }
+
+    assertThat(reads).hasSizeBetween(expectedReadCount, expectedReadCount + 2);
   }
 
   private CompletableFuture<Void> startCheck() {
