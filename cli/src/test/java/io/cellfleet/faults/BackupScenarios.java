@@ -6,9 +6,6 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.cellfleet.bench.fleet.NodeMonitor;
 import io.cellfleet.bench.fleet.Polling;
-import io.cellfleet.bench.history.Json;
-import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +18,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import tools.jackson.databind.JsonNode;
 
 /** Backups run while nodes fail and cells exchange messages. A node then starts on each copy. */
 @Tag("promises")
@@ -89,11 +85,11 @@ class BackupScenarios extends BackupScenario {
         bucketPath + " has no pending alarm or message",
         TIMEOUT,
         () ->
-            exportCells(bucketPath).stream()
+            exportCells(bucketPath, "recording").stream()
                 .allMatch(cell ->
                     cell.at("/outbox/size").asInt() + cell.at("/alarms/size").asInt() == 0));
     Multiset<String> events = HashMultiset.create();
-    exportCells(bucketPath)
+    exportCells(bucketPath, "recording")
         .forEach(cell -> events.addAll(cell.at("/maps/events").findValuesAsString("name")));
     Set<String> names = new TreeSet<>(requiredNames);
     events.forEach(event -> names.add(event.substring(event.indexOf(':') + 1)));
@@ -106,16 +102,6 @@ class BackupScenarios extends BackupScenario {
         "acknowledged transactions for " + bucketPath, requiredNames.size(), CELL_COUNT);
     results.recordCheck(
         "lost or repeated events in " + bucketPath, violations, violations.isEmpty());
-  }
-
-  private List<JsonNode> exportCells(String bucketPath) throws IOException, InterruptedException {
-    Process export =
-        createCommand("export", bucketPath, "--type=recording")
-            .redirectError(Redirect.INHERIT)
-            .start();
-    List<JsonNode> cells = export.inputReader().lines().map(Json.MAPPER::readTree).toList();
-    checkState(export.waitFor() == 0, "The export of %s failed", bucketPath);
-    return cells;
   }
 
   /** Each transaction records an event, and causes one by an alarm and one by a message. */

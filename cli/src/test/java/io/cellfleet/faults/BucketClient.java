@@ -19,6 +19,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
@@ -29,6 +30,10 @@ public record BucketClient(HttpClient http, int port) {
 
   JsonNode fetchStatistics() throws IOException, InterruptedException {
     return Json.MAPPER.readTree(sendRequest("GET", "_control/stats", new byte[0]));
+  }
+
+  void setFaults(Map<String, Object> faults) throws IOException, InterruptedException {
+    sendRequest("PUT", "_control/faults", Json.MAPPER.writeValueAsBytes(faults));
   }
 
   public List<String> listKeys() throws IOException, InterruptedException {

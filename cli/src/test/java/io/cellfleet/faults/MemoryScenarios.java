@@ -4,10 +4,12 @@ import io.cellfleet.bench.fleet.NodeMonitor;
 import io.cellfleet.bench.report.Report;
 import io.cellfleet.bench.report.StepReport;
 import java.io.IOException;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Every node is at its default memory limit, 40% of a 512 MiB heap. */
+/** Every node is at its memory limit, by default 40% of a 512 MiB heap. */
 class MemoryScenarios extends FleetScenario {
   /** Classes, connections and pools, which do not depend on the cells. */
   private static final long BASE_HEAP_MIB = 48;
@@ -16,9 +18,26 @@ class MemoryScenarios extends FleetScenario {
   @ParameterizedTest
   @ValueSource(ints = {60_000, 120_000})
   void keepsOwnershipStableThroughDeployAndCrash(int cellCount) throws Exception {
+    startFullFleet(cellCount, 2_000);
+    compareHeaps();
+    runSteps("deploy,warmup:30s,steady:30s,kill,warmup:27s,steady:30s");
+    compareHeaps();
+  }
+
+  /** The first drain meets shards that balancing has just moved. Three nodes are nearly full. */
+  @Test
+  @Tag("promises")
+  void keepsOwnershipStableThroughScaleOutAndDeploys() throws Exception {
+    settings.nodeCount = 2;
+    settings.nodeArguments.add("--memory-limit=100MiB");
+    startFullFleet(16_000, 1_000);
+    runSteps("add:1:20s,deploy,deploy,warmup:30s,steady:30s");
+  }
+
+  private void startFullFleet(int cellCount, int requestRate) throws Exception {
     settings.cellCount = cellCount;
     settings.sizeScale = 2;
-    settings.requestRate = 2_000;
+    settings.requestRate = requestRate;
     settings.optimizesCode = true;
     settings.maxHeap = "512m";
     startFleet();
@@ -31,9 +50,6 @@ class MemoryScenarios extends FleetScenario {
             .min()
             .orElseThrow(),
         80);
-    compareHeaps();
-    runSteps("deploy,warmup:30s,steady:30s,kill,warmup:27s,steady:30s");
-    compareHeaps();
   }
 
   private void compareHeaps() throws Exception {
@@ -57,6 +73,9 @@ class MemoryScenarios extends FleetScenario {
           moves,
           moves == 0 || !step.name().startsWith("steady"));
     }
+    results.recordValue(
+        "shards that a drain or a takeover returned",
+        report.steps().stream().mapToLong(step -> step.nodes().forcedReturnCount()).sum());
     results.expectAtMost(
         "shards that returned to a node",
         report.steps().stream().mapToLong(step -> step.nodes().returnedShardCount()).sum(),

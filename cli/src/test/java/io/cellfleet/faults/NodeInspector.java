@@ -41,17 +41,27 @@ record NodeInspector(HttpClient http, Path directory) {
 
   /** Returns the node that starts the most log segments in the next second. */
   NodeMonitor findLogWriter(List<NodeMonitor> nodes) throws Exception {
-    List<Long> segmentCounts =
-        ProbeClient.runConcurrently(
-            nodes.size(),
-            index -> {
-              long initialCount = countSegments(nodes.get(index));
-              Thread.sleep(1_000);
-              return countSegments(nodes.get(index)) - initialCount;
-            });
+    List<Long> segmentCounts = countNewSegments(nodes);
     long maxCount = Collections.max(segmentCounts);
     assertThat(maxCount).as("increase of segments_started").isPositive();
     return nodes.get(segmentCounts.indexOf(maxCount));
+  }
+
+  /** Returns how many nodes start at least half as many segments as the busiest one. */
+  long countBusyLogs(List<NodeMonitor> nodes) throws Exception {
+    List<Long> segmentCounts = countNewSegments(nodes);
+    long maxCount = Collections.max(segmentCounts);
+    return segmentCounts.stream().filter(count -> count > maxCount / 2).count();
+  }
+
+  private List<Long> countNewSegments(List<NodeMonitor> nodes) throws Exception {
+    return ProbeClient.runConcurrently(
+        nodes.size(),
+        index -> {
+          long initialCount = countSegments(nodes.get(index));
+          Thread.sleep(1_000);
+          return countSegments(nodes.get(index)) - initialCount;
+        });
   }
 
   private long countSegments(NodeMonitor node) throws IOException, InterruptedException {

@@ -29,6 +29,8 @@ public final class RecordingCell {
 
   public record Cancellation(boolean cancelled) {}
 
+  public record Time(long epochMs) {}
+
   public record Text(String text) {}
 
   public record Event(String name, long epochMs) {}
@@ -74,6 +76,11 @@ public final class RecordingCell {
   @Command
   public Cancellation cancelAlarm(Name alarm) {
     return new Cancellation(context.cancelAlarm(alarm.name()));
+  }
+
+  @Command
+  public Time readTime() {
+    return new Time(context.getCurrentTime().toEpochMilli());
   }
 
   @Command

@@ -3,6 +3,8 @@ package io.cellfleet.faults;
 import static io.cellfleet.faults.ProbeClient.runConcurrently;
 
 import io.cellfleet.bench.fleet.NodeMonitor;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
@@ -46,6 +48,36 @@ class SharedLogScenarios extends LedgerScenario {
           faults.killWriters();
           fleet.getStore().resetFaults();
         });
+  }
+
+  /** The fleet has one more log for each 4 MiB/s, and each log's standby is then busy too. */
+  @Test
+  void keepsWritesOfSeveralBusyLogs() throws Exception {
+    settings.nodeCount = 6;
+    // Fewer segments repeat each record, so one store process can carry them.
+    settings.nodeArguments.add("--commit-interval=25ms");
+    var groups = new ArrayList<CheckedClients>(startLedgerFleet());
+    groups.add(new TextClients(this));
+    var faults = new LogWriterFaults(this);
+    var logCounts = new ArrayList<Long>();
+    runWithClients(
+        groups,
+        () -> {
+          for (Fault fault :
+              List.<Fault>of(
+                  () -> faults.pauseWriters(900),
+                  faults::killOwnerDuringHedge,
+                  faults::killWriters,
+                  () -> fleet.getProcesses().killNodes(fleet.getNodes()))) {
+            fleet.waitUntilReady(fleet.getNodes());
+            runSteps("steady:10s");
+            logCounts.add(inspector.countBusyLogs(fleet.getNodes()));
+            fault.injectFault();
+          }
+          restartFleet();
+        });
+    results.recordTimingCheck(
+        "busy logs before each fault", logCounts, Collections.max(logCounts) > 1);
   }
 
   /** Attempts of one command meet in a speculative batch, and some leave it to await the time. */

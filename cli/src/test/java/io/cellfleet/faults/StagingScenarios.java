@@ -8,12 +8,16 @@ import io.cellfleet.client.FleetClient;
 import io.cellfleet.client.FleetUnavailableException;
 import io.cellfleet.faults.AccountCell.Account;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -84,6 +88,51 @@ class StagingScenarios extends BackupScenario {
     checkCopies();
   }
 
+  /** The copy returns from the other store, as when an operator starts a staging fleet. */
+  @Test
+  void conservesMoneyInBackupToFailingStore() throws Exception {
+    startLedgerFleet();
+    String otherEndpoint = startFailingStore();
+    runWithClients(
+        List.of(accounts),
+        () -> {
+          minCommandCounts.put("returned", accounts.listAcknowledgedCounts());
+          Process backup = startBackup("remote", "--to-endpoint=" + otherEndpoint);
+          waitForMessagePause(true);
+          crashLargestOwner(fleet.getNodes());
+          results.expectAtMost("exit code of the backup", backup.waitFor(), 0);
+        });
+    Host.runCommand(
+        Host.LAUNCHER.toString(),
+        "backup",
+        "--bucket=s3://cellfleet/remote",
+        "--endpoint=" + otherEndpoint,
+        "--to=s3://cellfleet/returned",
+        "--to-endpoint=http://127.0.0.1:" + bucket.port());
+    checkCopies();
+  }
+
+  @Test
+  void exportsAcknowledgedWritesDuringDeployAndCrashes() throws Exception {
+    startLedgerFleet();
+    var faults = new LogWriterFaults(this);
+    var staleCounts = new ArrayList<Long>();
+    // The fleet then rolls up and deletes objects between an export's requests.
+    fleet.getStore().setFaults(Map.of("accessKeyId", "export", "maxLatencyMs", 600));
+    runWithClients(
+        List.of(accounts),
+        () ->
+            repeatDuring(
+                () -> staleCounts.add(countStaleExportedAccounts()),
+                () -> {
+                  runSteps("deploy");
+                  faults.killOwnerDuringHedge();
+                  faults.killWriters();
+                }));
+    results.expectAtLeast("exports", staleCounts.size(), 1);
+    results.expectAtMost("stale accounts in an export", Collections.max(staleCounts), 0);
+  }
+
   @Test
   void restoresCellOnceUnderWritesAndCrashes() throws Exception {
     startLedgerFleet();
@@ -112,6 +161,42 @@ class StagingScenarios extends BackupScenario {
                     runSteps("steady:3s");
                   }
                 }));
+  }
+
+  /** Returns the endpoint of a second store, which fails requests and drops responses. */
+  private String startFailingStore() throws IOException, InterruptedException {
+    int port = Host.allocatePorts();
+    var builder =
+        new ProcessBuilder(Host.LAUNCHER.toString(), "store", "--listen=127.0.0.1:" + port)
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("logs/other-store.log").toFile());
+    builder.environment().put("JAVA_OPTS", "-Xmx1g");
+    builder.environment().put("CELLFLEET_EXIT_ON_STDIN_EOF", "1");
+    Process store = builder.start();
+    resources.register(store::destroyForcibly);
+    Polling.waitUntil(
+        "the second store answers",
+        TIMEOUT,
+        () -> {
+          new BucketClient(bucket.http(), port)
+              .setFaults(Map.of("errorRate", 0.1, "lostResponseRate", 0.1));
+          return true;
+        });
+    return "http://127.0.0.1:" + port;
+  }
+
+  /** Counts the accounts that lack a command which was acknowledged before the export began. */
+  private long countStaleExportedAccounts() throws IOException, InterruptedException {
+    List<Long> minCounts = accounts.listAcknowledgedCounts();
+    Map<Integer, Long> counts =
+        exportCells("cellfleet", "account").stream()
+            .collect(
+                Collectors.toMap(
+                    cell -> Integer.valueOf(cell.requiredAt("/cell/id").asString()),
+                    cell -> cell.requiredAt("/values/account/commandCount").asLong()));
+    return IntStream.range(0, minCounts.size())
+        .filter(index -> counts.getOrDefault(index, 0L) < minCounts.get(index))
+        .count();
   }
 
   private NodeMonitor findOwner() throws InterruptedException {
