@@ -449,3 +449,69 @@ with the date check, several shared logs, and a backup to another store.
 | `LoadShedderTest`, `SweepLagTest`, `ErrorRateCheckTest` | Removed with their classes, whose successors have tests |
 | `CellLimitsTest`, `IsolationTest`, `S3ApiTest`, `FleetClientTest` | They follow an intended change of a code, a count or a header |
 | The pinned seeds of `SimulationTest` | Replaced by a mutation and a case in `TransferBuilderTest` |
+
+## Round 15
+
+**No run lost a write or gave a wrong answer, and 5 of 59 missed a deadline on a saturated machine.** A model that wrote none of the
+code ran and judged this round. Its histories have 3,794,886 operations. The runs shared 24 cores, with 6-8% steal on average.
+
+| Commit | Scenarios | Load average | Runs | Failed | Operations |
+| --- | --- | --- | --- | --- | --- |
+| 38b767e | `bin/test-faults promises`, four fleets at once | 40-85 | 36 | **5** | 2,046,117 |
+| 38b767e | The six new scenarios, beside that run | 60-85 | 6 | 0 | 721,903 |
+| 6349eab | Those five, once more; the hot cell, cell code, six zombie scenarios and four new ones. Three fleets at once | 15-45 | 17 | 0 | 1,026,866 |
+
+| Failure | Diagnosis |
+| --- | --- |
+| All five: service took 10.2-17.7 s from the last join, after every node was killed | Every shard was claimed after 4.0-5.9 s, and no node grew its heap. The cold nodes then answered 429 `overloaded` while the clients' retries arrived. In the second run it took 2.5-4.8 s, but both the load and the commit differed |
+| One of them, `keepsOneOrderThroughShortPartitions`, also had 305 late or lost responses | The test's JVM, which holds every fleet's clients and the relay, had used all 20,000 file descriptors for 3 s. All 110 timeouts began in that interval. The scenario ended before its checks of ledgers, alarms and messages |
+
+### New scenarios
+
+| Scenario | Result |
+| --- | --- |
+| SIGTERM, SIGKILL, a pause and the loss of all peers, each while a joining node grows its heap | Exit after 3 s. **Service took 9.7 and 11.0 s after the loss of all peers**, which the scenario only records |
+| Wall clocks 1 h ahead and behind, and monotonic clocks at ten times the rate, with a crash and a pause | No early or repeated alarm. Each of 3,297 times was after its request's start, and at most 2.6 s ahead |
+| Up to three busy logs, whose writers are paused and killed | Every version is as expected. One of eight samples found only one busy log |
+| Exports of a running fleet, through a deploy and crashes | All seven had every acknowledged write |
+| A backup during a crash, to a second store that fails 10% of requests and drops 10% of responses, and back | The copy conserved the money |
+| Two full nodes, a third, and at once two deploys | Drains returned 9 shards, and balancing none. The deploys moved each cell 1.34 and 1.64 times, and nothing moved 30 s later |
+
+The first version of the last scenario passed too, but deployed before balancing had begun. It now waits 20 s, and has half the state.
+
+**A benchmark's slow pause is probably the report's error.** One run gave 8.2 s and 224 `connection_lost` at healthy entry nodes for
+`pause:8s`. A fault's window lasts 25 s, and counts the node of a later fault as healthy. `pause:8s,lose:8s` reproduced the figures,
+with 8.3 s and 258, while a lone pause in the same run had 1.5 s and none. The original history was not available.
+
+### Promises and their checks
+
+| Promise | Check with recorded clients, on real processes |
+| --- | --- |
+| 1 to 3 | Every scenario's history and read-back; `CrashScenarios`, `SharedLogScenarios`, `TakeoverScenarios`, `ZombieScenarios` |
+| 4 and 5 | The history's rules for deadlines, refusals and readiness; `DrainScenarios` reads the ownership records |
+| No restore storm; no zombie; no ping-pong | `drainsBackToBackOnThrottledStore`; `ZombieScenarios`; `MemoryScenarios` |
+| Idempotency, alarms, messages, time, erasure | `LedgerClients`, `AlarmClients`, `MessagingScenarios`, `ClockScenarios`, `DeletionScenarios` |
+| Backup, restore, export, copies | `BackupScenarios`, `StagingScenarios`, `CopyScenarios` |
+| Upgrades, schemas, gateways, damage, overload, defective cells | The scenario class of each |
+| **None** | A wrong `Date` of the store, which only the simulator has; a clock at 80% of the true speed; a drain without the store; `rollout --surge`; a slow link; a real load balancer |
+
+Not run in this round: the scenarios outside `promises`, among them the throttled drains, the two larger memory fleets, damage,
+erasure, overload and MinIO. Nor was a fleet above ten nodes, so the longer interval of `BucketBarrier` has only its unit test.
+
+### Review
+
+Reading the product changes since 61b19ef found no safety fault. A drain's return adds no move, so it cannot cause ping-pong, but the
+benchmark counts it as forced and not among the returned shards. These findings concern the heap's growth:
+
+- SIGTERM does not cancel it, and a lone survivor recovers no cell until it ends. Each can cost up to 10 s.
+- With G1, 256 MiB and 64 processors, the allocation alone ended in `OutOfMemoryError` in 1 of 3 runs, and in 0 of 10 after f486863.
+  ZGC passed all 18 runs with 128-512 MiB.
+- G1 returns the memory in the final collection, so with it the step only costs time.
+
+| Changed test | Verdict |
+| --- | --- |
+| `PlacementPolicyTest`, "no return" | **Weaker, as is the policy**: its former input now returns the shard. Three rows fix the new boundary |
+| `conservesMoneyInBackupsDuringDeploy` (0c21ce2) | **Weaker, which round 14 does not say**: two restarts instead of eight. `BackupScenarios` still has one backup in a whole deploy |
+| `conservesMoneyInBackupsDuringCrashes` (0c21ce2) | **Weaker**: messages, but no command of an account, are in flight when the whole fleet crashes |
+| The delayed backup requests (4cae3bf, 3a94778), `HeapPreallocatorTest` | Stricter. The latter covers only ZGC |
+| 7a73c98, 15fe16e, 40eaafa, `TakeoverTest`, `BucketBarrierTest`, `RetryLimitingStoreTest` | New or as strict. A scenario with `LogWriterFaults` lets every node lose its lease, so it detects no false takeover |
