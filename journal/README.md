@@ -46,6 +46,7 @@ failures follow, as they were written at the time; a note at the top says what a
 ## A node under load
 
 - [I/O threads around one protocol loop](threads.md)
+- [Three nodes through a deploy](dense-deploy.md)
 - [One admission queue](admission-queue.md)
 - [Useful work under overload](overload.md), replaced by [admission-queue.md](admission-queue.md)
 - [The 10 s deadline on a node that is out of CPU](response-deadline.md)

@@ -4,7 +4,8 @@
 pure function of weights, shares and request rates. Log writers and witnesses are ordered by the weight capped at 0.5, so the rest of
 a slow start moves no role. 9fe86a9 publishes both inputs, so a mixed fleet needs no negotiation.
 
-**Since replaced in part.** `a4f1241` changed how slowness is detected, and moves all shards off a slow node.
+**Since replaced in part.** `a4f1241` changed how slowness is detected, and moves all shards off a slow node. A drain
+can now [return a shard](dense-deploy.md) to a recent owner.
 
 ## Problem
 

@@ -17,11 +17,14 @@ Each row is one run of about six minutes on 60 VMs, and the VMs differed between
 | --- | --- | --- |
 | Median of 5 s, 1.7 times the peers' and 2 ms more | One every 4 s, so about 45 of 60 at a time | The flag meant nothing. The writer's role moved from node to node, and 43 hot shards moved |
 | Median of 15 s, 2.5 times and 4 ms more, with evacuation (a4f1241e) | 23 | Eight of them were log writers, some with 2-3% steal. 134 shards were evacuated in 150 s, which put the deploy at 1.48 moves per cell |
-| Lower quartile instead of the median, and a writer with fewer calls | See [performance](../docs/performance.md) | |
+| Lower quartile instead of the median, and a writer with fewer calls | 2, 9 and 13 in [three deploys](real-machines.md#four-deploys-of-60-nodes) | 1.06-1.21 moves per cell. **Writers are still flagged** |
 
 The wrong guess was that a node's round trips describe its machine. They also describe its traffic, and a log's writer has the most.
 Queueing leaves some round trips short until the node is saturated, whereas a slow link lengthens all of them, and steal shows in the
 timer lag.
+
+That was only partly right. On these VMs a writer's 78 MB a second lengthen even its shortest round trips, so the role still moves and takes
+the writer's shards with it. A fourth threshold would not help. Either the role must cost less, or a writer must not be compared with other nodes.
 
 ## Why a slow node stays ready
 

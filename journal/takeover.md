@@ -57,7 +57,26 @@ What remains to try is a result that stays in the lease, which would save one re
 - Counting only proven peers let two of four nodes form a majority in the simulator. Every lease now counts.
 - The simulator called the smaller side of a partition healthy, and also a process that restarted inside one. Both may now be fenced.
 
+## Against the first release
+
+`tenth` on one machine, three alternating runs; the slowest request for the failed node's cells, in ms. The last four rows ran at 1,000
+requests/s with faults 13 s apart, and give the time until write latency was normal again.
+
+| Fault | 9fe86a9 | 78c5134, and 0d3631d in the last four rows |
+| --- | --- | --- |
+| SIGKILL | 1,830; 1,365; 1,327 | 1,003; 841; 1,029 |
+| Pause | 5,095; 5,313; 5,358 | 1,145; 1,100; 1,198 |
+| Machine lost | 5,419; 5,603; 5,743 | 1,125; 1,211; 1,118 |
+| Cut from the store | 5,505; 5,476; 7,590 | 1,529; 642; 769 |
+| Stutter for 8 s | 7,500; 7,500; 7,750 | 1,000; 1,250; 1,250 |
+| Slow link for 8 s | 8,250; 8,250; 8,250 | 2,500; 2,500; 3,000 |
+| Two of six nodes cut off for 8 s | 7,500; 6,000; 5,750 | 3,000; 5,250; 2,750 |
+| Then one cut from its peers for 8 s | 8,000; 8,000; 8,000 | 8,000; 750; 8,500 |
+
+The last row probably shows the limit against cascades: votes fence at most a third of the fleet within 30 s, and the earlier faults had
+used that up. In three runs at 78c5134, the slowest request after a cut from peers took 1,881-2,200 ms.
+
 ## Not done
 
-A node that can answer but not call its peers is still found only by `IsolationDetector`, after 7 s. Takeovers during eviction, and of
-a drain's source or target, were not timed.
+A node that can answer but not call its peers is still found only by `IsolationDetector`, after 7 s. A takeover during eviction took 835 ms in one
+run. That of a drain's source or target was not timed. A writer that owned no shard would spare its cells the slowest step.

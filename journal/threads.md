@@ -1,8 +1,8 @@
 # I/O threads around one protocol loop
 
 **Decision.** With four cores or more, client sockets, HTTP and their TLS run on I/O threads, and store requests on a thread of
-their own (29a73ca). The protocol and the peer sockets stay on one event loop. A node of 8 cores serves about 38,000 requests/s
-instead of 15,000, which **misses the target of 80,000**.
+their own (29a73ca). The protocol and the peer sockets stay on one event loop. A node of 8 cores serves about 39,000 requests/s
+instead of 10,000-15,000, which **misses the target of 80,000**.
 
 ## Roofline
 
@@ -29,9 +29,27 @@ Three nodes sized for 2 cores, at 500 requests/s each, used 784-842 µs of CPU t
 
 ## A protocol loop per core
 
-This design was not built. Its upper bound is independent nodes, which neither forward nor share a hot cell: four nodes of one core,
-each with its own store and Zipf traffic, served 47,300 requests/s together in one run. Extrapolated to 8 cores that is 95,000, so
-unlike the chosen design it could reach the target. It needs leases, logs and peer connections that several loops share.
+Four independent nodes of one core, each with its own store, had served 47,300 requests/s together, which suggested 95,000 for 8 cores.
+The prototype (e1478e9, removed by 2865b75) runs several whole nodes in one process. They share the cell port and call each other through
+queues, so most requests cross two loops.
+
+The three rounds below ran on a VM with much steal, which is in parentheses. Only figures with similar steal can be compared.
+
+| Design | Cores | Successful requests/s (steal, %) |
+| --- | --- | --- |
+| 9fe86a9 | 1 | 4,227 (19); 5,750 (13); 6,254 (7) |
+| 9fe86a9 | 8 | 9,870 (1); 9,819 (6); 1,789 (14) |
+| I/O threads, 38b767e | 1 | 3,343 (19); 5,486 (13); 5,564 (7) |
+| | 2 | 5,715 (15); 6,709 (14); 9,212 (8) |
+| | 4 | 27,743 (1); 19,378 (11); 15,657 (18) |
+| | 8 | 39,166 (1); 34,862 (6); 25,991 (14) |
+| | 16 | 21,129 (15); 24,907 (14); 30,361 (8) |
+| Prototype, 4 loops | 8 | 33,964 (1); 20,511 (11); 15,798 (18) |
+| Prototype, 7 loops | 8 | 17,804 (19); 36,850 (12); 35,936 (7) |
+
+With 7,200 connections that retry at once, the chosen design also refused 8,000-40,000 requests/s on 8 and 16 cores, which understates it.
+The prototype refused almost none. It is no faster beyond the noise, and would still need shared leases, drains and metrics, so it was removed.
+The extrapolation was wrong because its nodes neither forwarded nor competed for the same caches.
 
 ## What remains on the event loop
 
@@ -45,7 +63,9 @@ At 35,000 requests/s the event loop was 92% busy, each of four I/O threads 35%, 
 | Creating a change | 7% |
 
 5a34f75 compares keys by an 8-byte prefix and merges pages in bulk. The figures above include it, the profile does not, and its
-own gain was not measured. Not tried: running the lookup and both steps of a change on the workers, which would allow about 60,000.
+own gain was not measured. 57ec575 then moved the lookup and both steps of a change to the workers. What remains is flat. At 22,000
+requests/s on each of two nodes, starting requests took 20-24% of the loop, answering them after a commit 14%, results from the workers
+10-12%, sending to peers 9% and waking workers 6%. No method took more than that, and many of the hottest are cache misses.
 
 One wrong result: the first run showed 62,000 requests/s, because `wrk`'s threads shared a seed and so repeated each other's
 idempotency keys.
