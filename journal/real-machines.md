@@ -192,3 +192,24 @@ canary fell into the steady step, and its own step covers the last 60 s.
 - **The detector flags a third of the fleet.** It fired 251 times on 217 of the 600 nodes in under six minutes.
 
 The search for the fewest nodes of 8 cores that carry 300,000 requests/s was not run.
+
+6349eab then made the barrier's timeout follow the commit latency, and limited a fleet's GETs for read checks to 2,500 a second. A unit test
+covers that limit. **Neither change has run at 600 nodes.**
+
+### Few large nodes
+
+Thirty-six VMs of 8 cores served `growth --cells 400000 --size-scale 0.1` at 0d3631d, from 16 generators. Each row is one step of 14-20 s on
+warm JVMs, with up to 52% steal on one VM. No promise was broken in 18.8 million operations, nor in 23.2 million on new JVMs before.
+
+| Requests/s | Write p50 / p99 / p99.9 | Refusals | Busy logs |
+| --- | --- | --- | --- |
+| 60,000 | 97 / 479 / 1,748 | 1,634, from one takeover | Not counted |
+| 105,000 | 104 / 349 / 439 | 0 | 4 |
+| 150,000 | 95 / 386 / 499 | 0 | 4 |
+| 195,000 | 107 / 612 / 1,641 | 5,729 | 6 |
+| 240,000 | 127 / 702 / 1,818 | 24,557 | 6 |
+| 300,000 | 165 / 1,182 / 2,419 | 145,206 | 8 |
+
+**So 36 such nodes do not carry 300,000 requests/s**, although four carried 44,000. At the full rate two nodes made most refusals, with 2.1 of
+their 8 cores busy, which points to the single event loop. Three running nodes were fenced in the two runs. The two whose logs I read had been
+silent for about a second, on VMs with little steal. The cause of those stalls is unknown.
