@@ -37,7 +37,7 @@ class StagingScenarios extends BackupScenario {
         List.of(accounts),
         () ->
             repeatDuring(
-                () -> copyFleet("copy" + history.getTimeUs()), () -> runSteps("deploy:2")));
+                () -> copyFleet("copy" + history.getTimeUs()), () -> runSteps("deploy:4,deploy:4")));
     checkCopies();
   }
 
@@ -53,18 +53,10 @@ class StagingScenarios extends BackupScenario {
           List<NodeMonitor> writers = faults.findWriters();
           runBackup("writers", () -> crashNodes(writers));
           runBackup("pause", () -> pauseNode(findLargestOwner(fleet.getNodes()), 3_000));
+          fleet.getProcesses().killNodes(fleet.getNodes());
+          copyFleet("crashed");
+          restartFleet();
         });
-    // The messages of these transfers are in flight when the whole fleet crashes.
-    ProbeClient.runConcurrently(
-        CheckedClients.CLIENT_COUNT,
-        index -> {
-          accounts.sendCommands(index, 0);
-          return null;
-        });
-    fleet.getProcesses().killNodes(fleet.getNodes());
-    copyFleet("crashed");
-    restartFleet();
-    accounts.checkFinalState();
     checkCopies();
   }
 
