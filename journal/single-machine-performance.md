@@ -158,7 +158,7 @@ the size at 128 KiB, so that a hot 20 MB cell stays resident. It is the chosen d
 
 ## Three runs on an idle VM
 
-`docs/performance.md` has the figures. These are the options of `bench`, where `FOUR` is `--nodes 4 --cells 28000 --rate 2000`:
+`docs/performance.md` of 9fe86a9 has the figures. These are the options of `bench`, where `FOUR` is `--nodes 4 --cells 28000 --rate 2000`:
 
 | Experiment | Options | Scenario |
 | --- | --- | --- |
@@ -241,3 +241,20 @@ At 2c549bf the search ends at 57,000-62,000 because admission control refuses, w
 Its tighter limit serves real overload. Beyond that, a node has one event loop, which needs about 90 µs per request, and 20 of the
 32 cores are idle. Moving HTTP sockets to their own threads would take about a third of that off the loop, but adds wakeups at
 low load; it was not tried. The rate per core with forwarding meets 10,000 on an idle VM, and misses it with steal or busy neighbours.
+
+## Against the release and the baseline
+
+`tenth` ran `warmup:15s,steady:15s,deploy,kill,pause:8s` three times per build, with at most 2.1% steal. Each pair of builds ran at the same
+time on separate cores of one idle VM, and swapped cores between runs. That exposes both to the same noise, but is not alternation.
+
+| Build; cores | Steady write p99 | Deploy: writes | Deploy, s | Served again after SIGKILL | Slowest in the pause |
+| --- | --- | --- | --- | --- | --- |
+| 6349eab; 10 | 82-90 | 51-53 / 90-95 / 112-129 | 47 | 925-1,581 | 1,124-1,267 |
+| b4c78e2; 10 | 153-156 | 86-88 / 165-175 / 258-302 | 32-33 | 2,128-2,836 | 6,865-7,270 |
+| 38b767e; 16 | | 50-51 / 88-99 / 114-162 | | | |
+| 9fe86a9; 16 | 142-164 | 50-53 / 94-112 / 135-167 | 50-52 | 1,504-1,772 | 4,989-6,218 |
+
+The pause causes more refusals than in 9fe86a9, 519-629 against 98-316, because the resumed node answers its backlog with 503.
+
+Three deploys of `rumbold` with all 60 nodes on that VM gave 71-73 / 144-160 / 232-244, in 477-485 s and with 1.33-1.39 moves per cell. The nodes
+used 25 of the 32 cores. Without a deploy they gave 66 / 111 / 134 at 795 µs of CPU time per request, and 9fe86a9 gave 69 / 165 / 201 at 827 µs.

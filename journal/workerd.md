@@ -87,7 +87,7 @@ EXPERIMENTS=peak PEAK_SCENARIO=warmup:20s,find-peak:2:8s taskset -c 14-31 bench/
 
 A timeout of 450 s per round was a mistake: it ended all three of workerd's latency runs in the read-back, before their reports. A
 round needs about 540 s. Those runs were repeated on another VM of that type, with `bench --target workerd` at 6e5fa7b, the same
-options, three threads per node and new seeds. `docs/performance.md` has the latencies. No completed run broke a checked rule.
+options, three threads per node and new seeds. `docs/performance.md` of 9fe86a9 has the latencies. No completed run broke a checked rule.
 
 | Round | cellfleet sustained; failed, requests/s | Highest steal | workerd sustained; failed | Highest steal |
 | --- | --- | --- | --- | --- |
@@ -119,3 +119,16 @@ The search is stricter than the table: it fails a stage in which 0.5% of the req
 6,000 in every round and tried no higher rate, while the table credits that stage in two. The ratio is about 10, not reliably above it.
 
 workerd's deploys reached the store's throttle even at 1,500 requests/s, with 27,000-30,000 throttled requests each.
+
+## With one log and the stricter store
+
+workerd 1.20270101.1 and 0d3631d ran alternately, three times each, at 1,500 requests/s.
+
+| Figure | cellfleet | workerd |
+| --- | --- | --- |
+| Steady write p99, ms | 92-93 | 446-460 |
+| Deploy write p99, ms | 96-98 | 7,352-7,504 |
+| Refusals in the deploy | 0 | 114-473 |
+| Peak requests/s | 124,244, in one run of 6349eab | About 6,000, in two runs |
+
+The ratios of 4.8-4.9 and 76-77 narrowly miss the targets of 5 and 80. The peak meets its target of 20, in too few runs to be sure of it.
