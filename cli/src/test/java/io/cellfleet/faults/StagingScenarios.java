@@ -37,7 +37,8 @@ class StagingScenarios extends BackupScenario {
         List.of(accounts),
         () ->
             repeatDuring(
-                () -> copyFleet("copy" + history.getTimeUs()), () -> runSteps("deploy:4,deploy:4")));
+                () -> copyFleet("copy" + history.getTimeUs()),
+                () -> runSteps("deploy:4,deploy:4")));
     checkCopies();
   }
 
