@@ -3,6 +3,7 @@ package io.cellfleet.server.eventloop;
 import io.cellfleet.core.cell.RequestDeadline;
 import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.spi.Scheduler;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -12,7 +13,7 @@ import java.util.function.LongConsumer;
 
 /**
  * The one queue in which requests for cells, from clients or forwarded by peers, wait for the event
- * loop, and the one place that refuses them for lack of CPU time.
+ * loop. It refuses them for lack of CPU time, as {@link SocketBacklog} does before they reach it.
  *
  * <p>Each iteration of the event loop starts requests for only a short time slice. Heartbeats, log
  * appends, timers and the requests in progress therefore come first, and all excess load shows as
@@ -51,24 +52,29 @@ public final class AdmissionQueue {
       MAX_STANDING_DELAY.multipliedBy(3).dividedBy(4);
 
   /** A delay in a shorter queue comes from a stall or a cold JVM, and refusals would not help. */
-  private static final int MIN_OVERLOAD_LENGTH = 512;
+  static final int MIN_OVERLOAD_LENGTH = 512;
 
-  private static final long MIN_SLICE_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long MIN_SLICE_NANOS = 400_000;
   private static final long MAX_SLICE_NANOS = Duration.ofMillis(4).toNanos();
 
-  /** A slice is this many times shorter than the wait for it, so other work cannot starve it. */
-  private static final int WAIT_PER_SLICE = 8;
+  /**
+   * A slice is this many times shorter than the other work before it, which so cannot starve it.
+   * Time without a CPU does not count: longer slices would then only delay the requests in
+   * progress.
+   */
+  private static final int WORK_PER_SLICE = 8;
 
   private record Entry(Request request, Source source, long submitNanos) {}
 
   private final Scheduler scheduler;
   private final Clock clock;
+  private final Clock cpuClock;
   private final LongConsumer delayObserver;
   private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
   private final AtomicInteger length = new AtomicInteger();
   private final AtomicBoolean sliceScheduled = new AtomicBoolean();
   private long backlogStartNanos;
-  private long sliceEndNanos;
+  private long sliceEndCpuNanos;
   private long windowStartNanos;
   private int windowStartedCount;
 
@@ -77,10 +83,18 @@ public final class AdmissionQueue {
 
   /** {@code delayObserver} gets the delay in nanoseconds of the first request of each slice. */
   public AdmissionQueue(Scheduler scheduler, Clock clock, LongConsumer delayObserver) {
+    this(
+        scheduler,
+        clock,
+        ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
+        delayObserver);
+  }
+
+  AdmissionQueue(Scheduler scheduler, Clock clock, Clock cpuClock, LongConsumer delayObserver) {
+    this.cpuClock = cpuClock;
     this.scheduler = scheduler;
     this.clock = clock;
     this.delayObserver = delayObserver;
-    this.sliceEndNanos = clock.readNanos();
   }
 
   /** Returns whether a client's request that is submitted now would probably be refused. */
@@ -102,22 +116,26 @@ public final class AdmissionQueue {
             backlogStartNanos = clock.readNanos();
             windowStartNanos = backlogStartNanos;
             windowStartedCount = 0;
-            runSlice();
+            runSlice(MIN_SLICE_NANOS);
           });
     }
   }
 
-  private void runSlice() {
+  private void runNextSlice() {
+    long workNanos = cpuClock.readNanos() - sliceEndCpuNanos;
+    runSlice(Math.clamp(workNanos / WORK_PER_SLICE, MIN_SLICE_NANOS, MAX_SLICE_NANOS));
+  }
+
+  private void runSlice(long sliceNanos) {
     Entry first = entries.peek();
     if (first != null) {
       long nowNanos = clock.readNanos();
       long delayNanos = nowNanos - first.submitNanos();
       delayObserver.accept(delayNanos);
       updateFullLength(nowNanos);
-      long waitNanos = Math.min(delayNanos, nowNanos - sliceEndNanos);
-      if (processEntries(
-          Math.clamp(waitNanos / WAIT_PER_SLICE, MIN_SLICE_NANOS, MAX_SLICE_NANOS))) {
-        scheduler.schedule(NodeEventLoop.AFTER_NEXT_POLL, this::runSlice);
+      if (processEntries(sliceNanos)) {
+        sliceEndCpuNanos = cpuClock.readNanos();
+        scheduler.schedule(NodeEventLoop.AFTER_NEXT_POLL, this::runNextSlice);
         return;
       }
     }
@@ -136,7 +154,7 @@ public final class AdmissionQueue {
     long startNanos = clock.readNanos();
 
     long remainingNanos = sliceNanos;
-    sliceEndNanos = startNanos;
+    long sliceEndNanos = startNanos;
     Entry entry;
     while (remainingNanos > 0 && (entry = entries.poll()) != null) {
       boolean isAdmitted =

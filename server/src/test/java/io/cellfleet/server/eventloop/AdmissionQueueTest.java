@@ -25,6 +25,7 @@ final class AdmissionQueueTest {
   private final List<Long> startDelaysNanos = new ArrayList<>();
   private final List<Source> refusals = new ArrayList<>();
   private long nowNanos;
+  private long descheduledNanos;
   private long reportedDelayNanos;
   private boolean checksFullness;
   private int earlyRefusalCount;
@@ -43,6 +44,7 @@ final class AdmissionQueueTest {
             }
           },
           () -> nowNanos,
+          () -> nowNanos - descheduledNanos,
           delayNanos -> reportedDelayNanos = delayNanos);
 
   @Test
@@ -52,11 +54,28 @@ final class AdmissionQueueTest {
     }
 
     tasks.remove().run();
-    assertThat(startDelaysNanos).hasSize(10);
+    assertThat(startDelaysNanos).hasSize(4);
 
     offerLoad(0, 0, 1000);
     assertThat(startDelaysNanos).hasSize(2500);
-    assertThat(reportedDelayNanos).isEqualTo(249 * MILLISECOND);
+    assertThat(reportedDelayNanos).isEqualTo((2500 - 4) * START_COST_NANOS);
+  }
+
+  @Test
+  void lengthensSliceAfterOtherWorkButNotAfterTimeWithoutCpu() {
+    for (int index = 0; index < 100; index++) {
+      submitRequest(Source.CLIENT);
+    }
+    tasks.remove().run();
+
+    nowNanos += 24 * MILLISECOND;
+    tasks.remove().run();
+    assertThat(startDelaysNanos).hasSize(4 + 30);
+
+    nowNanos += 24 * MILLISECOND;
+    descheduledNanos += 24 * MILLISECOND;
+    tasks.remove().run();
+    assertThat(startDelaysNanos).hasSize(4 + 30 + 4);
   }
 
   @Test
