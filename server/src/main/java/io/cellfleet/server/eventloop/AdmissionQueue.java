@@ -19,12 +19,13 @@ import java.util.function.LongConsumer;
  * appends, timers and the requests in progress therefore come first, and all excess load shows as
  * delay in this queue. A request whose delay exceeds the limit is refused. As in CoDel, the limit
  * absorbs a burst, and is lower for a standing queue, which adds latency but no throughput. While a
- * queue stands, {@link #isFull} predicts that refusal, so that an I/O loop can make it instead.
+ * queue stands, {@link #admitFromSocket} predicts that refusal, so that an I/O loop can make it
+ * instead.
  *
  * <p>Invariant: each request is either started or refused, once, on the event loop.
  *
- * <p>{@link #submitRequest} and {@link #isFull} are thread-safe. The event loop owns the other
- * state.
+ * <p>{@link #submitRequest} and {@link #admitFromSocket} are thread-safe. The event loop owns the
+ * other state.
  */
 public final class AdmissionQueue {
   /** The two outcomes of a request. */
@@ -41,7 +42,10 @@ public final class AdmissionQueue {
     PEER
   }
 
-  /** A queue that has not been empty for this long is a standing queue. */
+  /**
+   * A queue is standing if it has not been empty for this long, and for as long after a refusal.
+   * Refusals empty the queue, which must not earn the same overload another burst.
+   */
   static final Duration BURST_DURATION = Duration.ofSeconds(1);
 
   private static final Duration MAX_BURST_DELAY = Duration.ofMillis(300);
@@ -78,8 +82,11 @@ public final class AdmissionQueue {
   private long windowStartNanos;
   private int windowStartedCount;
 
-  /** The length from which a client's request would wait too long. */
-  private volatile int fullLength = Integer.MAX_VALUE;
+  /** The length from which a client's request would wait too long in a standing queue. */
+  private volatile int fullLength = MIN_OVERLOAD_LENGTH;
+
+  private volatile boolean standing;
+  private volatile long lastRefusalNanos;
 
   /** {@code delayObserver} gets the delay in nanoseconds of the first request of each slice. */
   public AdmissionQueue(Scheduler scheduler, Clock clock, LongConsumer delayObserver) {
@@ -95,11 +102,16 @@ public final class AdmissionQueue {
     this.scheduler = scheduler;
     this.clock = clock;
     this.delayObserver = delayObserver;
+    this.lastRefusalNanos = clock.readNanos() - BURST_DURATION.toNanos();
   }
 
-  /** Returns whether a client's request that is submitted now would probably be refused. */
-  public boolean isFull() {
-    return length.get() >= fullLength;
+  /** Returns false if an I/O loop with {@code sockets} must refuse the request that it has read. */
+  public boolean admitFromSocket(SocketBacklog sockets) {
+    if (sockets.admitRequest() && !(standing && length.get() >= fullLength)) {
+      return true;
+    }
+    lastRefusalNanos = clock.readNanos();
+    return false;
   }
 
   public void submitRequest(Source source, Request request) {
@@ -133,13 +145,13 @@ public final class AdmissionQueue {
       long delayNanos = nowNanos - first.submitNanos();
       delayObserver.accept(delayNanos);
       updateFullLength(nowNanos);
+      updateStanding(nowNanos);
       if (processEntries(sliceNanos)) {
         sliceEndCpuNanos = cpuClock.readNanos();
         scheduler.schedule(NodeEventLoop.AFTER_NEXT_POLL, this::runNextSlice);
         return;
       }
     }
-    fullLength = Integer.MAX_VALUE;
     sliceScheduled.set(false);
     if (!entries.isEmpty()) {
       scheduleFirstSlice();
@@ -159,12 +171,14 @@ public final class AdmissionQueue {
     while (remainingNanos > 0 && (entry = entries.poll()) != null) {
       boolean isAdmitted =
           startNanos - entry.submitNanos()
-              <= computeMaxDelayNanos(entry.source(), length.decrementAndGet(), startNanos);
+              <= computeMaxDelayNanos(entry.source(), length.decrementAndGet());
       NodeEventLoop.runGuarded(isAdmitted ? entry.request()::start : entry.request()::refuse);
       long nowNanos = clock.readNanos();
       if (isAdmitted) {
         remainingNanos -= nowNanos - sliceEndNanos;
         windowStartedCount++;
+      } else {
+        lastRefusalNanos = nowNanos;
       }
       sliceEndNanos = nowNanos;
     }
@@ -177,24 +191,24 @@ public final class AdmissionQueue {
     if (windowNanos < MAX_STANDING_DELAY.toNanos()) {
       return;
     }
-    if (isStanding(nowNanos)) {
-      long startedCount = windowStartedCount * TARGET_STANDING_DELAY.toNanos() / windowNanos;
-      fullLength = (int) Math.max(MIN_OVERLOAD_LENGTH, startedCount);
-    }
+    long startedCount = windowStartedCount * TARGET_STANDING_DELAY.toNanos() / windowNanos;
+    fullLength = (int) Math.max(MIN_OVERLOAD_LENGTH, startedCount);
     windowStartNanos = nowNanos;
     windowStartedCount = 0;
   }
 
-  private boolean isStanding(long nowNanos) {
-    return nowNanos - backlogStartNanos > BURST_DURATION.toNanos();
+  private void updateStanding(long nowNanos) {
+    standing =
+        nowNanos - backlogStartNanos > BURST_DURATION.toNanos()
+            || nowNanos - lastRefusalNanos < BURST_DURATION.toNanos();
   }
 
-  private long computeMaxDelayNanos(Source source, int queueLength, long nowNanos) {
+  private long computeMaxDelayNanos(Source source, int queueLength) {
     boolean isForwarded = source == Source.PEER;
     if (queueLength < (isForwarded ? 2 : 1) * MIN_OVERLOAD_LENGTH) {
       return RequestDeadline.QUEUE_TIMEOUT.toNanos();
     }
-    return (isStanding(nowNanos) ? MAX_STANDING_DELAY : MAX_BURST_DELAY).toNanos()
+    return (standing ? MAX_STANDING_DELAY : MAX_BURST_DELAY).toNanos()
         + (isForwarded ? MAX_STANDING_DELAY.toNanos() : 0);
   }
 }

@@ -35,7 +35,7 @@ record DispatchedCall(
       ConnectionProblems.OVERLOADED.toResponse();
 
   void submitToEventLoop(SocketBacklog backlog) {
-    if (call.needsAdmission() && (!backlog.admitRequest() || server.admissionQueue.isFull())) {
+    if (call.needsAdmission() && !server.admissionQueue.admitFromSocket(backlog)) {
       responseHandler.accept(OVERLOAD_RESPONSE.retain());
     } else if (call.needsAdmission()) {
       server.admissionQueue.submitRequest(AdmissionQueue.Source.CLIENT, this);

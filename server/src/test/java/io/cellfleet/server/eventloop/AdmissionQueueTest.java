@@ -79,6 +79,19 @@ final class AdmissionQueueTest {
   }
 
   @Test
+  void absorbsNoFurtherBurstRightAfterRefusals() {
+    offerLoad(5000, 0, 1);
+    offerLoad(0, 0, 500);
+    assertThat(tasks).isEmpty();
+    assertThat(refusals).isNotEmpty();
+
+    refusals.clear();
+    offerLoad(2500, 0, 1);
+    offerLoad(0, 0, 500);
+    assertThat(refusals).isNotEmpty();
+  }
+
+  @Test
   void servesShortQueueAfterStallUpToQueueTimeout() {
     submitRequest(Source.CLIENT);
     nowNanos += 200 * MILLISECOND;
@@ -119,7 +132,7 @@ final class AdmissionQueueTest {
     assertThat(refusals).isEmpty();
     assertThat(startDelaysNanos).hasSize(10_000);
 
-    offerLoad(8, 0, 500);
+    offerLoad(8, 0, 1100);
     earlyRefusalCount = 0;
     offerLoad(2500, 0, 1);
     offerLoad(0, 0, 1000);
@@ -156,7 +169,7 @@ final class AdmissionQueueTest {
   }
 
   private void submitRequest(Source source) {
-    if (checksFullness && source == Source.CLIENT && queue.isFull()) {
+    if (checksFullness && source == Source.CLIENT && !queue.admitFromSocket(new SocketBacklog(1))) {
       earlyRefusalCount++;
       return;
     }
