@@ -28,7 +28,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,7 +68,7 @@ public final class LogHost {
   private final DeletionQueue deletions;
   private final Membership membership;
   private final Counters counters;
-  private final Supplier<Duration> sharedLogInterval;
+  private final WriterElection election;
 
   /** Indexed by log number. Of the shared logs, only the last can be open. */
   private final List<HostedLog> logs = new ArrayList<>();
@@ -87,7 +86,7 @@ public final class LogHost {
       DeletionQueue deletions,
       Membership membership,
       Counters counters,
-      Supplier<Duration> sharedLogInterval,
+      WriterElection election,
       Consumer<String> endIncarnation) {
     this.scope = scope;
     this.bucket = bucket;
@@ -96,7 +95,7 @@ public final class LogHost {
     this.deletions = deletions;
     this.membership = membership;
     this.counters = counters;
-    this.sharedLogInterval = sharedLogInterval;
+    this.election = election;
     addLog(
         describeOwnLog(lease.getIncarnation()),
         OWN_LOG_INTERVAL,
@@ -214,7 +213,7 @@ public final class LogHost {
                 bucket,
                 counters,
                 descriptor,
-                new SegmentPacer(sharedLogInterval),
+                new SegmentPacer(election::getMinSegmentInterval, election::getCopyCount),
                 minInterval,
                 sealHandler)));
   }

@@ -2,6 +2,7 @@ package io.cellfleet.core.log;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -31,6 +32,7 @@ final class SegmentPacer {
   private static final double RATE_PERIOD_SECONDS = 0.1;
 
   private final Supplier<Duration> minInterval;
+  private final IntSupplier copyCount;
   private final double[] latenciesMillis = new double[SAMPLE_COUNT];
 
   /**
@@ -42,7 +44,9 @@ final class SegmentPacer {
   private double recordsPerSecond;
   private long rateNanos;
 
-  SegmentPacer(Supplier<Duration> minInterval) {
+  /** {@code copyCount} logs receive the same records, and their PUTs together have the interval. */
+  SegmentPacer(Supplier<Duration> minInterval, IntSupplier copyCount) {
+    this.copyCount = copyCount;
     this.minInterval = minInterval;
   }
 
@@ -68,7 +72,8 @@ final class SegmentPacer {
         bestIndex = index;
       }
     }
-    return Duration.ofNanos((long) (INTERVAL_FACTORS[bestIndex] * minInterval.get().toNanos()));
+    return Duration.ofNanos(
+        (long) (copyCount.getAsInt() * INTERVAL_FACTORS[bestIndex] * minInterval.get().toNanos()));
   }
 
   /**

@@ -19,6 +19,9 @@ import java.util.List;
  * as many busy logs as their writers need to carry the load. Every node computes the same writers
  * from its view of the fleet. Nodes whose views differ merely keep an extra log busy for a moment,
  * so no agreement is needed.
+ *
+ * <p>A busy fleet mirrors its logs: each batch goes to two writers, and each of them makes half of
+ * the PUTs. That costs the same, and a commit no longer depends on any one machine or link.
  */
 public final class WriterElection {
 
@@ -30,6 +33,12 @@ public final class WriterElection {
 
   /** A large fleet learns of new load slowly, so its size alone sets a minimum number of logs. */
   private static final int MAX_CLIENTS_PER_LOG = 110;
+
+  /**
+   * Logs are mirrored from this share of one log's capacity on. With less load, batches are so
+   * small that the second call would cost much CPU time per record.
+   */
+  private static final double MIRRORING_LOAD = 0.25;
 
   private static final Duration MIN_BATCH_INTERVAL = Duration.ofMillis(1);
 
@@ -45,6 +54,7 @@ public final class WriterElection {
   private final Membership membership;
   private final StatusExchange statuses;
   private int logCount = 1;
+  private boolean mirrored;
   private long logCountDateSeconds;
 
   public WriterElection(
@@ -56,10 +66,15 @@ public final class WriterElection {
     this.membership = membership;
   }
 
-  /** Returns the minimum time between the PUTs of one shared log. */
-  public Duration getMinSegmentInterval() {
+  /** Returns the minimum time between the PUTs that hold a batch. */
+  Duration getMinSegmentInterval() {
     return Duration.ofNanos(
         (long) (Math.max(1, logCount / FULL_RATE_LOG_COUNT) * commitInterval.toNanos()));
+  }
+
+  /** Returns how many logs receive each batch, and so share the PUTs that one would make. */
+  int getCopyCount() {
+    return mirrored ? 2 : 1;
   }
 
   /** Returns the minimum time between one client's batches. */
@@ -76,11 +91,12 @@ public final class WriterElection {
    */
   List<String> electWriters(List<Lease> candidates, long ownBytesPerSecond) {
     updateLogCount(ownBytesPerSecond);
+    mirrored &= candidates.size() > 1;
     List<String> writers =
         candidates.stream()
             .collect(
                 Comparators.least(
-                    Math.max(2, logCount),
+                    Math.max(2, logCount * getCopyCount()),
                     CapacityWeight.compareForRoles(this::computeWeight)
                         .thenComparing(Lease::getIncarnation)))
             .stream()
@@ -108,9 +124,11 @@ public final class WriterElection {
             + Math.max(
                 (int) (bytesPerSecond / bytesPerSecondPerLog),
                 membership.getMembers().size() / MAX_CLIENTS_PER_LOG);
-    if (requiredCount >= logCount
+    boolean busy = bytesPerSecond >= MIRRORING_LOAD * bytesPerSecondPerLog;
+    if ((requiredCount >= logCount && (busy || !mirrored))
         || Math.abs(clock.getDateSeconds() - logCountDateSeconds) > SHRINK_DELAY_SECONDS) {
       logCount = requiredCount;
+      mirrored = busy;
       logCountDateSeconds = clock.getDateSeconds();
     }
   }

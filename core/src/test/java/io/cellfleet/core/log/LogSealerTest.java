@@ -181,7 +181,7 @@ class LogSealerTest {
               bucket,
               new Counters(),
               LOG,
-              new SegmentPacer(() -> Duration.ZERO),
+              new SegmentPacer(() -> Duration.ZERO, () -> 1),
               WRITE_INTERVAL,
               () -> sealed = true);
       environment.loop.awaitResult(publishFloor());
