@@ -204,7 +204,7 @@ final class Components {
             deletions,
             membership,
             counters,
-            election,
+            election::getMinSegmentInterval,
             this::endIncarnation);
     var logClient = new LogClient(logHost, membership, peers);
     var logSelector = new LogSelector(scope, lease, membership, election, logClient, this::isReady);

@@ -32,17 +32,13 @@ final class FleetRun {
   }
 
   FleetRun(long seed, NodeFactory nodeFactory) {
-    this(seed, nodeFactory, Tuning.DEFAULT);
-  }
-
-  FleetRun(long seed, NodeFactory nodeFactory, Tuning tuning) {
     TraceAppender.disableLogging();
     var load = new Scenario.Load(400, 4, 64, 20 * Nanos.MILLISECOND, 4, 0.5, 0);
     var scenario =
         new Scenario(
             FLEET_SIZE,
             FLEET_SIZE,
-            tuning,
+            Tuning.DEFAULT,
             256 << 20,
             Duration.ofMillis(2),
             false,

@@ -2,7 +2,6 @@ package io.cellfleet.core.log;
 
 import io.cellfleet.core.async.CoalescingTask;
 import io.cellfleet.core.async.Counters;
-import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.lease.LeaseKeeper;
@@ -22,10 +21,9 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Gets each batch into one of the logs that {@link LogSelector} offers.
  *
- * <p>A batch goes to the first log or, in a busy fleet, to the first two. While those are overdue,
- * all unconfirmed batches also go to the next one. The first confirmation counts, and recovery
- * ignores duplicates. A stalled or failed writer therefore costs at most about one commit, and
- * needs no detection and no write of the lease.
+ * <p>A batch goes to the first log. While that log is overdue, all unconfirmed batches also go to
+ * the next one, and the first confirmation counts. Recovery ignores duplicates. A stalled or failed
+ * writer therefore costs about one commit, and needs no detection and no write of the lease.
  */
 public final class BatchSender {
 
@@ -93,20 +91,8 @@ public final class BatchSender {
 
   /** Returns whether {@code batch}, which has no records, reaches the bucket in one attempt. */
   CompletableFuture<Boolean> sendBarrier(LogBatch batch) {
-    var durable = new CompletableFuture<Boolean>();
-    List<LogDescriptor> logs = listTargetLogs();
-    scope.spawn(
-        Futures.runAll(
-                logs.subList(logs.size() - selector.getCopyCount(), logs.size()),
-                log ->
-                    callWriter(log, batch, scope.readNanos())
-                        .thenAccept(outcome -> {
-                          if (outcome == AppendOutcome.DURABLE) {
-                            durable.complete(true);
-                          }
-                        }))
-            .thenRun(() -> durable.complete(false)));
-    return durable;
+    return callWriter(listTargetLogs().getLast(), batch, scope.readNanos())
+        .thenApply(AppendOutcome.DURABLE::equals);
   }
 
   Duration getHedgeDelay() {
@@ -125,7 +111,7 @@ public final class BatchSender {
     return latestTiming;
   }
 
-  /** Returns the logs up to the first that is not overdue, and at least one for each copy. */
+  /** Returns the logs up to the first that is not overdue. */
   private List<LogDescriptor> listTargetLogs() {
     List<LogDescriptor> logs = selector.getLogs();
     int count = 1;
@@ -133,7 +119,7 @@ public final class BatchSender {
         && isOverdue(logs.get(count - 1), count == 1 ? hedgeDelay.getDelay() : WRITER_TIMEOUT)) {
       count++;
     }
-    return logs.subList(0, Math.max(count, selector.getCopyCount()));
+    return logs.subList(0, count);
   }
 
   private boolean isOverdue(LogDescriptor log, Duration delay) {

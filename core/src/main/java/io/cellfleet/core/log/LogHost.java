@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,7 +69,7 @@ public final class LogHost {
   private final DeletionQueue deletions;
   private final Membership membership;
   private final Counters counters;
-  private final WriterElection election;
+  private final Supplier<Duration> sharedLogInterval;
 
   /** Indexed by log number. Of the shared logs, only the last can be open. */
   private final List<HostedLog> logs = new ArrayList<>();
@@ -86,7 +87,7 @@ public final class LogHost {
       DeletionQueue deletions,
       Membership membership,
       Counters counters,
-      WriterElection election,
+      Supplier<Duration> sharedLogInterval,
       Consumer<String> endIncarnation) {
     this.scope = scope;
     this.bucket = bucket;
@@ -95,7 +96,7 @@ public final class LogHost {
     this.deletions = deletions;
     this.membership = membership;
     this.counters = counters;
-    this.election = election;
+    this.sharedLogInterval = sharedLogInterval;
     addLog(
         describeOwnLog(lease.getIncarnation()),
         OWN_LOG_INTERVAL,
@@ -213,7 +214,7 @@ public final class LogHost {
                 bucket,
                 counters,
                 descriptor,
-                new SegmentPacer(election::getMinSegmentInterval, election::getCopyCount),
+                new SegmentPacer(sharedLogInterval),
                 minInterval,
                 sealHandler)));
   }

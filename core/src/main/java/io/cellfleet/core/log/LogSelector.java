@@ -97,11 +97,6 @@ public final class LogSelector {
     return logs;
   }
 
-  /** Returns how many of the logs receive a batch at once. */
-  int getCopyCount() {
-    return Math.clamp(sharedLogs.size(), 1, election.getCopyCount());
-  }
-
   boolean isOwnLog(LogDescriptor log) {
     return log.equals(ownLog);
   }

@@ -2,7 +2,6 @@ package io.cellfleet.core.log;
 
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -32,7 +31,6 @@ final class SegmentPacer {
   private static final double RATE_PERIOD_SECONDS = 0.1;
 
   private final Supplier<Duration> minInterval;
-  private final IntSupplier copyCount;
   private final double[] latenciesMillis = new double[SAMPLE_COUNT];
 
   /**
@@ -44,9 +42,7 @@ final class SegmentPacer {
   private double recordsPerSecond;
   private long rateNanos;
 
-  /** {@code copyCount} logs receive the same records, and their PUTs together have the interval. */
-  SegmentPacer(Supplier<Duration> minInterval, IntSupplier copyCount) {
-    this.copyCount = copyCount;
+  SegmentPacer(Supplier<Duration> minInterval) {
     this.minInterval = minInterval;
   }
 
@@ -72,8 +68,7 @@ final class SegmentPacer {
         bestIndex = index;
       }
     }
-    return Duration.ofNanos(
-        (long) (copyCount.getAsInt() * INTERVAL_FACTORS[bestIndex] * minInterval.get().toNanos()));
+    return Duration.ofNanos((long) (INTERVAL_FACTORS[bestIndex] * minInterval.get().toNanos()));
   }
 
   /**

@@ -19,9 +19,6 @@ import java.util.List;
  * as many busy logs as their writers need to carry the load. Every node computes the same writers
  * from its view of the fleet. Nodes whose views differ merely keep an extra log busy for a moment,
  * so no agreement is needed.
- *
- * <p>A busy fleet mirrors its logs: each batch goes to two writers, and each of them makes half of
- * the PUTs. That costs the same, and a commit no longer depends on any one machine or link.
  */
 public final class WriterElection {
 
@@ -33,12 +30,6 @@ public final class WriterElection {
 
   /** A large fleet learns of new load slowly, so its size alone sets a minimum number of logs. */
   private static final int MAX_CLIENTS_PER_LOG = 110;
-
-  /**
-   * Logs are mirrored from this share of one log's capacity on. With less load, batches are so
-   * small that the second call would cost much CPU time per record.
-   */
-  private static final double MIRRORING_LOAD = 0.25;
 
   private static final Duration MIN_BATCH_INTERVAL = Duration.ofMillis(1);
 
@@ -54,7 +45,6 @@ public final class WriterElection {
   private final Membership membership;
   private final StatusExchange statuses;
   private int logCount = 1;
-  private boolean mirrored;
   private long logCountDateSeconds;
 
   public WriterElection(
@@ -66,15 +56,10 @@ public final class WriterElection {
     this.membership = membership;
   }
 
-  /** Returns the minimum time between the PUTs that hold a batch. */
-  Duration getMinSegmentInterval() {
+  /** Returns the minimum time between the PUTs of one shared log. */
+  public Duration getMinSegmentInterval() {
     return Duration.ofNanos(
         (long) (Math.max(1, logCount / FULL_RATE_LOG_COUNT) * commitInterval.toNanos()));
-  }
-
-  /** Returns how many logs receive each batch, and so share the PUTs that one would make. */
-  int getCopyCount() {
-    return mirrored ? 2 : 1;
   }
 
   /** Returns the minimum time between one client's batches. */
@@ -91,12 +76,11 @@ public final class WriterElection {
    */
   List<String> electWriters(List<Lease> candidates, long ownBytesPerSecond) {
     updateLogCount(ownBytesPerSecond);
-    mirrored &= candidates.size() > 1;
     List<String> writers =
         candidates.stream()
             .collect(
                 Comparators.least(
-                    Math.max(2, logCount * getCopyCount()),
+                    Math.max(2, logCount),
                     CapacityWeight.compareForRoles(this::computeWeight)
                         .thenComparing(Lease::getIncarnation)))
             .stream()
@@ -124,11 +108,9 @@ public final class WriterElection {
             + Math.max(
                 (int) (bytesPerSecond / bytesPerSecondPerLog),
                 membership.getMembers().size() / MAX_CLIENTS_PER_LOG);
-    boolean busy = bytesPerSecond >= MIRRORING_LOAD * bytesPerSecondPerLog;
-    if ((requiredCount >= logCount && (busy || !mirrored))
+    if (requiredCount >= logCount
         || Math.abs(clock.getDateSeconds() - logCountDateSeconds) > SHRINK_DELAY_SECONDS) {
       logCount = requiredCount;
-      mirrored = busy;
       logCountDateSeconds = clock.getDateSeconds();
     }
   }

@@ -181,7 +181,7 @@ class LogSealerTest {
               bucket,
               new Counters(),
               LOG,
-              new SegmentPacer(() -> Duration.ZERO, () -> 1),
+              new SegmentPacer(() -> Duration.ZERO),
               WRITE_INTERVAL,
               () -> sealed = true);
       environment.loop.awaitResult(publishFloor());

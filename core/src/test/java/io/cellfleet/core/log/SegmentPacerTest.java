@@ -37,19 +37,12 @@ class SegmentPacerTest {
 
   @Test
   void usesTheMinimumIntervalWithoutSamples() {
-    assertThat(new SegmentPacer(() -> MIN_INTERVAL, () -> 1).computeInterval(0))
-        .isEqualTo(MIN_INTERVAL);
-  }
-
-  @Test
-  void doublesTheIntervalOfAMirroredLog() {
-    assertThat(new SegmentPacer(() -> MIN_INTERVAL, () -> 2).computeInterval(0))
-        .isEqualTo(Duration.ofMillis(4));
+    assertThat(new SegmentPacer(() -> MIN_INTERVAL).computeInterval(0)).isEqualTo(MIN_INTERVAL);
   }
 
   private static double computeIntervalMillis(
       int recordsPerSecond, IntToDoubleFunction latencyMillis) {
-    var pacer = new SegmentPacer(() -> MIN_INTERVAL, () -> 1);
+    var pacer = new SegmentPacer(() -> MIN_INTERVAL);
     Duration interval = Duration.ZERO;
     for (int index = 0; index < 2_000; index++) {
       pacer.addRecords(recordsPerSecond / 50);
