@@ -33,6 +33,16 @@ In the last row the slowest 0.1% of writes had met a handoff, which took 88-116 
 1.4-1.5 times all cells in 45 s, so the target of 130 ms needs a handoff that does not wait for the store. Twice the rate was served
 without a deploy, at 53 / 92 / 112 and with no refusal.
 
+## Against the release
+
+Three alternating runs on an idle VM ended before their reports, because their timeout was too short. In their event logs, 9fe86a9 drained for
+up to 26-30 s and was still refusing requests when each run was ended. 87f6ffd drained for up to 6.1-7.5 s, and then ran alone:
+
+| Requests/s | Deploy: write p50 / p99 / p99.9 | Refusals | Longest drain, s | Promises |
+| --- | --- | --- | --- | --- |
+| 30,000, three runs | 50-53 / 89-116 / 135-178 | 0 | 6.4-8.4 | Kept |
+| 60,000, one run | 56 / 212 / 288 | **19,752** | 15.4 | Not checked: the run was ended after its deploy |
+
 ## Costs
 
 - A start took up to 6.7 s on the idle VM, and up to 21 s on the noisy one, where the growth delayed safepoints by up to 300 ms. A fleet
@@ -52,5 +62,11 @@ event loop, and the refusals made each iteration longer.
 | 2 ms and 128 commands | 1,154; 1,164 |
 | 10 ms and 512 commands | 2,000; 4,540 |
 
-The deploy was not repeated. It had also refused requests for lack of CPU time in the seconds after each move, which this does not change,
-so **a cell at 10,000 requests/s still causes refusals on a new JVM**. Its idempotency records reach tens of megabytes, which a move must copy.
+With the longer batches (87f6ffd), three deploys had no refusal and a write p99.9 of 174-229 ms. Nor was there one in a surge and a deploy after
+90 s of load, at 4-12% steal, where p99.9 was 335 and 327 ms. But 9fe86a9 alternated with the first three, and also refused nothing, at
+161-239 ms. So these runs meet the target without showing that the batches are the reason.
+
+```sh
+bin/cellfleet bench --nodes 3 --node-cores 4 --cells 6000 --rate 500 --hot-cell-rate 10000 \
+  --scenario rate:0.2:5s,rate:0.5:5s,steady:10s,deploy,steady:10s
+```

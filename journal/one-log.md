@@ -58,6 +58,24 @@ would detect a stall sooner, but doubles the writer's messages, which the table 
 A sudden cut of the store's limit from 3,500 to 500 writes a second is handled badly. For about 15 s, deletes and retries starved the
 writer, clients went on to their own logs, and write p99 was 2.4 s, without an error. Half a minute later it was 146 ms, during a deploy.
 
+## Mirrored logs
+
+Hedging starts late, so the next design sent every batch to two writers at once, each with half of the PUT rate. That should hide one
+writer's noise at the same cost. A prototype switched between the designs every 10 s, and the first 2 s of each window are excluded.
+518c80b is the finished form, which was not timed, and 7a548e5 removes it. Figures are write p50 / p99 / p99.9 in ms, at 30,000 requests/s.
+
+| Run | Steal of nodes | One log | Mirrored | Pairs of windows in which its p99 is lower |
+| --- | --- | --- | --- | --- |
+| 20 VMs, steady | 1-44% | 79 / 176 / 259 | 78 / 173 / 258 | 7 of 10 |
+| 60 VMs, a deploy of `rumbold` | 2-47% | 64 / 174 / 1,230 | 64 / 142 / 293 | 13 of 21 |
+| The same, without the two generators that had 22-25% steal | | 62 / 116 / 167 | 62 / 109 / 150 | 12 of 21 |
+
+The second row looks like a large gain, but its 1,230 is a generator's stall that fell into one window. The third row was selected after
+seeing that. Its ratio of p99.9 per pair is 0.99, with a 95% interval of 0.86-1.14. So a small gain is possible and none is shown, while
+uploads rose by 19-24%, and twice as many nodes would have a writer's slow takeover. The wrong guess was that the writer dominates the
+noise: a write also crosses a generator, an entry node, an owner and the store's machine. That deploy took 438 s, with no refusal and
+1.43 moves per cell, since 16 nodes were flagged as slow.
+
 ## The interval
 
 `SegmentPacer` replays the last 1,024 PUT latencies at each of nine intervals, which needs no model of their distribution and sees

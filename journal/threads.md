@@ -1,8 +1,8 @@
 # I/O threads around one protocol loop
 
 **Decision.** With four cores or more, client sockets, HTTP and their TLS run on I/O threads, and store requests on a thread of
-their own (29a73ca). The protocol and the peer sockets stay on one event loop. A node of 8 cores serves about 39,000 requests/s
-instead of 10,000-15,000, which **misses the target of 80,000**.
+their own (29a73ca). The protocol and the peer sockets stay on one event loop. A node of 8 cores serves 76,000 requests/s
+instead of 17,000 on the fastest VM, and 39,000 instead of 10,000-15,000 on others, which **misses the target of 80,000**.
 
 ## Roofline
 
@@ -26,6 +26,13 @@ With 5,600 connections, up to 3,600 further requests/s failed. The old build got
 with 7,200 it served only 900-1,900 requests/s and failed 49,000 in one run on a shared machine. The new one served 32,000-36,000 there.
 
 Three nodes sized for 2 cores, at 500 requests/s each, used 784-842 µs of CPU time per request before and 819-834 after.
+
+At 87f6ffd, two runs on an idle VM with 0.1% steal gave the figures below, with no failed request. On 8 cores, 9fe86a9 served 18,164 and
+16,537 with 2,400 connections, and about 1,000 with the same 7,200.
+
+| Cores | 1 | 2 | 4 | 8 |
+| --- | --- | --- | --- | --- |
+| Requests/s | 14,047; 11,987 | 16,496; 21,411 | 42,091; 46,241 | 76,354; 76,406 |
 
 ## A protocol loop per core
 
