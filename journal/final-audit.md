@@ -515,3 +515,25 @@ benchmark counts it as forced and not among the returned shards. These findings 
 | `conservesMoneyInBackupsDuringCrashes` (0c21ce2) | **Weaker**: messages, but no command of an account, are in flight when the whole fleet crashes |
 | The delayed backup requests (4cae3bf, 3a94778), `HeapPreallocatorTest` | Stricter. The latter covers only ZGC |
 | 7a73c98, 15fe16e, 40eaafa, `TakeoverTest`, `BucketBarrierTest`, `RetryLimitingStoreTest` | New or as strict. A scenario with `LogWriterFaults` lets every node lose its lease, so it detects no false takeover |
+
+## Round 16
+
+**Each of promises 1 to 5 held in all 45 histories of ac58747. One scenario failed.** A model that wrote none of the code ran and
+judged this round. The runs overlapped on 32 cores, and none was repeated.
+
+| Scenarios | Runs | Failed | Operations |
+| --- | --- | --- | --- |
+| `bin/test-faults promises`, including upgrades from 9fe86a9 | 42 | **1** | 2,309,110 |
+| `OverloadScenarios` | 1 | 0 | 7,130 |
+| `bench`: kills, pauses and deploys of three overloaded one-core nodes | 2 | 0 | 2,939,124 |
+
+In `bench`, 2,421,235 attempts got 429, and the slowest drain took 27 s. The generator lagged by up to 3.4 s, 5.2 million attempts
+were never sent, and 1,552 requests exhausted their retries.
+
+| Finding | Diagnosis |
+| --- | --- |
+| **`conservesMoneyInBackupsDuringCrashes` timed out** before checking its accounts and copies | Its clients retry for 60 s, but it keeps every node down during a deliberately delayed backup, which took 92 s |
+| **Refusals can outlast an overload** | Each refusal renews `AdmissionQueue.standing`, and an idle queue never clears it. With a simulated clock, bursts averaging 20% of the capacity had 25% refused throughout the next minute; at 87f6ffd, none after 5 s. Smooth load ended it |
+| `predictsEveryRefusalOfStandingQueueAndThenRecovers` is **weaker, as is the policy** | It allows 1,100 ms for recovery instead of 500. The other changed tests are new or as strict |
+
+Reading the admission changes found no safety fault. d9e49c8 restored both backup workloads that round 15 found weakened.
