@@ -43,8 +43,9 @@ public final class AdmissionQueue {
   }
 
   /**
-   * A queue is standing if it has not been empty for this long, and for as long after a refusal.
-   * Refusals empty the queue, which must not earn the same overload another burst.
+   * A queue is standing once it has not been empty for this long or its delay exceeds {@link
+   * #MAX_BURST_DELAY}, and stays so for as long. Refusals empty the queue, which must not earn the
+   * same overload another burst.
    */
   static final Duration BURST_DURATION = Duration.ofSeconds(1);
 
@@ -85,8 +86,8 @@ public final class AdmissionQueue {
   /** The length from which a client's request would wait too long in a standing queue. */
   private volatile int fullLength = MIN_OVERLOAD_LENGTH;
 
-  private volatile boolean standing;
-  private volatile long lastRefusalNanos;
+  /** When a burst's limits were last exceeded. A refusal does not count: it would renew itself. */
+  private volatile long lastOverloadNanos;
 
   /** {@code delayObserver} gets the delay in nanoseconds of the first request of each slice. */
   public AdmissionQueue(Scheduler scheduler, Clock clock, LongConsumer delayObserver) {
@@ -102,16 +103,16 @@ public final class AdmissionQueue {
     this.scheduler = scheduler;
     this.clock = clock;
     this.delayObserver = delayObserver;
-    this.lastRefusalNanos = clock.readNanos() - BURST_DURATION.toNanos();
+    this.lastOverloadNanos = clock.readNanos() - BURST_DURATION.toNanos();
   }
 
   /** Returns false if an I/O loop with {@code sockets} must refuse the request that it has read. */
   public boolean admitFromSocket(SocketBacklog sockets) {
-    if (sockets.admitRequest() && !(standing && length.get() >= fullLength)) {
-      return true;
+    if (!sockets.admitRequest()) {
+      lastOverloadNanos = clock.readNanos();
+      return false;
     }
-    lastRefusalNanos = clock.readNanos();
-    return false;
+    return length.get() < fullLength || !isStanding(clock.readNanos());
   }
 
   public void submitRequest(Source source, Request request) {
@@ -145,7 +146,10 @@ public final class AdmissionQueue {
       long delayNanos = nowNanos - first.submitNanos();
       delayObserver.accept(delayNanos);
       updateFullLength(nowNanos);
-      updateStanding(nowNanos);
+      if (nowNanos - backlogStartNanos > BURST_DURATION.toNanos()
+          || (delayNanos > MAX_BURST_DELAY.toNanos() && length.get() > MIN_OVERLOAD_LENGTH)) {
+        lastOverloadNanos = nowNanos;
+      }
       if (processEntries(sliceNanos)) {
         sliceEndCpuNanos = cpuClock.readNanos();
         scheduler.schedule(NodeEventLoop.AFTER_NEXT_POLL, this::runNextSlice);
@@ -171,14 +175,12 @@ public final class AdmissionQueue {
     while (remainingNanos > 0 && (entry = entries.poll()) != null) {
       boolean isAdmitted =
           startNanos - entry.submitNanos()
-              <= computeMaxDelayNanos(entry.source(), length.decrementAndGet());
+              <= computeMaxDelayNanos(entry.source(), length.decrementAndGet(), startNanos);
       NodeEventLoop.runGuarded(isAdmitted ? entry.request()::start : entry.request()::refuse);
       long nowNanos = clock.readNanos();
       if (isAdmitted) {
         remainingNanos -= nowNanos - sliceEndNanos;
         windowStartedCount++;
-      } else {
-        lastRefusalNanos = nowNanos;
       }
       sliceEndNanos = nowNanos;
     }
@@ -197,18 +199,16 @@ public final class AdmissionQueue {
     windowStartedCount = 0;
   }
 
-  private void updateStanding(long nowNanos) {
-    standing =
-        nowNanos - backlogStartNanos > BURST_DURATION.toNanos()
-            || nowNanos - lastRefusalNanos < BURST_DURATION.toNanos();
+  private boolean isStanding(long nowNanos) {
+    return nowNanos - lastOverloadNanos < BURST_DURATION.toNanos();
   }
 
-  private long computeMaxDelayNanos(Source source, int queueLength) {
+  private long computeMaxDelayNanos(Source source, int queueLength, long nowNanos) {
     boolean isForwarded = source == Source.PEER;
     if (queueLength < (isForwarded ? 2 : 1) * MIN_OVERLOAD_LENGTH) {
       return RequestDeadline.QUEUE_TIMEOUT.toNanos();
     }
-    return (standing ? MAX_STANDING_DELAY : MAX_BURST_DELAY).toNanos()
+    return (isStanding(nowNanos) ? MAX_STANDING_DELAY : MAX_BURST_DELAY).toNanos()
         + (isForwarded ? MAX_STANDING_DELAY.toNanos() : 0);
   }
 }

@@ -92,6 +92,21 @@ final class AdmissionQueueTest {
   }
 
   @Test
+  void absorbsRepeatedBurstsAgainAfterOverload() {
+    checksFullness = true;
+    offerLoad(20, 0, 3000);
+    for (int burst = 0; burst < 10; burst++) {
+      refusals.clear();
+      earlyRefusalCount = 0;
+      offerLoad(2000, 0, 1);
+      offerLoad(0, 0, 500);
+      if (burst >= 3) {
+        assertThat(earlyRefusalCount + refusals.size()).as("refusals in burst %d", burst).isZero();
+      }
+    }
+  }
+
+  @Test
   void servesShortQueueAfterStallUpToQueueTimeout() {
     submitRequest(Source.CLIENT);
     nowNanos += 200 * MILLISECOND;
@@ -132,7 +147,7 @@ final class AdmissionQueueTest {
     assertThat(refusals).isEmpty();
     assertThat(startDelaysNanos).hasSize(10_000);
 
-    offerLoad(8, 0, 1100);
+    offerLoad(8, 0, 1500);
     earlyRefusalCount = 0;
     offerLoad(2500, 0, 1);
     offerLoad(0, 0, 1000);
