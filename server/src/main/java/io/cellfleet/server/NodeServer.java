@@ -178,7 +178,7 @@ public final class NodeServer implements AutoCloseable {
     nodeFuture.complete(hosted.node());
     ProcessMonitor process = ProcessMonitor.getInstance();
     LagProbe.startProbing(
-        loop.getNettyLoop(),
+        loop,
         lagNanos -> {
           metrics.recordEventLoopLag(lagNanos);
           process.pollCollectors();

@@ -3,7 +3,6 @@ package io.cellfleet.server.eventloop;
 import io.cellfleet.core.cell.RequestDeadline;
 import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.spi.Scheduler;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -13,19 +12,18 @@ import java.util.function.LongConsumer;
 
 /**
  * The one queue in which requests for cells, from clients or forwarded by peers, wait for the event
- * loop. It refuses them for lack of CPU time, as {@link SocketBacklog} does before they reach it.
+ * loop, and the one place that refuses them for lack of CPU time.
  *
  * <p>Each iteration of the event loop starts requests for only a short time slice. Heartbeats, log
  * appends, timers and the requests in progress therefore come first, and all excess load shows as
  * delay in this queue. A request whose delay exceeds the limit is refused. As in CoDel, the limit
  * absorbs a burst, and is lower for a standing queue, which adds latency but no throughput. While a
- * queue stands, {@link #admitFromSocket} predicts that refusal, so that an I/O loop can make it
- * instead.
+ * queue stands, {@link #isFull} predicts that refusal, so that an I/O loop can make it instead.
  *
  * <p>Invariant: each request is either started or refused, once, on the event loop.
  *
- * <p>{@link #submitRequest} and {@link #admitFromSocket} are thread-safe. The event loop owns the
- * other state.
+ * <p>{@link #submitRequest} and {@link #isFull} are thread-safe. The event loop owns the other
+ * state.
  */
 public final class AdmissionQueue {
   /** The two outcomes of a request. */
@@ -42,11 +40,7 @@ public final class AdmissionQueue {
     PEER
   }
 
-  /**
-   * A queue is standing once it has not been empty for this long or its delay exceeds {@link
-   * #MAX_BURST_DELAY}, and stays so for as long. Refusals empty the queue, which must not earn the
-   * same overload another burst.
-   */
+  /** A queue that has not been empty for this long is a standing queue. */
   static final Duration BURST_DURATION = Duration.ofSeconds(1);
 
   private static final Duration MAX_BURST_DELAY = Duration.ofMillis(300);
@@ -57,62 +51,41 @@ public final class AdmissionQueue {
       MAX_STANDING_DELAY.multipliedBy(3).dividedBy(4);
 
   /** A delay in a shorter queue comes from a stall or a cold JVM, and refusals would not help. */
-  static final int MIN_OVERLOAD_LENGTH = 512;
+  private static final int MIN_OVERLOAD_LENGTH = 512;
 
-  private static final long MIN_SLICE_NANOS = 400_000;
+  private static final long MIN_SLICE_NANOS = Duration.ofMillis(1).toNanos();
   private static final long MAX_SLICE_NANOS = Duration.ofMillis(4).toNanos();
 
-  /**
-   * A slice is this many times shorter than the other work before it, which so cannot starve it.
-   * Time without a CPU does not count: longer slices would then only delay the requests in
-   * progress.
-   */
-  private static final int WORK_PER_SLICE = 8;
+  /** A slice is this many times shorter than the wait for it, so other work cannot starve it. */
+  private static final int WAIT_PER_SLICE = 8;
 
   private record Entry(Request request, Source source, long submitNanos) {}
 
   private final Scheduler scheduler;
   private final Clock clock;
-  private final Clock cpuClock;
   private final LongConsumer delayObserver;
   private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
   private final AtomicInteger length = new AtomicInteger();
   private final AtomicBoolean sliceScheduled = new AtomicBoolean();
   private long backlogStartNanos;
-  private long sliceEndCpuNanos;
+  private long sliceEndNanos;
   private long windowStartNanos;
   private int windowStartedCount;
 
-  /** The length from which a client's request would wait too long in a standing queue. */
-  private volatile int fullLength = MIN_OVERLOAD_LENGTH;
-
-  /** When a burst's limits were last exceeded. A refusal does not count: it would renew itself. */
-  private volatile long lastOverloadNanos;
+  /** The length from which a client's request would wait too long. */
+  private volatile int fullLength = Integer.MAX_VALUE;
 
   /** {@code delayObserver} gets the delay in nanoseconds of the first request of each slice. */
   public AdmissionQueue(Scheduler scheduler, Clock clock, LongConsumer delayObserver) {
-    this(
-        scheduler,
-        clock,
-        ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
-        delayObserver);
-  }
-
-  AdmissionQueue(Scheduler scheduler, Clock clock, Clock cpuClock, LongConsumer delayObserver) {
-    this.cpuClock = cpuClock;
     this.scheduler = scheduler;
     this.clock = clock;
     this.delayObserver = delayObserver;
-    this.lastOverloadNanos = clock.readNanos() - BURST_DURATION.toNanos();
+    this.sliceEndNanos = clock.readNanos();
   }
 
-  /** Returns false if an I/O loop with {@code sockets} must refuse the request that it has read. */
-  public boolean admitFromSocket(SocketBacklog sockets) {
-    if (!sockets.admitRequest()) {
-      lastOverloadNanos = clock.readNanos();
-      return false;
-    }
-    return length.get() < fullLength || !isStanding(clock.readNanos());
+  /** Returns whether a client's request that is submitted now would probably be refused. */
+  public boolean isFull() {
+    return length.get() >= fullLength;
   }
 
   public void submitRequest(Source source, Request request) {
@@ -129,33 +102,26 @@ public final class AdmissionQueue {
             backlogStartNanos = clock.readNanos();
             windowStartNanos = backlogStartNanos;
             windowStartedCount = 0;
-            runSlice(MIN_SLICE_NANOS);
+            runSlice();
           });
     }
   }
 
-  private void runNextSlice() {
-    long workNanos = cpuClock.readNanos() - sliceEndCpuNanos;
-    runSlice(Math.clamp(workNanos / WORK_PER_SLICE, MIN_SLICE_NANOS, MAX_SLICE_NANOS));
-  }
-
-  private void runSlice(long sliceNanos) {
+  private void runSlice() {
     Entry first = entries.peek();
     if (first != null) {
       long nowNanos = clock.readNanos();
       long delayNanos = nowNanos - first.submitNanos();
       delayObserver.accept(delayNanos);
       updateFullLength(nowNanos);
-      if (nowNanos - backlogStartNanos > BURST_DURATION.toNanos()
-          || (delayNanos > MAX_BURST_DELAY.toNanos() && length.get() > MIN_OVERLOAD_LENGTH)) {
-        lastOverloadNanos = nowNanos;
-      }
-      if (processEntries(sliceNanos)) {
-        sliceEndCpuNanos = cpuClock.readNanos();
-        scheduler.schedule(NodeEventLoop.AFTER_NEXT_POLL, this::runNextSlice);
+      long waitNanos = Math.min(delayNanos, nowNanos - sliceEndNanos);
+      if (processEntries(
+          Math.clamp(waitNanos / WAIT_PER_SLICE, MIN_SLICE_NANOS, MAX_SLICE_NANOS))) {
+        scheduler.schedule(NodeEventLoop.AFTER_NEXT_POLL, this::runSlice);
         return;
       }
     }
+    fullLength = Integer.MAX_VALUE;
     sliceScheduled.set(false);
     if (!entries.isEmpty()) {
       scheduleFirstSlice();
@@ -170,7 +136,7 @@ public final class AdmissionQueue {
     long startNanos = clock.readNanos();
 
     long remainingNanos = sliceNanos;
-    long sliceEndNanos = startNanos;
+    sliceEndNanos = startNanos;
     Entry entry;
     while (remainingNanos > 0 && (entry = entries.poll()) != null) {
       boolean isAdmitted =
@@ -193,14 +159,16 @@ public final class AdmissionQueue {
     if (windowNanos < MAX_STANDING_DELAY.toNanos()) {
       return;
     }
-    long startedCount = windowStartedCount * TARGET_STANDING_DELAY.toNanos() / windowNanos;
-    fullLength = (int) Math.max(MIN_OVERLOAD_LENGTH, startedCount);
+    if (isStanding(nowNanos)) {
+      long startedCount = windowStartedCount * TARGET_STANDING_DELAY.toNanos() / windowNanos;
+      fullLength = (int) Math.max(MIN_OVERLOAD_LENGTH, startedCount);
+    }
     windowStartNanos = nowNanos;
     windowStartedCount = 0;
   }
 
   private boolean isStanding(long nowNanos) {
-    return nowNanos - lastOverloadNanos < BURST_DURATION.toNanos();
+    return nowNanos - backlogStartNanos > BURST_DURATION.toNanos();
   }
 
   private long computeMaxDelayNanos(Source source, int queueLength, long nowNanos) {

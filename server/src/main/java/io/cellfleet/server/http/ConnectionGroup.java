@@ -1,9 +1,7 @@
 package io.cellfleet.server.http;
 
 import io.cellfleet.server.eventloop.BatchingExecutor;
-import io.cellfleet.server.eventloop.LagProbe;
 import io.cellfleet.server.eventloop.NodeEventLoop;
-import io.cellfleet.server.eventloop.SocketBacklog;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -30,7 +28,6 @@ final class ConnectionGroup {
   final Executor responseExecutor;
 
   final RefusalPacer refusalPacer;
-  final SocketBacklog backlog;
 
   private final Set<HttpConnection> connections = new HashSet<>();
   private final Set<HttpConnection> busyConnections = new LinkedHashSet<>();
@@ -40,8 +37,6 @@ final class ConnectionGroup {
   private long previousSweepNanos = lastSweepNanos;
 
   ConnectionGroup(NodeEventLoop loop, EventLoop ioLoop, Duration idleTimeout) {
-    backlog = new SocketBacklog(loop.getIoLoops().size());
-    LagProbe.startProbing(ioLoop, backlog::recordTimerLag);
     responseExecutor = new BatchingExecutor(loop.getNettyLoop(), ioLoop);
     refusalPacer =
         new RefusalPacer(

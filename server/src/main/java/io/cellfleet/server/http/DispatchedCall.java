@@ -4,7 +4,6 @@ import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.AdmissionQueue;
 import io.cellfleet.server.eventloop.FatalErrors;
 import io.cellfleet.server.eventloop.NodeEventLoop;
-import io.cellfleet.server.eventloop.SocketBacklog;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.concurrent.Executor;
@@ -34,8 +33,8 @@ record DispatchedCall(
   private static final FullHttpResponse OVERLOAD_RESPONSE =
       ConnectionProblems.OVERLOADED.toResponse();
 
-  void submitToEventLoop(SocketBacklog backlog) {
-    if (call.needsAdmission() && !server.admissionQueue.admitFromSocket(backlog)) {
+  void submitToEventLoop() {
+    if (call.needsAdmission() && server.admissionQueue.isFull()) {
       responseHandler.accept(OVERLOAD_RESPONSE.retain());
     } else if (call.needsAdmission()) {
       server.admissionQueue.submitRequest(AdmissionQueue.Source.CLIENT, this);

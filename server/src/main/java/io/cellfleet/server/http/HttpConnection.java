@@ -282,7 +282,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
                 finishRequest(exchange, response);
               }
             })
-        .submitToEventLoop(group.backlog);
+        .submitToEventLoop();
   }
 
   private static boolean isOverloadRefusal(HttpResponseStatus status) {
