@@ -55,6 +55,8 @@ class StagingScenarios extends BackupScenario {
           runBackup("writers", () -> crashNodes(writers));
           runBackup("pause", () -> pauseNode(findLargestOwner(fleet.getNodes()), 3_000));
           fleet.getProcesses().killNodes(fleet.getNodes());
+          // No write can race with this backup, and a slow one would outlast the clients' retries.
+          maxBackupLatencyMs = 150;
           copyFleet("crashed");
           restartFleet();
         });
