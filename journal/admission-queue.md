@@ -3,8 +3,8 @@
 **Decision.** Client requests and forwarded requests wait for the event loop in `AdmissionQueue`, which refuses them by their
 queueing delay (29a73ca). It replaces the two shedders and the sweep's lag monitor of [overload.md](overload.md) and
 [response-deadline.md](response-deadline.md), which estimated capacity from late timers. `RequestDeadline` derives the request's
-timeouts from one deadline that starts at the socket. `SocketBacklog` applies the same test to the queue in an I/O thread's sockets.
-**`OverloadScenarios` still [fails its timing limits](#threads-that-share-one-core) in about half of its runs.**
+timeouts from one deadline that starts at the socket. **`OverloadScenarios` [fails](#threads-that-share-one-core).** A second design passed about half
+of its runs, but slowed deploys and was removed.
 
 `OverloadScenarios` offers twice the capacity, without retries. These runs shared their machine, and one run of the earlier build failed
 (49% served, p99 515 ms), as did a variant with longer slices (p99 3,615 ms). The runs below passed, but with little margin, and they **miss the target of 80%**. Four times the capacity was not measured.
@@ -81,3 +81,17 @@ In the last row, six runs served 69-139% of the measured capacity and the one at
 normal within 0.6 s, and no write was lost. What remains is the cost of a refusal: about 45 µs on an I/O thread, over half of it in the kernel,
 so 13,000 requests/s take 60% of the core before any is served. The slowest refusals come in the first seconds, while the client opens
 thousands of connections, which the event loop accepts. Accepting on the I/O threads is the next thing to try; it changes pause detection.
+
+### Why it was removed
+
+The two builds alternated on an idle VM, with `dense --cells 60000` and then `bench/throughput` on 8 cores. One run of 87f6ffd timed out
+while its host was contended, and the first of ac58747 had 5% steal. No deploy had a refusal.
+
+| Build | Deploy: write p99 | p99.9 | Requests/s | Failed requests/s |
+| --- | --- | --- | --- | --- |
+| 87f6ffd | 94; 92 | 153; 164 | 75,400; 80,420 | 0; 0 |
+| ac58747 | 116; 108; 104 | 187; 181; 436 | 66,420; 83,724; 72,788 | 4,547; 96; 2,073 |
+
+Shorter slices probably slow the catch-up after a handoff; the three changes were not timed separately. The audit also found that refusals
+renewed the standing state, which add75f4 corrects. A daily deploy matters more than a node that has lost most of its cores, so 99a0aed
+restores the earlier code, **with the three faults**. The slices by CPU time alone should cost nothing on dedicated cores, and are worth timing.

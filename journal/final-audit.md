@@ -537,3 +537,5 @@ were never sent, and 1,552 requests exhausted their retries.
 | `predictsEveryRefusalOfStandingQueueAndThenRecovers` is **weaker, as is the policy** | It allows 1,100 ms for recovery instead of 500. The other changed tests are new or as strict |
 
 Reading the admission changes found no safety fault. d9e49c8 restored both backup workloads that round 15 found weakened.
+
+After this round, 99a0aed removed the change of admission control, so the product is again that of 6349eab, and its tests are as they were.
