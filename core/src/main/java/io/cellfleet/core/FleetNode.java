@@ -140,6 +140,11 @@ public final class FleetNode implements Node {
   }
 
   @Override
+  public long getDateSeconds() {
+    return clock.getDateSeconds();
+  }
+
+  @Override
   public String getFleetId() {
     return identity.getId();
   }

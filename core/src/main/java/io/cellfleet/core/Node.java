@@ -63,6 +63,12 @@ public interface Node {
    */
   String getFleetId();
 
+  /**
+   * Returns the highest recent date of the store that this node has seen, or 0. A client computes
+   * {@link ClientRequest#maxDeadlineDateSeconds} from it.
+   */
+  long getDateSeconds();
+
   /** Returns false only if this node knows that no peer has an older protocol revision. */
   boolean hasOlderRevision();
 

@@ -62,6 +62,11 @@ class ForwardingNode implements Node {
   }
 
   @Override
+  public long getDateSeconds() {
+    return delegate.getDateSeconds();
+  }
+
+  @Override
   public String getFleetId() {
     return delegate.getFleetId();
   }

@@ -97,7 +97,8 @@ public final class Router {
   /** Routes a request that reached this node's socket {@code waitedNanos} ago. */
   public CompletableFuture<ClientResponse> routeClientRequest(
       ClientRequest request, long waitedNanos) {
-    return startRequest(request, waitedNanos, computeDeadline());
+    return startRequest(
+        request, waitedNanos, Math.min(computeDeadline(), request.maxDeadlineDateSeconds()));
   }
 
   private CompletableFuture<ClientResponse> startRequest(
@@ -135,7 +136,11 @@ public final class Router {
         original.request().toBuilder()
             .setIdempotencyKey(scope.generateId() + scope.generateId())
             .build();
-    return new ClientRequest(keyed, original.cellHash(), /* hasIdempotencyKey= */ true);
+    return new ClientRequest(
+        keyed,
+        original.cellHash(),
+        /* hasIdempotencyKey= */ true,
+        original.maxDeadlineDateSeconds());
   }
 
   /** The owner compares this node's date with its own; see {@link StoreClock#stampRequest}. */

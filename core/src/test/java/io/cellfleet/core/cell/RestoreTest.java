@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.FleetNode;
 import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.routing.ClientRequest;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.state.ApplicationState;
 import io.cellfleet.core.state.CellState;
@@ -30,6 +31,19 @@ class RestoreTest {
     CellReply dryRun = sendRequest(buildRestore(10).setCommand(false));
     assertThat(dryRun.getBody().toStringUtf8()).isEqualTo("1");
     assertThat(dryRun.getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void refusesRequestThatArrivesAfterItsDeadline() {
+    ClientRequest restore =
+        ClientRequest.of(buildRestore(10).build()).withMaxDeadline(node.getDateSeconds() + 3);
+    sendRequest(buildCommand().setMethod("later"));
+
+    var response = node.handleClientRequest(restore, 0);
+    environment.loop.runFor(Duration.ofSeconds(5));
+
+    assertThat(response.resultNow().outcome().getError().getCode()).isEqualTo("request_expired");
+    assertThat(sendRequest(buildRestore(10).setCommand(false)).getVersion()).isEqualTo(1);
   }
 
   @Test

@@ -38,6 +38,8 @@ import java.util.function.Function;
 
 /** Records its requests and, by default, echoes them. Its fields may be used from any thread. */
 public final class FakeNode implements Node {
+  public static final long DATE_SECONDS = 1_800_000_000;
+
   public static final Application APPLICATION = Application.fromClasses(List.of(Cart.class));
 
   public final Queue<CellRequest> clientRequests = new ConcurrentLinkedQueue<>();
@@ -127,6 +129,11 @@ public final class FakeNode implements Node {
   @Override
   public boolean hasMixedAppVersions() {
     return mixedAppVersions;
+  }
+
+  @Override
+  public long getDateSeconds() {
+    return DATE_SECONDS;
   }
 
   @Override
