@@ -12,6 +12,8 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Enumeration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An application sees the JDK, the cell API and its own JARs, so its libraries cannot conflict
  * with those of the server. The loader lives as long as the process.
+ *
+ * <p>Invariant: classes and resources come from the JARs that the node started with, although their
+ * first use can follow a deploy's replacement of those files.
  */
 final class ApplicationClassLoader extends URLClassLoader {
   private static final String API_PREFIX = Cell.class.getPackageName() + ".";
@@ -35,11 +40,11 @@ final class ApplicationClassLoader extends URLClassLoader {
   }
 
   /**
-   * Class files by entry name, complete before the first class is loaded. Classes load on first
-   * use, which can follow a deploy's replacement of the JAR, and must still be of the version that
-   * the node started with.
+   * The class files of the listed JARs by entry name, complete before the first class is loaded.
    */
   private final Map<String, byte[]> classFiles = new HashMap<>();
+
+  private final ApplicationResources resources = new ApplicationResources();
 
   private ApplicationClassLoader() {
     super("application", new URL[0], getPlatformClassLoader());
@@ -51,7 +56,9 @@ final class ApplicationClassLoader extends URLClassLoader {
     Set<String> classNames = new LinkedHashSet<>();
     for (Path jar : jars) {
       try {
-        classNames.addAll(loader.readClassFiles(jar));
+        var file = new ApplicationJar(jar);
+        classNames.addAll(loader.readClassFiles(file));
+        loader.resources.addJar(jar, file);
         loader.addURL(jar.toUri().toURL());
       } catch (IOException | IllegalArgumentException e) {
         throw new ApplicationLoadException(
@@ -61,20 +68,17 @@ final class ApplicationClassLoader extends URLClassLoader {
     return classNames.stream().<Class<?>>map(loader::initializeClass).toList();
   }
 
-  /** Adds the class files of {@code jar}, and returns the names of its cell classes. */
-  private List<String> readClassFiles(Path jar) throws IOException {
+  /** Adds the class files of {@code file}, and returns the names of its cell classes. */
+  private List<String> readClassFiles(JarFile file) throws IOException {
     List<String> classNames = new ArrayList<>();
-    try (JarFile file =
-        new JarFile(jar.toFile(), true, JarFile.OPEN_READ, JarFile.runtimeVersion())) {
-      for (JarEntry entry :
-          file.versionedStream().filter(entry -> entry.getName().endsWith(".class")).toList()) {
-        try (InputStream input = file.getInputStream(entry)) {
-          byte[] bytes = input.readAllBytes();
-          classFiles.putIfAbsent(entry.getName(), bytes);
-          ClassModel model = ClassFile.of().parse(bytes);
-          if (hasCellAnnotation(model)) {
-            classNames.add(model.thisClass().asInternalName().replace('/', '.'));
-          }
+    for (JarEntry entry :
+        file.versionedStream().filter(entry -> entry.getName().endsWith(".class")).toList()) {
+      try (InputStream input = file.getInputStream(entry)) {
+        byte[] bytes = input.readAllBytes();
+        classFiles.putIfAbsent(entry.getName(), bytes);
+        ClassModel model = ClassFile.of().parse(bytes);
+        if (hasCellAnnotation(model)) {
+          classNames.add(model.thisClass().asInternalName().replace('/', '.'));
         }
       }
     }
@@ -94,6 +98,16 @@ final class ApplicationClassLoader extends URLClassLoader {
       throw new ApplicationLoadException(
           "Cannot load cell class %s: %s".formatted(name, Throwables.getRootCause(e)), e);
     }
+  }
+
+  @Override
+  public @Nullable URL findResource(String name) {
+    return resources.findResources(name).findFirst().orElse(null);
+  }
+
+  @Override
+  public Enumeration<URL> findResources(String name) {
+    return Collections.enumeration(resources.findResources(name).toList());
   }
 
   @Override

@@ -134,9 +134,13 @@ final class NodeOptions extends OptionGroup {
         "--commit-interval is %d ms, expected 1 to 250 ms",
         commitInterval.toMillis());
     BucketLocation location = BucketLocation.parse(bucket);
+    String version = resolveAppVersion();
     Application application =
         Application.load(applicationJars.isEmpty() ? List.of(findExamplesJar()) : applicationJars);
-    String version = resolveAppVersion();
+    checkOption(
+        version.equals(resolveAppVersion()),
+        "--app %s changed while it was loaded; start the node again",
+        applicationJars);
     return new FleetNodeFactory(
         application,
         loop -> new S3ObjectStore(loop, location, endpoint),
