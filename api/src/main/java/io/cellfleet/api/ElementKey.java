@@ -11,8 +11,10 @@ import java.lang.annotation.Target;
  * at least one.
  *
  * <p>When one application version rewrites the list, each element keeps the fields that other
- * versions stored under the same key. Changed elements with equal keys are matched in list order.
- * If elements are only added and removed, mark every component.
+ * versions stored under the same key. An element that was read and is stored unchanged keeps its
+ * own. New instances with equal keys are matched in list order, and first by value if some were
+ * added or removed, or all were only reordered. If elements are only added and removed, mark every
+ * component.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

@@ -199,8 +199,8 @@ public final class CellMethod {
     if (kind != MethodKind.QUERY) {
       transaction.allowWrites();
     }
-    return resultCodec.encodeValue(
-        (Object) handle.invokeExact(cell, argument), null, meter::countResultBytes);
+    return resultCodec.encodeResult(
+        (Object) handle.invokeExact(cell, argument), meter::countResultBytes);
   }
 
   @Override

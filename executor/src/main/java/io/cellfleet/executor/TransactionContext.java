@@ -15,22 +15,29 @@ import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.state.Alarms;
 import io.cellfleet.core.state.Outbox;
 import io.cellfleet.core.state.Transaction;
+import io.cellfleet.executor.codec.UnknownMembers;
 import io.cellfleet.executor.codec.ValueCodec;
 import java.io.Serializable;
 import java.time.Instant;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The cell API over one {@link Transaction}, owned by the same thread. */
 final class TransactionContext implements CellContext {
   private final Application application;
   private final CellRequest request;
   private final Transaction transaction;
+
+  /** Null in a query, which stores nothing. */
+  private final @Nullable UnknownMembers unknownMembers;
+
   private boolean timeRefused;
 
   TransactionContext(Application application, CellRequest request, Transaction transaction) {
     this.application = application;
     this.request = request;
     this.transaction = transaction;
+    unknownMembers = request.getCommand() ? new UnknownMembers() : null;
   }
 
   /** Returns whether {@link #getCurrentTime} has thrown, even if cell code caught the error. */
@@ -52,12 +59,13 @@ final class TransactionContext implements CellContext {
       @Override
       public T get() {
         ByteString json = transaction.readKey(key);
-        return json == null ? defaultValue : codec.decodeValue(json, name);
+        return json == null ? defaultValue : codec.decodeState(json, name, unknownMembers);
       }
 
       @Override
       public void set(T value) {
-        transaction.writeKey(key, codec.encodeValue(value, transaction.readKey(key)));
+        transaction.writeKey(
+            key, codec.encodeState(value, transaction.readKey(key), unknownMembers));
       }
 
       @Override
@@ -69,7 +77,8 @@ final class TransactionContext implements CellContext {
 
   @Override
   public <K, V> StoredMap<K, V> openMap(String name, Class<K> keyType, Class<V> valueType) {
-    return new TransactionMap<>(transaction, name, Primitives.wrap(keyType), valueType);
+    return new TransactionMap<>(
+        transaction, name, Primitives.wrap(keyType), valueType, unknownMembers);
   }
 
   @Override

@@ -6,6 +6,7 @@ import static com.google.common.base.Preconditions.checkNotNull;
 import com.google.protobuf.ByteString;
 import io.cellfleet.api.StoredMap;
 import io.cellfleet.core.state.Transaction;
+import io.cellfleet.executor.codec.UnknownMembers;
 import io.cellfleet.executor.codec.ValueCodec;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,8 +28,15 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
   private final StateKeys.KeyFormat keyFormat;
   private final ByteString entryPrefix;
   private final ValueCodec<V> codec;
+  private final @Nullable UnknownMembers unknownMembers;
 
-  TransactionMap(Transaction transaction, String name, Class<K> keyType, Class<V> valueType) {
+  TransactionMap(
+      Transaction transaction,
+      String name,
+      Class<K> keyType,
+      Class<V> valueType,
+      @Nullable UnknownMembers unknownMembers) {
+    this.unknownMembers = unknownMembers;
     this.transaction = transaction;
     this.name = name;
     this.keyType = keyType;
@@ -40,7 +48,7 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
   @Override
   public Optional<V> get(K key) {
     return Optional.ofNullable(transaction.readKey(encodeKey(key)))
-        .map(json -> codec.decodeValue(json, name));
+        .map(json -> codec.decodeState(json, name, unknownMembers));
   }
 
   @Override
@@ -52,7 +60,7 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
   public void put(K key, V value) {
     ByteString entryKey = encodeKey(key);
     ByteString previous = transaction.readKey(entryKey);
-    transaction.writeKey(entryKey, codec.encodeValue(value, previous));
+    transaction.writeKey(entryKey, codec.encodeState(value, previous, unknownMembers));
     if (previous == null) {
       writeSize(size() + 1);
     }
@@ -113,7 +121,7 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
         break;
       }
       K key = keyType.cast(keyFormat.decodeKey(entryKey.substring(entryPrefix.size())));
-      entries.add(new Entry<>(key, codec.decodeValue(stored.getValue(), name)));
+      entries.add(new Entry<>(key, codec.decodeState(stored.getValue(), name, unknownMembers)));
     }
     return Collections.unmodifiableList(entries);
   }

@@ -3,12 +3,13 @@ package io.cellfleet.executor.codec;
 import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamReadConstraints;
@@ -63,17 +64,40 @@ public final class Json {
     }
   }
 
+  /** Gives the codecs the document that a parser reads, and the transaction's unknown members. */
+  private static final class ReadContext extends ObjectReadContext.Base {
+    private final ByteString document;
+    private final @Nullable UnknownMembers unknownMembers;
+
+    ReadContext(ByteString document, @Nullable UnknownMembers unknownMembers) {
+      this.document = document;
+      this.unknownMembers = unknownMembers;
+    }
+  }
+
+  private static final class WriteContext extends ObjectWriteContext.Base {
+    private final @Nullable UnknownMembers unknownMembers;
+
+    WriteContext(@Nullable UnknownMembers unknownMembers) {
+      this.unknownMembers = unknownMembers;
+    }
+  }
+
   private Json() {}
 
   /** Returns the UTF-8 document that {@code writer} generates. */
   public static ByteString writeDocument(Consumer<JsonGenerator> writer) {
-    return writeDocument(writer, _ -> {});
+    return writeDocument(writer, _ -> {}, null);
   }
 
   /** Passes the size of each part to {@code sizeListener}, which may throw, before it keeps it. */
-  static ByteString writeDocument(Consumer<JsonGenerator> writer, IntConsumer sizeListener) {
+  static ByteString writeDocument(
+      Consumer<JsonGenerator> writer,
+      IntConsumer sizeListener,
+      @Nullable UnknownMembers unknownMembers) {
     BoundedOutput output = new BoundedOutput(sizeListener);
-    try (JsonGenerator generator = FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
+    try (JsonGenerator generator =
+        FACTORY.createGenerator(new WriteContext(unknownMembers), output)) {
       writer.accept(generator);
     }
     return output.content;
@@ -87,9 +111,47 @@ public final class Json {
 
   /** Returns a parser at the first token of {@code json}. */
   static JsonParser openParser(ByteString json) {
-    JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), json.toByteArray());
+    return openParser(json, null);
+  }
+
+  /** The records that are decoded from this parser are added to {@code unknownMembers}. */
+  static JsonParser openParser(ByteString json, @Nullable UnknownMembers unknownMembers) {
+    JsonParser parser =
+        FACTORY.createParser(new ReadContext(json, unknownMembers), json.toByteArray());
     parser.nextToken();
     return parser;
+  }
+
+  static @Nullable UnknownMembers findUnknownMembers(JsonParser parser) {
+    return ((ReadContext) parser.objectReadContext()).unknownMembers;
+  }
+
+  static @Nullable UnknownMembers findUnknownMembers(JsonGenerator generator) {
+    return ((WriteContext) generator.objectWriteContext()).unknownMembers;
+  }
+
+  /** Returns the unknown members that {@code record} was decoded with, or null if it was not. */
+  static @Nullable List<UnknownMembers.Member> findUnknownMembers(
+      JsonGenerator generator, Object record) {
+    UnknownMembers unknownMembers = findUnknownMembers(generator);
+    return unknownMembers == null ? null : unknownMembers.findMembers(record);
+  }
+
+  /** Consumes one value, and returns its bytes in the parser's document. */
+  static ByteString sliceValue(JsonParser parser) {
+    int startOffset = getTokenOffset(parser);
+    parser.skipChildren().finishToken();
+    return sliceFrom(parser, startOffset);
+  }
+
+  static int getTokenOffset(JsonParser parser) {
+    return Math.toIntExact(parser.currentTokenLocation().getByteOffset());
+  }
+
+  /** Returns the parser's document from {@code startOffset} to the end of the current token. */
+  static ByteString sliceFrom(JsonParser parser, int startOffset) {
+    int endOffset = Math.toIntExact(parser.currentLocation().getByteOffset());
+    return ((ReadContext) parser.objectReadContext()).document.substring(startOffset, endOffset);
   }
 
   /**
@@ -110,22 +172,9 @@ public final class Json {
     }
   }
 
-  /** Copies one value without rounding its decimals. */
-  static void copyValue(JsonParser parser, JsonGenerator generator) {
-    int depth = 0;
-    do {
-      JsonToken token = parser.currentToken();
-      if (token.isNumeric()) {
-        generator.writeNumber(parser.getString());
-      } else {
-        generator.copyCurrentEvent(parser);
-      }
-      if (token.isStructStart()) {
-        depth++;
-      } else if (token.isStructEnd()) {
-        depth--;
-      }
-    } while (depth > 0 && parser.nextToken() != null);
+  /** Writes a member whose value is a slice of another document. */
+  static void writeRawMember(JsonGenerator generator, String name, ByteString json) {
+    generator.writeName(name).writeRawValue(json.toStringUtf8());
   }
 
   /** Throws if a parser would refuse the member {@code name} for its length or encoding. */

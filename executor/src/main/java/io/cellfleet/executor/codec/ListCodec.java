@@ -2,16 +2,11 @@ package io.cellfleet.executor.codec;
 
 import static com.google.common.base.Preconditions.checkNotNull;
 
-import com.google.protobuf.ByteString;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -19,8 +14,6 @@ import tools.jackson.core.JsonToken;
 
 /** A {@code List}, as a JSON array. */
 record ListCodec(TypeCodec elementCodec) implements TypeCodec {
-  private record StoredElement(Object value, ByteString json) {}
-
   @Override
   public Object readValue(JsonParser parser, Source source) {
     if (!parser.isExpectedStartArrayToken()) {
@@ -44,59 +37,48 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
     generator.writeEndArray();
   }
 
-  /**
-   * An element inherits the unknown members of the previous element that equals it or, failing
-   * that, of the first remaining one with the same key.
-   */
+  /** Each element is written as the successor of the one that {@link ElementMatcher} finds. */
   @Override
   public void rewriteValue(JsonGenerator generator, Object value, JsonParser previous) {
-    if (elementCodec instanceof ScalarCodec || !previous.isExpectedStartArrayToken()) {
+    List<?> elements = checkElements(value);
+    // The elements of another stored list contain no record.
+    if (!(elementCodec instanceof RecordCodec recordCodec)
+        || elements.isEmpty()
+        || !previous.isExpectedStartArrayToken()) {
       previous.skipChildren();
       writeValue(generator, value);
       return;
     }
-    List<StoredElement> unmatched = new ArrayList<>();
+    List<ElementMatcher.StoredElement> stored = new ArrayList<>();
     while (previous.nextToken() != JsonToken.END_ARRAY) {
-      ByteString json = Json.writeDocument(copy -> Json.copyValue(previous, copy));
-      unmatched.add(
-          new StoredElement(
-              Json.readDocument(json, parser -> elementCodec.readValue(parser, Source.STORAGE)),
-              json));
+      int startOffset = Json.getTokenOffset(previous);
+      Object element = recordCodec.readValue(previous, Source.STORAGE);
+      stored.add(new ElementMatcher.StoredElement(element, Json.sliceFrom(previous, startOffset)));
     }
-    List<?> elements = checkElements(value);
-    ByteString[] previousJson = new ByteString[elements.size()];
-    unmatched = matchElements(elements, unmatched, UnaryOperator.identity(), previousJson);
-    if (elementCodec instanceof RecordCodec recordCodec) {
-      var _ = matchElements(elements, unmatched, recordCodec::getKey, previousJson);
-    }
+    var matcher =
+        new ElementMatcher(
+            elements,
+            stored,
+            recordCodec::getKey,
+            element -> Json.findUnknownMembers(generator, element));
     generator.writeStartArray();
     for (int index = 0; index < elements.size(); index++) {
-      elementCodec.replaceValue(generator, elements.get(index), previousJson[index]);
+      recordCodec.replaceValue(generator, elements.get(index), matcher.findPreviousJson(index));
     }
     generator.writeEndArray();
   }
 
-  /**
-   * Fills empty entries of {@code previousJson} by key, and returns the unused {@code candidates}.
-   */
-  private static List<StoredElement> matchElements(
-      List<?> elements,
-      List<StoredElement> candidates,
-      UnaryOperator<Object> keyFunction,
-      ByteString[] previousJson) {
-    Map<Object, Queue<StoredElement>> candidatesByKey = new LinkedHashMap<>();
-    for (StoredElement candidate : candidates) {
-      candidatesByKey
-          .computeIfAbsent(keyFunction.apply(candidate.value()), _ -> new ArrayDeque<>(1))
-          .add(candidate);
+  @Override
+  public boolean containsUnknownMember(JsonParser parser) {
+    if (!parser.isExpectedStartArrayToken()) {
+      return TypeCodec.super.containsUnknownMember(parser);
     }
-    for (int index = 0; index < elements.size(); index++) {
-      Queue<StoredElement> matches = candidatesByKey.get(keyFunction.apply(elements.get(index)));
-      if (previousJson[index] == null && matches != null && !matches.isEmpty()) {
-        previousJson[index] = matches.remove().json();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      if (elementCodec.containsUnknownMember(parser)) {
+        return true;
       }
     }
-    return candidatesByKey.values().stream().flatMap(Queue::stream).toList();
+    return false;
   }
 
   private static List<?> checkElements(Object list) {

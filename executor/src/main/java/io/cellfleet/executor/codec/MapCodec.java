@@ -38,11 +38,23 @@ record MapCodec(TypeCodec valueCodec) implements TypeCodec {
     if (valueCodec instanceof ScalarCodec || !previous.isExpectedStartObjectToken()) {
       previous.skipChildren();
     } else {
-      Json.forEachMember(
-          previous,
-          key -> previousJson.put(key, Json.writeDocument(copy -> Json.copyValue(previous, copy))));
+      Json.forEachMember(previous, key -> previousJson.put(key, Json.sliceValue(previous)));
     }
     writeEntries(generator, (Map<?, ?>) value, previousJson);
+  }
+
+  @Override
+  public boolean containsUnknownMember(JsonParser parser) {
+    if (!parser.isExpectedStartObjectToken()) {
+      return TypeCodec.super.containsUnknownMember(parser);
+    }
+    while (parser.nextName() != null) {
+      parser.nextToken();
+      if (valueCodec.containsUnknownMember(parser)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void writeEntries(

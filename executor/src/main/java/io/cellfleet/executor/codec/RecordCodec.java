@@ -61,17 +61,25 @@ final class RecordCodec implements TypeCodec {
   @Override
   public Object readValue(JsonParser parser, Source source) {
     Object[] values = new Object[members.size()];
+    UnknownMembers unknownMembers = Json.findUnknownMembers(parser);
+    List<UnknownMembers.Member> undeclared = new ArrayList<>(0);
     Json.forEachMember(
         parser,
         name -> {
-          if (source == Source.STORAGE && !members.containsKey(name)) {
-            parser.skipChildren();
-          } else {
+          if (source != Source.STORAGE || members.containsKey(name)) {
             RecordMember member = getUnsetMember(name, values);
             values[member.getIndex()] = member.readValue(parser, source);
+          } else if (unknownMembers == null) {
+            parser.skipChildren();
+          } else {
+            undeclared.add(new UnknownMembers.Member(name, Json.sliceValue(parser)));
           }
         });
-    return createRecord(values, source);
+    Object record = createRecord(values, source);
+    if (unknownMembers != null) {
+      unknownMembers.putMembers(record, undeclared.isEmpty() ? List.of() : undeclared);
+    }
+    return record;
   }
 
   /** Builds the record from the decoded names and values of a query string. */
@@ -118,7 +126,17 @@ final class RecordCodec implements TypeCodec {
     for (RecordMember member : members.values()) {
       member.writeMember(generator, value, null);
     }
+    writeUnknownMembers(generator, value, List.of());
     generator.writeEndObject();
+  }
+
+  /** A decoded {@code record} keeps its own members, and a new one gets {@code previousMembers}. */
+  private static void writeUnknownMembers(
+      JsonGenerator generator, Object record, List<UnknownMembers.Member> previousMembers) {
+    for (UnknownMembers.Member member :
+        Objects.requireNonNullElse(Json.findUnknownMembers(generator, record), previousMembers)) {
+      Json.writeRawMember(generator, member.name(), member.json());
+    }
   }
 
   @Override
@@ -129,13 +147,14 @@ final class RecordCodec implements TypeCodec {
       return;
     }
     boolean[] written = new boolean[members.size()];
+    List<UnknownMembers.Member> previousMembers = new ArrayList<>(1);
     generator.writeStartObject();
     Json.forEachMember(
         previous,
         name -> {
           RecordMember member = members.get(name);
           if (member == null) {
-            Json.copyValue(previous, generator.writeName(name));
+            previousMembers.add(new UnknownMembers.Member(name, Json.sliceValue(previous)));
           } else {
             member.writeMember(generator, value, previous);
             written[member.getIndex()] = true;
@@ -146,7 +165,23 @@ final class RecordCodec implements TypeCodec {
         member.writeMember(generator, value, null);
       }
     }
+    writeUnknownMembers(generator, value, previousMembers);
     generator.writeEndObject();
+  }
+
+  @Override
+  public boolean containsUnknownMember(JsonParser parser) {
+    if (!parser.isExpectedStartObjectToken()) {
+      return TypeCodec.super.containsUnknownMember(parser);
+    }
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      parser.nextToken();
+      RecordMember member = members.get(name);
+      if (member == null || member.containsUnknownMember(parser)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

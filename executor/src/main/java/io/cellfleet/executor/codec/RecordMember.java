@@ -108,6 +108,10 @@ final class RecordMember {
         : toComponentValue(codec.readValue(parser, source), source);
   }
 
+  boolean containsUnknownMember(JsonParser parser) {
+    return codec.containsUnknownMember(parser);
+  }
+
   Object parseParameter(String text) {
     return toComponentValue(((ScalarCodec) codec).parseText(text), TypeCodec.Source.REQUEST);
   }

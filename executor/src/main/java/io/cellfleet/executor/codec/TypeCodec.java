@@ -43,9 +43,18 @@ sealed interface TypeCodec permits ScalarCodec, StoredEnumCodec, RecordCodec, Li
       writeValue(generator, value);
       return;
     }
-    try (JsonParser previous = Json.openParser(previousJson)) {
+    try (JsonParser previous = Json.openParser(previousJson, Json.findUnknownMembers(generator))) {
       rewriteValue(generator, value, previous);
     }
+  }
+
+  /**
+   * Returns whether a record within the value has a member that its class does not declare. It
+   * consumes the value only if there is none.
+   */
+  default boolean containsUnknownMember(JsonParser parser) {
+    parser.skipChildren();
+    return false;
   }
 
   /**

@@ -13,8 +13,8 @@ import tools.jackson.core.JsonParser;
 /**
  * Encodes results and stored values, and decodes stored values. Immutable and thread-safe.
  *
- * <p>Invariant: replacing a stored record keeps the members that its class does not declare, so one
- * application version does not erase the fields that another one added.
+ * <p>Invariant: replacing or copying a stored record keeps the members that its class does not
+ * declare, so one application version does not erase the fields that another one added.
  */
 public final class ValueCodec<T> {
   private static final ClassValue<TypeCodec> CODECS =
@@ -59,20 +59,40 @@ public final class ValueCodec<T> {
 
   /** Encodes {@code value}, which replaces the stored {@code previousJson} unless that is null. */
   public ByteString encodeValue(Object value, @Nullable ByteString previousJson) {
-    return encodeValue(value, previousJson, _ -> {});
+    return encodeState(value, previousJson, null);
   }
 
-  /** Also passes the size of each part of the document to {@code sizeListener}, which may throw. */
-  public ByteString encodeValue(
-      Object value, @Nullable ByteString previousJson, IntConsumer sizeListener) {
+  /** Passes the size of each part of the document to {@code sizeListener}, which may throw. */
+  public ByteString encodeResult(Object value, IntConsumer sizeListener) {
     checkNotNull(value, "Expected a value of %s, got null", type);
     return Json.writeDocument(
-        generator -> codec.replaceValue(generator, type.cast(value), previousJson), sizeListener);
+        generator -> codec.writeValue(generator, type.cast(value)), sizeListener, null);
+  }
+
+  /** Like {@link #encodeValue}, and each record in {@code unknownMembers} keeps its own. */
+  public ByteString encodeState(
+      Object value, @Nullable ByteString previousJson, @Nullable UnknownMembers unknownMembers) {
+    checkNotNull(value, "Expected a value of %s, got null", type);
+    ByteString inheritedJson =
+        previousJson != null
+                && !(codec instanceof ScalarCodec)
+                && Json.readDocument(previousJson, codec::containsUnknownMember)
+            ? previousJson
+            : null;
+    return Json.writeDocument(
+        generator -> codec.replaceValue(generator, type.cast(value), inheritedJson),
+        _ -> {},
+        unknownMembers);
   }
 
   /** Decodes a value that any application version stored in the state {@code stateName}. */
   public T decodeValue(ByteString json, String stateName) {
-    try (JsonParser parser = Json.openParser(json)) {
+    return decodeState(json, stateName, null);
+  }
+
+  /** Like {@link #decodeValue}, and adds the value's records to {@code unknownMembers}. */
+  public T decodeState(ByteString json, String stateName, @Nullable UnknownMembers unknownMembers) {
+    try (JsonParser parser = Json.openParser(json, unknownMembers)) {
       return type.cast(codec.readValue(parser, TypeCodec.Source.STORAGE));
     } catch (DecodingException | JacksonException e) {
       throw new IllegalStateException(

@@ -5,17 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
 import io.cellfleet.api.ElementKey;
 import io.cellfleet.api.Range;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -166,5 +171,39 @@ class ValueCodecTest {
     assertThatThrownBy(() -> ValueCodec.forState(Groups.class)).hasMessageContaining("wrap");
     assertThatNoException().isThrownBy(() -> ValueCodec.forState(LinesBySku.class));
     assertThat(encodeValue(new Lines(List.of()), null)).isEqualTo("{'lines':[]}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "-1.50e3", "'a\\'é'", "''", "true", "null", "[1,{}]", "{'y':[]}"})
+  void rewriteKeepsUnknownValueOfEachJsonType(String json) {
+    ByteString previous = toJson("{'x':%s,'quantity':1,'z':%s}".formatted(json, json));
+    assertThat(encodeValue(new OldLine(2, Optional.empty()), previous))
+        .isEqualTo("{'quantity':2,'x':%s,'z':%s}".formatted(json, json));
+  }
+
+  /** The allocation of a call is limited, and includes that of its writes. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",'x':1"})
+  void overwriteAllocatesLittlePerPreviousElement(String unknownMember) {
+    int elementCount = 20_000;
+    String element = "{'quantity':1" + unknownMember + "}";
+    ByteString previous =
+        toJson(
+            "{'first':{'quantity':1},'lines':[%s],'linesBySku':{%s}}"
+                .formatted(
+                    String.join(",", Collections.nCopies(elementCount, element)),
+                    IntStream.range(0, elementCount)
+                        .mapToObj(index -> "'" + index % 100 + "':" + element)
+                        .collect(Collectors.joining(","))));
+    var empty = new OldOrder(new OldLine(1, Optional.empty()), List.of(), Map.of());
+    String expected = encodeValue(empty, null);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    String actual = encodeValue(empty, previous);
+
+    assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / elementCount)
+        .isLessThan(500);
+    assertThat(actual).isEqualTo(expected);
   }
 }

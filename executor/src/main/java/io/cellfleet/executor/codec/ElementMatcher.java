@@ -1,0 +1,118 @@
+package io.cellfleet.executor.codec;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the stored element that each element of a rewritten list replaces, among those with its
+ * key. Each stored element is used at most once.
+ *
+ * <p>A decoded instance replaces the element that it was decoded from. The others are matched in
+ * order. Only if their number has changed, or they are a permutation of the stored ones, does each
+ * first take a stored element that it equals.
+ */
+final class ElementMatcher {
+  record StoredElement(Object value, ByteString json) {}
+
+  /** The elements with one key, as indexes in list order. */
+  private record KeyGroup(List<Integer> indexes, List<Integer> storedIndexes) {}
+
+  private final List<?> elements;
+  private final List<StoredElement> stored;
+  private final Function<Object, @Nullable List<UnknownMembers.Member>> unknownMembers;
+  private final @Nullable ByteString[] previousJson;
+  private final boolean[] storedMatched;
+
+  /** {@code unknownMembers} returns null for an instance that was not decoded. */
+  ElementMatcher(
+      List<?> elements,
+      List<StoredElement> stored,
+      Function<Object, Object> keyFunction,
+      Function<Object, @Nullable List<UnknownMembers.Member>> unknownMembers) {
+    this.elements = elements;
+    this.stored = stored;
+    this.unknownMembers = unknownMembers;
+    previousJson = new ByteString[elements.size()];
+    storedMatched = new boolean[stored.size()];
+    Map<Object, KeyGroup> groups = new HashMap<>();
+    for (int index = 0; index < elements.size(); index++) {
+      groups
+          .computeIfAbsent(
+              keyFunction.apply(elements.get(index)),
+              _ -> new KeyGroup(new ArrayList<>(1), new ArrayList<>(1)))
+          .indexes()
+          .add(index);
+    }
+    for (int index = 0; index < stored.size(); index++) {
+      KeyGroup group = groups.get(keyFunction.apply(stored.get(index).value()));
+      if (group != null) {
+        group.storedIndexes().add(index);
+      }
+    }
+    groups.values().forEach(this::matchGroup);
+  }
+
+  @Nullable ByteString findPreviousJson(int index) {
+    return previousJson[index];
+  }
+
+  private void matchGroup(KeyGroup group) {
+    List<Integer> indexes = group.indexes();
+    List<Integer> storedIndexes = group.storedIndexes();
+    if (indexes.size() > 1 || storedIndexes.size() > 1) {
+      List<Integer> decoded = indexes.stream().filter(this::isDecoded).toList();
+      indexes.removeIf(this::isDecoded);
+      matchEqualElements(
+          decoded, storedIndexes, value -> Arrays.asList(value, unknownMembers.apply(value)));
+      if (indexes.size() != storedIndexes.size() || isPermutation(indexes, storedIndexes)) {
+        matchEqualElements(indexes, storedIndexes, value -> value);
+        indexes.removeIf(index -> previousJson[index] != null);
+      }
+    }
+    for (int rank = 0; rank < Math.min(indexes.size(), storedIndexes.size()); rank++) {
+      previousJson[indexes.get(rank)] = stored.get(storedIndexes.get(rank)).json();
+    }
+  }
+
+  private boolean isDecoded(int index) {
+    return unknownMembers.apply(elements.get(index)) != null;
+  }
+
+  private boolean isPermutation(List<Integer> indexes, List<Integer> storedIndexes) {
+    return HashMultiset.<Object>create(Lists.transform(indexes, elements::get))
+        .equals(
+            HashMultiset.create(
+                Lists.transform(storedIndexes, index -> stored.get(index).value())));
+  }
+
+  /** Matches by the result of {@code projection}, and removes the used {@code storedIndexes}. */
+  private void matchEqualElements(
+      List<Integer> indexes, List<Integer> storedIndexes, Function<Object, Object> projection) {
+    Map<Object, Queue<Integer>> candidates = new HashMap<>();
+    for (int storedIndex : storedIndexes) {
+      candidates
+          .computeIfAbsent(
+              projection.apply(stored.get(storedIndex).value()), _ -> new ArrayDeque<>(1))
+          .add(storedIndex);
+    }
+    for (int index : indexes) {
+      Queue<Integer> matches = candidates.get(projection.apply(elements.get(index)));
+      if (matches != null && !matches.isEmpty()) {
+        int storedIndex = matches.remove();
+        previousJson[index] = stored.get(storedIndex).json();
+        storedMatched[storedIndex] = true;
+      }
+    }
+    storedIndexes.removeIf(storedIndex -> storedMatched[storedIndex]);
+  }
+}

@@ -1,0 +1,25 @@
+# An old version swapped or dropped the fields of a newer one
+
+**Found by** an independent model tester of deploys. The loss in a copy was a documented limit.
+
+**Symptom.** Version 2 stored `[tea 2 alice, tea 2 bob]`. Version 1, which lacks the third field, set the first quantity to 9, and
+version 2 then read `[tea 9 bob, tea 2 alice]`. A record that version 1 copied to another key lost its newer fields, or got those of the
+value that it replaced.
+
+**Cause.** Unknown members were taken only from the JSON that a write replaced. List elements were matched first by the value that the old
+version sees, so the unchanged second element took the JSON of the first.
+
+**Fix.** A command remembers the unknown members of each record instance that it decodes (`UnknownMembers`), and writes them wherever that
+instance is stored. New instances with one key are matched in order (`ElementMatcher`). They are first matched by value only if their number
+has changed or they are a permutation.
+
+Matching equal values at the same index first was rejected on paper: it swaps the two remaining elements of `[1, 2, 2]` once the first is removed.
+
+**What cannot be fixed.** `put(b, new Line(line.sku(), 9))` gives the runtime the same object as a command that never read `line`. Only an
+analysis of the data flow could relate the two, and it could not tell whether the newer version would have copied the field.
+`rebuiltCopyUnderAnotherKeyHasTheFieldsOfItsSource` is expected to fail.
+
+**Test.** `UnknownFieldTest`, of whose 11 other cases 9 failed before.
+
+**Cost.** One weak map entry for each record that a command decodes; its time was not measured. Unknown members now follow the declared ones
+in the stored JSON, which every version reads in any order.
