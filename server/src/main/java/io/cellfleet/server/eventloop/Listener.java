@@ -67,20 +67,27 @@ public final class Listener {
   private final Set<Channel> connections = new HashSet<>();
   private final ServerChannel serverChannel =
       Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioListenerChannel();
+  private final UnauthenticatedConnections unauthenticated;
   private final InetSocketAddress address;
   private boolean backlogIsStale;
 
   /** While positive, the backlog may still hold connections from before a clock step. */
   private int remainingBacklogTicks;
 
-  /** Binds {@code bindAddress}, for connections that run on the event loop. */
+  /** Binds {@code bindAddress}, for the connections of peers, which run on the event loop. */
   public Listener(
       NodeEventLoop loop,
       PauseDetector pauseDetector,
       InetSocketAddress bindAddress,
       Consumer<Channel> initializer)
       throws IOException {
-    this(loop, List.of(loop.getNettyLoop()), pauseDetector, bindAddress, initializer);
+    this(
+        loop,
+        List.of(loop.getNettyLoop()),
+        pauseDetector,
+        bindAddress,
+        ConnectionLimits.PEER,
+        initializer);
   }
 
   /** Binds {@code bindAddress}. {@code initializer} sets up each connection, on its loop. */
@@ -89,10 +96,13 @@ public final class Listener {
       List<EventLoop> connectionLoops,
       PauseDetector pauseDetector,
       InetSocketAddress bindAddress,
+      ConnectionLimits limits,
       Consumer<Channel> initializer)
       throws IOException {
     this.loop = loop;
     this.connectionLoops = Iterators.cycle(connectionLoops);
+    this.unauthenticated =
+        new UnauthenticatedConnections(loop, serverChannel, limits.maxUnauthenticated());
     ChannelHandler pipelineInitializer =
         new ChannelInitializer<>() {
           @Override
@@ -195,16 +205,23 @@ public final class Listener {
       return;
     }
     connections.add(connection);
+    unauthenticated.addConnection(connection);
     connection.pipeline().addLast(pipelineInitializer);
     connectionLoops.next().register(connection);
     connection
         .closeFuture()
-        .addListener(_ ->
-            NodeEventLoop.runOnLoop(loop.getNettyLoop(), () -> connections.remove(connection)));
+        .addListener(
+            _ -> NodeEventLoop.runOnLoop(loop.getNettyLoop(), () -> removeConnection(connection)));
     if (remainingBacklogTicks > 0) {
       PauseDetector.revokeConnection(connection);
       closeUnlessRefuser(connection);
     }
+    unauthenticated.enforceLimit();
+  }
+
+  private void removeConnection(Channel connection) {
+    connections.remove(connection);
+    unauthenticated.removeConnection(connection);
   }
 
   private static void closeUnlessRefuser(Channel connection) {
@@ -218,8 +235,8 @@ public final class Listener {
   }
 
   /**
-   * The whole backlog is accepted between two ticks, unless Netty has stopped reading after a
-   * failed accept.
+   * The whole backlog is accepted between two ticks, unless accepting is suspended after a failure
+   * or at the limit of connections.
    */
   private void countBacklogTick() {
     if (remainingBacklogTicks > 0) {

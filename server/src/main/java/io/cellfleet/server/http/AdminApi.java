@@ -62,7 +62,7 @@ public final class AdminApi implements HttpApi {
   @Override
   public Route findRoute(HttpRequest request) {
     RequestTarget target = RequestTarget.parse(request.uri());
-    Optional<Route.Endpoint> file = dashboard.findFile(target.path(), scheduler);
+    Optional<Route.PublicEndpoint> file = dashboard.findFile(target.path(), scheduler);
     if (file.isPresent()) {
       return checkMethod(request, target.path(), file.get());
     }
@@ -84,7 +84,7 @@ public final class AdminApi implements HttpApi {
       return refusal.get();
     }
     return switch (path) {
-      case "/livez" -> (Route.Endpoint) _ -> completedFuture(createOk(PLAIN_TEXT, "ok\n"));
+      case "/livez" -> (Route.PublicEndpoint) _ -> completedFuture(createOk(PLAIN_TEXT, "ok\n"));
       case "/readyz" -> readiness;
       case "/metrics" -> createEndpoint(this::scrapeMetrics);
       case "/v1/node" -> createEndpoint(this::describeNode);

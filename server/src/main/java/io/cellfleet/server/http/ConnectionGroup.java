@@ -9,14 +9,20 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.ObjLongConsumer;
 
 /**
  * The connections of one listener on one I/O loop. Periodic sweeps enforce their timeouts. The
  * frequent one skips idle connections, of which an overload leaves thousands.
+ *
+ * <p>Invariant: no connection is closed or refused for what an unauthenticated one holds, unless it
+ * is unauthenticated too.
  *
  * <p>Not thread-safe. The I/O loop owns each instance.
  */
@@ -24,19 +30,33 @@ final class ConnectionGroup {
   private static final Duration SWEEP_INTERVAL = Duration.ofMillis(250);
   private static final int SWEEPS_PER_IDLE_TIMEOUT = 25;
 
+  /** For each of a listener's two kinds of connections, divided among its groups. */
+  private static final long CONNECTION_BUDGET_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 32, 4L << 20, 32L << 20);
+
   /** Owned by the event loop, whose responses it passes to this group's loop. */
   final Executor responseExecutor;
 
   final RefusalPacer refusalPacer;
+  final ConnectionBudget unauthenticatedBudget;
+  final ConnectionBudget authenticatedBudget;
 
   private final Set<HttpConnection> connections = new HashSet<>();
   private final Set<HttpConnection> busyConnections = new LinkedHashSet<>();
+
+  /** In the order of their latest responses. */
+  private final SequencedSet<HttpConnection> authenticatedConnections = new LinkedHashSet<>();
+
+  private final IntSupplier maxAuthenticatedCount;
   private long lastSweepNanos = System.nanoTime();
 
   /** The loop has polled every socket since this sweep. */
   private long previousSweepNanos = lastSweepNanos;
 
-  ConnectionGroup(NodeEventLoop loop, EventLoop ioLoop, Duration idleTimeout) {
+  ConnectionGroup(NodeEventLoop loop, EventLoop ioLoop, HttpLimits limits, int groupCount) {
+    unauthenticatedBudget = new ConnectionBudget(CONNECTION_BUDGET_BYTES / groupCount);
+    authenticatedBudget = new ConnectionBudget(CONNECTION_BUDGET_BYTES / groupCount);
+    maxAuthenticatedCount = () -> limits.connections().maxAuthenticated().getAsInt() / groupCount;
     responseExecutor = new BatchingExecutor(loop.getNettyLoop(), ioLoop);
     refusalPacer =
         new RefusalPacer(
@@ -51,13 +71,43 @@ final class ConnectionGroup {
     NodeEventLoop.scheduleRepeating(ioLoop, SWEEP_INTERVAL, this::sweepBusyConnections);
     NodeEventLoop.scheduleRepeating(
         ioLoop,
-        idleTimeout.dividedBy(SWEEPS_PER_IDLE_TIMEOUT),
+        limits.idleTimeout().dividedBy(SWEEPS_PER_IDLE_TIMEOUT),
         () -> sweepConnections(HttpConnection::checkTimeouts));
   }
 
   void addConnection(HttpConnection connection, Channel channel) {
     connections.add(connection);
-    var _ = channel.closeFuture().addListener(_ -> connections.remove(connection));
+    var _ =
+        channel
+            .closeFuture()
+            .addListener(_ -> {
+              connections.remove(connection);
+              authenticatedConnections.remove(connection);
+            });
+  }
+
+  /**
+   * Counts {@code connection} as authenticated. At the limit it replaces the connection that has
+   * been idle longest, and returns false if none is idle.
+   */
+  boolean tryAdmitConnection(HttpConnection connection) {
+    if (authenticatedConnections.size() >= maxAuthenticatedCount.getAsInt()) {
+      Optional<HttpConnection> idle =
+          authenticatedConnections.stream().filter(HttpConnection::isIdle).findFirst();
+      if (idle.isEmpty()) {
+        return false;
+      }
+      idle.get().closeChannel();
+    }
+    recordActivity(connection);
+    return true;
+  }
+
+  /** Makes the authenticated {@code connection} the last one to be replaced. */
+  void recordActivity(HttpConnection connection) {
+    if (!connection.isClosed()) {
+      authenticatedConnections.addLast(connection);
+    }
   }
 
   /** Includes {@code connection} in the frequent sweep, until that finds it idle or closed. */

@@ -25,6 +25,13 @@ final class ConnectionProblems {
           TOO_MANY_REQUESTS,
           "overloaded",
           "This node has too little CPU time for further requests");
+
+  static final Problem TOO_MANY_CONNECTIONS =
+      new Problem(
+          TOO_MANY_REQUESTS,
+          "overloaded",
+          "This node has as many busy connections as its file descriptor limit allows");
+
   static final Problem CLOCK_STEP =
       new Problem(
           SERVICE_UNAVAILABLE,

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -23,7 +24,7 @@ import tools.jackson.databind.json.JsonMapper;
  * Serves the dashboard's files, which hold no fleet data and need no token.
  *
  * <p>Invariant: the page can send its token only to its own origin and to the configured ones, and
- * only pages of those origins can read this node's responses. Immutable.
+ * only pages of those origins can read this node's responses. Thread-safe.
  */
 public final class Dashboard {
   private static final String SCRIPT_TYPE = "text/javascript; charset=utf-8";
@@ -40,6 +41,7 @@ public final class Dashboard {
 
   private final List<String> origins;
   private final String contentSecurityPolicy;
+  private final Map<String, byte[]> files = new ConcurrentHashMap<>();
 
   /** The page reads from one of the admin URLs {@code origins} while its own node restarts. */
   public Dashboard(List<String> origins) {
@@ -55,7 +57,7 @@ public final class Dashboard {
     return origins;
   }
 
-  Optional<Route.Endpoint> findFile(String path, Scheduler scheduler) {
+  Optional<Route.PublicEndpoint> findFile(String path, Scheduler scheduler) {
     if (path.equals("/dashboard/origins.json")) {
       return Optional.of(_ ->
           completedFuture(
@@ -64,7 +66,10 @@ public final class Dashboard {
     String resource = path.isEmpty() ? "dashboard/index.html" : path.substring(1);
     return Optional.ofNullable(CONTENT_TYPES.get(path))
         .map(contentType ->
-            _ -> scheduler.compute(() -> createResponse(contentType, readResource(resource))));
+            _ ->
+                scheduler.compute(() ->
+                    createResponse(
+                        contentType, files.computeIfAbsent(resource, Dashboard::readResource))));
   }
 
   /** Lets a page of a configured origin call the read-only {@code route}. */
@@ -73,26 +78,29 @@ public final class Dashboard {
     if (!origins.contains(origin)) {
       return route;
     }
-    Route.Endpoint endpoint =
-        request.method().equals(HttpMethod.OPTIONS)
-            ? _ -> completedFuture(createResponse("text/plain", new byte[0]))
-            : switch (route) {
-              case Problem problem -> _ -> completedFuture(problem.toResponse());
-              case ProblemResponse shared -> _ -> completedFuture(shared.problem.toResponse());
-              case Route.Endpoint served -> served;
-              case Route.Handler _, Route.Ping _ ->
-                  throw new IllegalArgumentException("Expected an admin route");
-            };
-    return (Route.Endpoint)
-        body -> endpoint.serve(body).thenApply(response -> addCorsHeaders(response, origin));
+    Map<String, String> headers =
+        Map.of(
+            "Access-Control-Allow-Origin", origin,
+            "Access-Control-Allow-Headers", "Authorization",
+            "Access-Control-Max-Age", "600");
+    if (request.method().equals(HttpMethod.OPTIONS)) {
+      return (Route.PublicEndpoint)
+          _ -> completedFuture(addHeaders(createResponse("text/plain", new byte[0]), headers));
+    }
+    return switch (route) {
+      case Problem problem -> problem.withHeaders(headers);
+      case ProblemResponse shared -> shared.problem.withHeaders(headers);
+      case Route.Endpoint endpoint ->
+          (Route.Endpoint)
+              body -> endpoint.serve(body).thenApply(response -> addHeaders(response, headers));
+      case Route.Handler _, Route.Ping _ ->
+          throw new IllegalArgumentException("Expected an admin route");
+    };
   }
 
-  private static FullHttpResponse addCorsHeaders(FullHttpResponse response, String origin) {
-    response
-        .headers()
-        .set("Access-Control-Allow-Origin", origin)
-        .set("Access-Control-Allow-Headers", "Authorization")
-        .set("Access-Control-Max-Age", "600");
+  private static FullHttpResponse addHeaders(
+      FullHttpResponse response, Map<String, String> headers) {
+    headers.forEach(response.headers()::set);
     return response;
   }
 

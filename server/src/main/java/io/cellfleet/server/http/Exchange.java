@@ -8,20 +8,24 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 
 /**
  * One request, from its headers until its response.
  *
- * <p>Invariant: every body byte that it holds is counted in the {@link RequestBudget}. A refused
- * request holds nothing, and the rest of its body is discarded.
+ * <p>Invariant: every body byte that it holds is counted in the {@link RequestBudget}, and none
+ * that has only been announced. A refused or public request holds nothing of that budget, and the
+ * rest of its body is discarded.
  *
  * <p>Not thread-safe. The connection's I/O loop owns each instance.
  */
 final class Exchange {
+  /** The objects that represent a request, without its text. */
+  private static final int OVERHEAD_BYTES = 256;
+
   final long startNanos = System.nanoTime();
-  final HttpMethod method;
-  final HttpVersion version;
+  final boolean isHead;
+  final boolean isKeepAliveDefault;
+  final boolean isAuthenticated;
   final RequestLabels labels;
   boolean awaitsContinue;
   boolean dispatched;
@@ -39,16 +43,17 @@ final class Exchange {
   private long acquiredBytes;
 
   Exchange(HttpRequest request, Route route, HttpLimits limits, RequestBudget budget) {
-    this.method = request.method();
-    this.version = request.protocolVersion();
-    this.labels = RequestLabels.forRequest(method, route);
+    this.isHead = request.method().equals(HttpMethod.HEAD);
+    this.isKeepAliveDefault = request.protocolVersion().isKeepAliveDefault();
+    this.isAuthenticated = route.isAuthenticated();
+    this.labels = RequestLabels.forRequest(request.method(), route);
     this.awaitsContinue = HttpUtil.is100ContinueExpected(request);
     this.uriBytes = request.uri().length();
     this.route = route;
     this.limits = limits;
     this.budget = budget;
-    if (route instanceof Route.Handler) {
-      reserveBudget(HttpUtil.getContentLength(request, 0L));
+    if (needsBody()) {
+      reserveBudget(0, HttpUtil.getContentLength(request, 0L));
     }
   }
 
@@ -64,10 +69,17 @@ final class Exchange {
     return body;
   }
 
+  /** Returns the memory that it holds outside the {@link RequestBudget}. */
+  long getUnreservedBytes() {
+    if (route instanceof Problem problem) {
+      return OVERHEAD_BYTES + (long) Character.BYTES * problem.detail().length();
+    }
+    return acquiredRequests == 0 ? OVERHEAD_BYTES : 0;
+  }
+
   void appendBody(ByteBuf chunk) {
-    if (chunk.isReadable()
-        && route instanceof Route.Handler
-        && reserveBudget((long) body.size() + chunk.readableBytes())) {
+    long bodyBytes = (long) body.size() + chunk.readableBytes();
+    if (chunk.isReadable() && needsBody() && reserveBudget(bodyBytes, bodyBytes)) {
       body = body.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
     }
   }
@@ -85,20 +97,28 @@ final class Exchange {
     acquiredBytes = 0;
   }
 
-  /** Extends the reservation to a body of {@code bodyBytes}, or refuses the request. */
-  private boolean reserveBudget(long bodyBytes) {
-    if (bodyBytes > limits.maxBodyBytes()) {
+  private boolean needsBody() {
+    return route.isAuthenticated();
+  }
+
+  /**
+   * Extends the reservation to a body of {@code receivedBytes}. Refuses the request instead if
+   * {@code expectedBytes} would not fit now.
+   */
+  private boolean reserveBudget(long receivedBytes, long expectedBytes) {
+    if (expectedBytes > limits.maxBodyBytes()) {
       refuse(
           new Problem(
               HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
               "body_too_large",
               "The request body has at least %d bytes; the limit is %d"
-                  .formatted(bodyBytes, limits.maxBodyBytes())));
+                  .formatted(expectedBytes, limits.maxBodyBytes())));
       return false;
     }
-    long missingBytes = uriBytes + bodyBytes - acquiredBytes;
+    long missingBytes = uriBytes + receivedBytes - acquiredBytes;
     if (missingBytes > 0) {
-      if (!budget.tryAcquire(1 - acquiredRequests, missingBytes)) {
+      if ((expectedBytes > receivedBytes && !budget.hasRoomFor(0, uriBytes + expectedBytes))
+          || !budget.tryAcquire(1 - acquiredRequests, missingBytes)) {
         refuse(budget.describeOverload());
         return false;
       }

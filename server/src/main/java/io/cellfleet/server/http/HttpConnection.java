@@ -6,6 +6,7 @@ import com.google.common.collect.Iterators;
 import io.cellfleet.server.eventloop.FatalErrors;
 import io.cellfleet.server.eventloop.Listener;
 import io.cellfleet.server.eventloop.TlsChannels;
+import io.cellfleet.server.eventloop.UnauthenticatedConnections;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -72,6 +73,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   private boolean acceptsRequests = true;
   private boolean isFirstRead = true;
+  private boolean isAuthenticated;
+  private long decoderBytes;
   private boolean hasResponded;
   private boolean hasServedCell;
   private Duration lingerTimeout = LINGER_TIMEOUT;
@@ -81,7 +84,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     this.server = server;
     this.group = group;
     this.channel = channel;
-    this.writer = new ResponseWriter(server, channel);
+    this.writer = new ResponseWriter(server, channel, this::reportMemory);
   }
 
   /** Returns whether further input can be dropped without decoding it. */
@@ -106,6 +109,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   boolean isClosed() {
     return !channel.isOpen();
+  }
+
+  void closeChannel() {
+    channel.close();
+  }
+
+  /** Notes the memory that the decoder holds after a read. */
+  void setDecoderBytes(long bytes) {
+    decoderBytes = bytes;
+    reportMemory();
   }
 
   /**
@@ -143,10 +156,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
     if (message instanceof HttpRequest request && acceptsRequests) {
-
       receiving = new Exchange(request, findRoute(request), server.limits, server.budget);
       unanswered.add(receiving);
       acceptsRequests = HttpUtil.isKeepAlive(request) && unanswered.size() < MAX_PIPELINE_DEPTH;
+      if (receiving.isAuthenticated && !isAuthenticated) {
+        admitConnection(receiving);
+      }
     }
     if (message.decoderResult().isFailure()) {
       abortInput(ConnectionProblems.describeMalformedInput(message));
@@ -196,6 +211,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     dropWaitingRequests();
+    reportMemory();
   }
 
   @Override
@@ -205,6 +221,27 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
         .setCause(TlsChannels.redactInput(cause))
         .log("Closing the HTTP connection from {}", channel.remoteAddress());
     channel.close();
+  }
+
+  /** Exempts this connection from the limits on unauthenticated ones, or refuses {@code first}. */
+  private void admitConnection(Exchange first) {
+    if (group.tryAdmitConnection(this)) {
+      group.unauthenticatedBudget.setBytes(this, 0);
+      isAuthenticated = true;
+      UnauthenticatedConnections.markAuthenticated(channel);
+    } else {
+      acceptsRequests = false;
+      first.refuse(ConnectionProblems.TOO_MANY_CONNECTIONS);
+    }
+  }
+
+  private void reportMemory() {
+    long bytes = decoderBytes + writer.getUnreservedBytes();
+    for (Exchange exchange : unanswered) {
+      bytes += exchange.getUnreservedBytes();
+    }
+    (isAuthenticated ? group.authenticatedBudget : group.unauthenticatedBudget)
+        .setBytes(this, isClosed() ? 0 : bytes);
   }
 
   private Route findRoute(HttpRequest request) {
@@ -347,7 +384,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       hasServedCell = true;
     }
     hasResponded = true;
+    if (isAuthenticated) {
+      group.recordActivity(this);
+    }
     writer.sendResponse(exchange, response, /* isLast= */ !acceptsRequests && unanswered.isEmpty());
+    reportMemory();
   }
 
   private void dropWaitingRequests() {

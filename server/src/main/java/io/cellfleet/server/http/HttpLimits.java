@@ -2,13 +2,15 @@ package io.cellfleet.server.http;
 
 import io.cellfleet.core.cell.RequestDeadline;
 import io.cellfleet.core.config.Tuning;
+import io.cellfleet.server.eventloop.ConnectionLimits;
 import java.time.Duration;
 
 /**
  * The bounds of one HTTP listener.
  *
  * @param maxRequestsInProgress further requests get 429
- * @param maxBytesInProgress the same, for the bytes of requests and of small unsent responses
+ * @param maxBytesInProgress the same, for the bytes of authenticated requests and of their small
+ *     unsent responses
  * @param transferTimeout the time in which a client must send a body, or read a response
  * @param pipelineTimeout how long a request may wait in its socket and behind earlier ones
  * @param responseTimeout the time from the arrival of a request to a 504, if it is still running
@@ -22,7 +24,8 @@ public record HttpLimits(
     Duration transferTimeout,
     Duration pipelineTimeout,
     Duration responseTimeout,
-    Duration idleTimeout) {
+    Duration idleTimeout,
+    ConnectionLimits connections) {
   /**
    * The transfer timeout and the request's deadline add up to less than the deduplication window.
    */
@@ -34,7 +37,8 @@ public record HttpLimits(
           Duration.ofSeconds(20),
           RequestDeadline.SOCKET_TIMEOUT,
           RequestDeadline.RESPONSE_TIMEOUT,
-          Duration.ofSeconds(75));
+          Duration.ofSeconds(75),
+          ConnectionLimits.CELL);
 
   /**
    * A drain request is answered only when the drain ends, however long that takes. The body of a
@@ -48,7 +52,8 @@ public record HttpLimits(
           DEFAULT.transferTimeout,
           DEFAULT.pipelineTimeout,
           Duration.ofNanos(Long.MAX_VALUE),
-          DEFAULT.idleTimeout);
+          DEFAULT.idleTimeout,
+          ConnectionLimits.ADMIN);
 
   HttpLimits withResponseTimeout(Duration timeout) {
     return new HttpLimits(
@@ -58,6 +63,7 @@ public record HttpLimits(
         transferTimeout,
         pipelineTimeout,
         timeout,
-        idleTimeout);
+        idleTimeout,
+        connections);
   }
 }

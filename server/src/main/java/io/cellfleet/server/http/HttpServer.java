@@ -11,14 +11,10 @@ import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.eventloop.TlsChannels;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.DuplexChannel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
-import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -51,12 +47,6 @@ public final class HttpServer {
       RequestDeadline.SOCKET_TIMEOUT.minus(RequestDeadline.QUEUE_TIMEOUT);
 
   private static final Duration STOP_SWEEP_INTERVAL = Duration.ofMillis(10);
-
-  private static final HttpDecoderConfig DECODER_CONFIG =
-      new HttpDecoderConfig()
-          .setMaxInitialLineLength(16 << 10)
-          .setMaxHeaderSize(16 << 10)
-          .setMaxChunkSize(64 << 10);
 
   final PauseDetector pauseDetector;
   final HttpLimits limits;
@@ -100,8 +90,10 @@ public final class HttpServer {
     this.observer = observer;
     this.admissionQueue = admissionQueue;
     this.groups =
-        Maps.toMap(ioLoops, ioLoop -> new ConnectionGroup(loop, ioLoop, limits.idleTimeout()));
-    this.listener = new Listener(loop, ioLoops, pauseDetector, address, this::installHandlers);
+        Maps.toMap(ioLoops, ioLoop -> new ConnectionGroup(loop, ioLoop, limits, ioLoops.size()));
+    this.listener =
+        new Listener(
+            loop, ioLoops, pauseDetector, address, limits.connections(), this::installHandlers);
     loop.scheduleRepeating(TrafficMonitor.INTERVAL, traffic::endInterval);
   }
 
@@ -172,19 +164,7 @@ public final class HttpServer {
     ConnectionGroup group = requireNonNull(groups.get(channel.eventLoop()));
     var connection = new HttpConnection(this, group, (DuplexChannel) channel);
     group.addConnection(connection, channel);
-    var decoder =
-        new HttpRequestDecoder(DECODER_CONFIG) {
-          @Override
-          public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
-            if (connection.isDiscardingInput()) {
-              ReferenceCountUtil.release(bytes);
-              connection.recordDiscardedInput();
-            } else {
-              super.channelRead(context, bytes);
-            }
-          }
-        };
-    channel.pipeline().addLast(decoder, connection);
+    channel.pipeline().addLast(new RequestDecoder(connection), connection);
     if (certificate != null) {
       TlsChannels.installHandler(channel, certificate.createHandler(channel));
     }

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayOutputStream;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
@@ -41,6 +42,12 @@ record Problem(HttpResponseStatus status, String code, String detail, Map<String
         "method_not_allowed",
         "%s requires %s, got %s".formatted(resource, allowed, actual),
         Map.of("Allow", allowed.name()));
+  }
+
+  Problem withHeaders(Map<String, String> addedHeaders) {
+    var allHeaders = new HashMap<>(headers);
+    allHeaders.putAll(addedHeaders);
+    return new Problem(status, code, detail, allHeaders);
   }
 
   boolean isRetryable() {

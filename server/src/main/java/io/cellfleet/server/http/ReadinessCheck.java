@@ -20,7 +20,7 @@ import java.util.concurrent.Future;
  *
  * <p>Not thread-safe. The event loop owns each instance.
  */
-public final class ReadinessCheck implements Route.Endpoint {
+public final class ReadinessCheck implements Route.PublicEndpoint {
   /** Holds two checks at 30 s, the longest default interval of the usual load balancers. */
   private static final Duration POLL_WINDOW = Duration.ofSeconds(65);
 

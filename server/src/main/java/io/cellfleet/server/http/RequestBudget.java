@@ -2,7 +2,7 @@ package io.cellfleet.server.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 
-/** Counts one listener's requests and bytes in progress. Thread-safe. */
+/** Counts one listener's authenticated requests and their bytes in progress. Thread-safe. */
 final class RequestBudget {
   private final HttpLimits limits;
   private int requestCount;
@@ -12,9 +12,13 @@ final class RequestBudget {
     this.limits = limits;
   }
 
+  synchronized boolean hasRoomFor(int requests, long bytes) {
+    return requestCount + requests <= limits.maxRequestsInProgress()
+        && byteCount + bytes <= limits.maxBytesInProgress();
+  }
+
   synchronized boolean tryAcquire(int requests, long bytes) {
-    if (requestCount + requests > limits.maxRequestsInProgress()
-        || byteCount + bytes > limits.maxBytesInProgress()) {
+    if (!hasRoomFor(requests, bytes)) {
       return false;
     }
     requestCount += requests;

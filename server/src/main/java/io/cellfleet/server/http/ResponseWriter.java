@@ -8,16 +8,15 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.ssl.SslHandler;
 import java.time.Duration;
 
 /**
  * The output of one connection, and the time at which it last made progress.
  *
- * <p>Invariant: the body of every unsent response is counted: a large one in the {@link
- * ResultBudget}, where it stops only further large results, and a small one in the {@link
- * RequestBudget}.
+ * <p>Invariant: every unsent response is counted. A large body for an authenticated request is in
+ * the {@link ResultBudget}, where it stops only further large results, and a small one in the
+ * {@link RequestBudget}. The response to any other request is in {@link #getUnreservedBytes}.
  *
  * <p>Not thread-safe. The connection's I/O loop owns each instance.
  */
@@ -25,14 +24,22 @@ import java.time.Duration;
 final class ResponseWriter {
   private final HttpServer server;
   private final DuplexChannel channel;
+  private final Runnable completionListener;
+  private long unreservedBytes;
   private int unsentCount;
   private boolean finishing;
   private long lastProgressNanos = System.nanoTime();
   private long lastProgressWallMillis = System.currentTimeMillis();
 
-  ResponseWriter(HttpServer server, DuplexChannel channel) {
+  /** {@code completionListener} runs whenever the write of a response has ended. */
+  ResponseWriter(HttpServer server, DuplexChannel channel, Runnable completionListener) {
+    this.completionListener = completionListener;
     this.server = server;
     this.channel = channel;
+  }
+
+  long getUnreservedBytes() {
+    return unreservedBytes;
   }
 
   boolean hasUnsentResponses() {
@@ -57,29 +64,30 @@ final class ResponseWriter {
       }
     }
     int bodyBytes = response.content().readableBytes();
-    String keepAlive = exchange.version.isKeepAliveDefault() ? null : "keep-alive";
-    boolean omitsBody = exchange.method.equals(HttpMethod.HEAD);
+    String keepAlive = exchange.isKeepAliveDefault ? null : "keep-alive";
     ByteBuf encoded;
     try {
-      encoded = encodeResponse(channel.alloc(), response, isLast ? "close" : keepAlive, omitsBody);
+      encoded =
+          encodeResponse(channel.alloc(), response, isLast ? "close" : keepAlive, exchange.isHead);
     } catch (OutOfMemoryError e) {
       // The client would take the next response for this one.
       channel.close();
       throw e;
     }
-    writeResponse(encoded, bodyBytes, isLast);
+    writeResponse(
+        encoded,
+        exchange.isAuthenticated ? reserveBody(bodyBytes) : countUnreserved(encoded),
+        isLast);
   }
 
   /** Sends {@code response} although no request has arrived, and then ends the output. */
   void sendUnsolicitedResponse(FullHttpResponse response) {
     recordProgress();
-    int bodyBytes = response.content().readableBytes();
     ByteBuf encoded = encodeResponse(channel.alloc(), response, "close", /* omitsBody= */ false);
-    writeResponse(encoded, bodyBytes, /* isLast= */ true);
+    writeResponse(encoded, countUnreserved(encoded), /* isLast= */ true);
   }
 
-  private void writeResponse(ByteBuf encoded, int bodyBytes, boolean isLast) {
-    Runnable releaseBody = reserveBody(bodyBytes);
+  private void writeResponse(ByteBuf encoded, Runnable releaseBody, boolean isLast) {
     unsentCount++;
     finishing |= isLast;
     channel
@@ -93,7 +101,15 @@ final class ResponseWriter {
           } else if (finishing) {
             finishOutput();
           }
+          completionListener.run();
         });
+  }
+
+  /** Returns the action that releases the bytes. */
+  private Runnable countUnreserved(ByteBuf encoded) {
+    int bytes = encoded.capacity();
+    unreservedBytes += bytes;
+    return () -> unreservedBytes -= bytes;
   }
 
   /** Returns the action that releases the bytes. */

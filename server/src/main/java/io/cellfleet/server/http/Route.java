@@ -6,6 +6,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** What answers a request: a {@link Problem}, which needs no body, or a {@link Handler}. */
 public sealed interface Route permits Problem, ProblemResponse, Route.Ping, Route.Handler {
+  /** Returns whether only a request that has passed its listener's token check gets this route. */
+  default boolean isAuthenticated() {
+    return this instanceof Handler && !(this instanceof PublicEndpoint);
+  }
+
   /** Answered on the I/O loop, so its latency is that of the network and the machine alone. */
   record Ping() implements Route {}
 
@@ -35,6 +40,19 @@ public sealed interface Route permits Problem, ProblemResponse, Route.Ping, Rout
               serve(body)
                   .thenApply(response ->
                       new Call.Result(response.content().readableBytes(), () -> response)));
+    }
+  }
+
+  /**
+   * An endpoint that needs no token. It uses no budget of authenticated requests, so its request's
+   * body is discarded, and its response must be small.
+   */
+  interface PublicEndpoint extends Endpoint {
+    @Override
+    default Call prepareCall(ByteString body) {
+      return new Call(
+          /* needsAdmission= */ false,
+          _ -> serve(body).thenApply(response -> new Call.Result(0, () -> response)));
     }
   }
 }

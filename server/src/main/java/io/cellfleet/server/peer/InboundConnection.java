@@ -10,6 +10,7 @@ import io.cellfleet.server.eventloop.FatalErrors;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.eventloop.TlsChannels;
+import io.cellfleet.server.eventloop.UnauthenticatedConnections;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -95,6 +96,7 @@ final class InboundConnection extends FramedConnection {
       requireType(frame, Frame.Type.PROOF);
       handshake.verifyProof(Handshake.Role.CALLER, frame.payload());
       authenticated = true;
+      UnauthenticatedConnections.markAuthenticated(channel);
     } else if (frame.type() == Frame.Type.PING) {
       sendFrame(new Frame(Frame.Type.PONG));
     } else {

@@ -37,6 +37,7 @@ final class IoLoopStallTest {
             loop.getIoLoops(),
             detector,
             RawHttpClient.ANY_PORT,
+            ConnectionLimits.CELL,
             connection -> {
               accepted.complete(connection);
               resumed.join();

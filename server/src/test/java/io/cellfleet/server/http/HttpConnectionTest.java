@@ -1,5 +1,6 @@
 package io.cellfleet.server.http;
 
+import static io.cellfleet.server.eventloop.ConnectionLimits.CELL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -63,7 +64,7 @@ final class HttpConnectionTest extends HttpServerFixture {
 
   @Test
   void refusesRequestThatWaitedTooLongInPipeline() throws Exception {
-    startServer(new HttpLimits(100, 10, 1000, LONG, SHORT, LONG, LONG), BearerToken.NONE);
+    startServer(new HttpLimits(100, 10, 1000, LONG, SHORT, LONG, LONG, CELL), BearerToken.NONE);
     node.clientHandler = _ -> heldReply;
     RawHttpClient client = openConnection().sendText((HEAD + "\r\n").repeat(2));
     waitForRequestCount(1);
@@ -93,7 +94,7 @@ final class HttpConnectionTest extends HttpServerFixture {
   @Test
   void countsWaitInAcceptBacklogAgainstTimeout() throws IOException {
     Assumptions.assumeTrue(Epoll.isAvailable());
-    startServer(new HttpLimits(100, 10, 1000, LONG, SHORT, LONG, LONG), BearerToken.NONE);
+    startServer(new HttpLimits(100, 10, 1000, LONG, SHORT, LONG, LONG, CELL), BearerToken.NONE);
 
     // Sending from the event loop keeps it from accepting meanwhile.
     RawHttpClient client =
@@ -152,7 +153,7 @@ final class HttpConnectionTest extends HttpServerFixture {
 
   @Test
   void refusesRequestsAboveBudgetUntilEarlierOnesFinish() throws IOException {
-    startServer(new HttpLimits(1000, 2, 1000, LONG, LONG, LONG, LONG), BearerToken.NONE);
+    startServer(new HttpLimits(1000, 2, 1000, LONG, LONG, LONG, LONG, CELL), BearerToken.NONE);
     node.clientHandler = _ -> heldReply;
     RawHttpClient first = openConnection().sendRequest(COMMAND, "x".repeat(600));
     waitForRequestCount(1);
@@ -204,7 +205,7 @@ final class HttpConnectionTest extends HttpServerFixture {
 
   @Test
   void timesOutIncompleteBodyAndFreesItsBudget() throws IOException {
-    startServer(new HttpLimits(100, 1, 1000, SHORT, LONG, LONG, LONG), BearerToken.NONE);
+    startServer(new HttpLimits(100, 1, 1000, SHORT, LONG, LONG, LONG, CELL), BearerToken.NONE);
     RawHttpClient client = openConnection().sendText(HEAD + "Content-Length: 2\r\n\r\n{");
 
     assertProblem(client.readResponse(), 408, "request_timeout");
@@ -215,7 +216,7 @@ final class HttpConnectionTest extends HttpServerFixture {
 
   @Test
   void closesConnectionWhoseClientDoesNotReadAndFreesItsBudget() throws IOException {
-    startServer(new HttpLimits(100, 9, 1000, SHORT, LONG, LONG, LONG), BearerToken.NONE);
+    startServer(new HttpLimits(100, 9, 1000, SHORT, LONG, LONG, LONG, CELL), BearerToken.NONE);
     RawHttpClient client = requestLargeResponse();
 
     assertThat(fetchResponse(COMMAND, "").status()).isEqualTo(200);
@@ -226,7 +227,7 @@ final class HttpConnectionTest extends HttpServerFixture {
 
   @Test
   void reservesLargeResponseUntilItIsReadAndServesOtherRequests() throws IOException {
-    startServer(new HttpLimits(100, 9, 1000, LONG, LONG, LONG, LONG), BearerToken.NONE);
+    startServer(new HttpLimits(100, 9, 1000, LONG, LONG, LONG, LONG, CELL), BearerToken.NONE);
     RawHttpClient client = requestLargeResponse();
 
     assertThat(fetchResponse(COMMAND, "").status()).isEqualTo(200);
@@ -239,7 +240,8 @@ final class HttpConnectionTest extends HttpServerFixture {
   @Test
   void closesIdleConnectionUnlessItHasHadCellRequest() throws IOException {
     startServer(
-        new HttpLimits(100, 9, 1000, LONG, LONG, LONG, Duration.ofSeconds(1)), BearerToken.NONE);
+        new HttpLimits(100, 9, 1000, LONG, LONG, LONG, Duration.ofSeconds(1), CELL),
+        BearerToken.NONE);
     RawHttpClient used = openConnection();
     assertThat(used.sendRequest(COMMAND, "").readResponse().status()).isEqualTo(200);
     node.clientHandler = _ -> heldReply;

@@ -41,6 +41,11 @@ abstract class HttpServerFixture {
   }
 
   void startServer(HttpLimits limits, BearerToken token) throws IOException {
+    startServer(
+        limits, new DeferredApi(availability.thenApply(_ -> node.createCellApi(loop, token))));
+  }
+
+  void startServer(HttpLimits limits, HttpApi api) throws IOException {
     server =
         new HttpServer(
             loop,
@@ -50,7 +55,7 @@ abstract class HttpServerFixture {
                 loop, () -> queueClockNanos.addAndGet(queueingDelay.toNanos()), _ -> {}),
             RawHttpClient.ANY_PORT,
             certificate,
-            new DeferredApi(availability.thenApply(_ -> node.createCellApi(loop, token))),
+            api,
             limits,
             resultBudget,
             (_, _, _) -> {});
