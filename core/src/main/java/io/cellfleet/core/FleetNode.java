@@ -54,16 +54,24 @@ public final class FleetNode implements Node {
   private final TaskScope scope;
   private final StoreClock clock;
   private final Counters counters = new Counters();
-  private final FleetIdentity identity = new FleetIdentity();
+  private final FleetIdentity identity;
   private final RejoinBackoff rejoinBackoff;
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  private @Nullable SuccessionCheck successionCheck;
   private @Nullable Incarnation incarnation;
   private boolean drainRequested;
   private boolean stopRequested;
 
+  /** Creates a node for a store whose bucket has no name, such as a simulated one. */
   public FleetNode(NodeConfig config, NodeEnvironment environment) {
+    this(config, environment, /* bucketLocation= */ "");
+  }
+
+  /** {@code bucketLocation} has the bucket's name and prefix, which tell it from a copy. */
+  public FleetNode(NodeConfig config, NodeEnvironment environment, String bucketLocation) {
+    this.identity = new FleetIdentity(bucketLocation);
     this.config = config;
     this.environment = environment;
     this.scope = new TaskScope(environment, environment.invariantViolationHandler());
@@ -75,6 +83,7 @@ public final class FleetNode implements Node {
   public CompletableFuture<Void> start() {
     var bucket = new Bucket(scope, environment.store(), clock, counters);
     var leases = new LeaseStore(scope, bucket);
+    successionCheck = new SuccessionCheck(identity, leases);
     // These checks run beside the probe, which takes more round trips than they do.
     List<String> cellTypes = SchemaHistory.listCellTypes(config.schema().getMembersList());
     CompletableFuture<Void> compatible =
@@ -147,6 +156,13 @@ public final class FleetNode implements Node {
   @Override
   public String getFleetId() {
     return identity.getId();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isSuccessorOf(String fleetId) {
+    return successionCheck == null
+        ? completedFuture(false)
+        : successionCheck.isSuccessorOf(fleetId);
   }
 
   @Override

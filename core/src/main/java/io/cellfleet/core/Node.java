@@ -69,6 +69,9 @@ public interface Node {
    */
   long getDateSeconds();
 
+  /** Completes with true only if this node has the bucket of the fleet that had {@code fleetId}. */
+  CompletableFuture<Boolean> isSuccessorOf(String fleetId);
+
   /** Returns false only if this node knows that no peer has an older protocol revision. */
   boolean hasOlderRevision();
 

@@ -58,7 +58,7 @@ public record FleetNodeFactory(
             stateBytes ->
                 HeapPreallocator.prepareForState(stateBytes).thenRunAsync(() -> {}, loop));
     return new NodeServer.HostedNode(
-        new FleetNode(configForPorts.apply(ports), environment),
+        new FleetNode(configForPorts.apply(ports), environment, store.getLocation().toString()),
         application,
         () -> {
           executor.close();

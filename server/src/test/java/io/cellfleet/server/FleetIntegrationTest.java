@@ -134,6 +134,10 @@ final class FleetIntegrationTest {
     bindServer("n4", "v1").startNode().join();
     assertRecoveredStock(2);
     assertThat(awaitCommonFleetId()).isNotEqualTo(fleetId);
+    assertThat(isSuccessorOf(fleetId)).isTrue();
+    // The same bucket name and prefix, but an incarnation of another store.
+    assertThat(isSuccessorOf(fleetId.substring(0, 10) + "0".repeat(16) + fleetId.substring(26)))
+        .isFalse();
 
     Response repeat = reserveStock(servers.get("n4"));
     assertThat(repeat.status()).isEqualTo(409);
@@ -141,6 +145,34 @@ final class FleetIntegrationTest {
     assertThat(repeat.headers())
         .containsEntry("Cell-Version", "0")
         .containsEntry("Idempotent-Replayed", "true");
+  }
+
+  @Test
+  void refusesCommandAfterItsDeadlineOnEveryNode() throws IOException {
+    String request = "POST /v1/cells/inventory/0/addStock";
+    String body = "{\"quantity\":1}";
+    int version = 0;
+    for (NodeServer server : servers.values()) {
+      var address = server.getCellAddress();
+      long dateSeconds =
+          fetchResponse(address, "GET /v1/routes", "").parseJson().get("dateSeconds").asLong();
+
+      Response late = fetchResponse(address, request, body, "Cell-Deadline: " + (dateSeconds - 60));
+      Response timely =
+          fetchResponse(address, request, body, "Cell-Deadline: " + (dateSeconds + 105));
+
+      assertThat(late.status()).isEqualTo(503);
+      assertThat(late.parseJson().get("code").asString()).isEqualTo("request_expired");
+      assertStock(timely, ++version);
+    }
+  }
+
+  private boolean isSuccessorOf(String fleetId) throws IOException {
+    var address = servers.firstEntry().getValue().getCellAddress();
+    return fetchResponse(address, "GET /v1/routes?previousFleetId=" + fleetId, "")
+        .parseJson()
+        .get("isSuccessor")
+        .asBoolean();
   }
 
   private String awaitCommonFleetId() {

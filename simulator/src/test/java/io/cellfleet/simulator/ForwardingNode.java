@@ -72,6 +72,11 @@ class ForwardingNode implements Node {
   }
 
   @Override
+  public CompletableFuture<Boolean> isSuccessorOf(String fleetId) {
+    return delegate.isSuccessorOf(fleetId);
+  }
+
+  @Override
   public boolean hasOlderRevision() {
     return delegate.hasOlderRevision();
   }

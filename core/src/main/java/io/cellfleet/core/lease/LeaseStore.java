@@ -67,6 +67,11 @@ public final class LeaseStore {
     return bucket.containsPrefix(LEASE_PREFIX, Priority.OWNERSHIP);
   }
 
+  /** Also finds a corrupt lease. */
+  public CompletableFuture<Boolean> containsLease(String incarnation) {
+    return bucket.containsPrefix(getKey(incarnation), Priority.OWNERSHIP);
+  }
+
   public CompletableFuture<Void> createMarker(String incarnation) {
     return bucket.createUnique(getMarkerKey(incarnation), ByteString.EMPTY, Priority.OWNERSHIP);
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.Node;
 import io.cellfleet.core.proto.CellReply;
@@ -37,6 +38,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class CellApi implements HttpApi {
   private static final String PATH_PREFIX = "/v1/cells/";
+  private static final String PREVIOUS_FLEET_PARAMETER = "previousFleetId=";
   private static final Splitter SEGMENT_SPLITTER = Splitter.on('/');
 
   private static final int MAX_IDEMPOTENCY_KEY_BYTES = 256;
@@ -49,6 +51,7 @@ public final class CellApi implements HttpApi {
   private static final AsciiString CELL_OWNER = AsciiString.cached("Cell-Owner");
   private static final AsciiString CELL_HANDOFF = AsciiString.cached("Cell-Handoff");
   private static final AsciiString CELL_FLEET = AsciiString.cached("Cell-Fleet");
+  private static final AsciiString CELL_DEADLINE = AsciiString.cached("Cell-Deadline");
   private static final AsciiString IDEMPOTENT_REPLAYED = AsciiString.cached("Idempotent-Replayed");
   private static final AsciiString REJECTION_RECORDED =
       AsciiString.cached("Cell-Rejection-Recorded");
@@ -63,6 +66,11 @@ public final class CellApi implements HttpApi {
           HttpResponseStatus.BAD_REQUEST,
           "invalid_argument",
           "Expected a query's argument in the query string, got a body");
+  private static final Problem INVALID_DEADLINE =
+      new Problem(
+          HttpResponseStatus.BAD_REQUEST,
+          "invalid_deadline",
+          "Expected one Cell-Deadline, a positive number of seconds since 1970");
 
   private static final Problem WRONG_FLEET =
       new Problem(
@@ -99,17 +107,22 @@ public final class CellApi implements HttpApi {
     if (expectedFleetId != null && !expectedFleetId.equals(node.getFleetId())) {
       return node.getFleetId().isEmpty() ? DeferredApi.STARTING : WRONG_FLEET;
     }
+    var target = RequestTarget.parse(request.uri());
+    // A client checks an address in this way before it sends its token there.
+    if (expectedFleetId != null && target.path().equals("/v1/ping")) {
+      return routeGet(
+          request, target, new Route.Ping("{\"fleetId\":\"%s\"}".formatted(node.getFleetId())));
+    }
     Optional<Problem> refusal = token.findRefusal(request, /* trustedOrigins= */ List.of());
     if (refusal.isPresent()) {
       return refusal.get();
     }
 
-    var target = RequestTarget.parse(request.uri());
     if (target.path().equals("/v1/ping")) {
-      return routeGet(request, target, new Route.Ping());
+      return routeGet(request, target, new Route.Ping("{}"));
     }
     if (target.path().equals("/v1/routes")) {
-      return routeGet(request, target, (Route.Endpoint) _ -> listRoutes());
+      return routeGet(request, target, (Route.Endpoint) _ -> listRoutes(target.query()));
     }
     if (target.path().equals("/v1/openapi.json")) {
       return routeGet(request, target, (Route.Endpoint) _ -> encodeInBackground(openApiJson));
@@ -128,14 +141,28 @@ public final class CellApi implements HttpApi {
         : Problem.forWrongMethod(target.path(), request.method(), HttpMethod.GET);
   }
 
-  private CompletableFuture<FullHttpResponse> listRoutes() {
+  private CompletableFuture<FullHttpResponse> listRoutes(String query) {
+    return query.startsWith(PREVIOUS_FLEET_PARAMETER)
+        ? node.isSuccessorOf(query.substring(PREVIOUS_FLEET_PARAMETER.length()))
+            .thenCompose(this::encodeRoutes)
+        : encodeRoutes(/* isSuccessor= */ false);
+  }
+
+  private CompletableFuture<FullHttpResponse> encodeRoutes(boolean isSuccessor) {
     record NodeRoutes(String nodeId, String url, List<String> shards) {}
-    record Routes(String fleetId, boolean hasOlderNodes, List<NodeRoutes> nodes) {}
+    record Routes(
+        String fleetId,
+        boolean isSuccessor,
+        boolean hasOlderNodes,
+        long dateSeconds,
+        List<NodeRoutes> nodes) {}
     List<NodeRoutes> nodes =
         node.listRoutes().stream()
             .map(owner -> new NodeRoutes(owner.nodeId(), owner.cellUrl(), owner.shards()))
             .toList();
-    var routes = new Routes(node.getFleetId(), node.hasOlderRevision(), nodes);
+    var routes =
+        new Routes(
+            node.getFleetId(), isSuccessor, node.hasOlderRevision(), node.getDateSeconds(), nodes);
     return encodeInBackground(() -> JsonMapper.shared().writeValueAsBytes(routes));
   }
 
@@ -202,7 +229,8 @@ public final class CellApi implements HttpApi {
         method,
         body ->
             body.isEmpty()
-                ? prepareCellCall(cellRequest, ByteString.copyFrom(query, ISO_8859_1))
+                ? prepareCellCall(
+                    cellRequest, ByteString.copyFrom(query, ISO_8859_1), Long.MAX_VALUE)
                 : new Call(
                     /* needsAdmission= */ false,
                     _ ->
@@ -233,14 +261,23 @@ public final class CellApi implements HttpApi {
       }
       cellRequest.setIdempotencyKey(key);
     }
+    List<String> deadlines = request.headers().getAll(CELL_DEADLINE);
+    Long deadlineDateSeconds =
+        deadlines.isEmpty() ? Long.valueOf(Long.MAX_VALUE) : Longs.tryParse(deadlines.getFirst());
+    if (deadlines.size() > 1 || deadlineDateSeconds == null || deadlineDateSeconds <= 0) {
+      return INVALID_DEADLINE;
+    }
     return new Route.MethodCall(
         cellRequest.getType(),
         cellRequest.getMethod(),
-        body -> prepareCellCall(cellRequest.setCommand(true), body));
+        body -> prepareCellCall(cellRequest.setCommand(true), body, deadlineDateSeconds));
   }
 
-  private Call prepareCellCall(CellRequest.Builder cellRequest, ByteString argument) {
-    var request = ClientRequest.of(cellRequest.setArgument(argument).build());
+  private Call prepareCellCall(
+      CellRequest.Builder cellRequest, ByteString argument, long maxDeadlineDateSeconds) {
+    var request =
+        ClientRequest.of(cellRequest.setArgument(argument).build())
+            .withMaxDeadline(maxDeadlineDateSeconds);
     return new Call(
         /* needsAdmission= */ true,
         waitedNanos -> {

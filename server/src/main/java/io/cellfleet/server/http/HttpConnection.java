@@ -277,10 +277,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
             paceRefusal(exchange, problem.toResponse());
         case Problem problem -> sendResponse(exchange, problem.toResponse());
 
-        case Route.Ping _ ->
+        case Route.Ping(String json) ->
             sendResponse(
                 exchange,
-                Responses.createJson(HttpResponseStatus.OK, Unpooled.copiedBuffer("{}", UTF_8)));
+                Responses.createJson(HttpResponseStatus.OK, Unpooled.copiedBuffer(json, UTF_8)));
         case ProblemResponse response -> sendResponse(exchange, response.retain());
         case Route.Handler _ when exchange.equals(receiving) -> {
           sendContinueIfAwaited(exchange);

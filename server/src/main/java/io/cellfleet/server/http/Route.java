@@ -12,7 +12,7 @@ public sealed interface Route permits Problem, ProblemResponse, Route.Ping, Rout
   }
 
   /** Answered on the I/O loop, so its latency is that of the network and the machine alone. */
-  record Ping() implements Route {}
+  record Ping(String json) implements Route {}
 
   /** A route that needs the request's body and the event loop. */
   non-sealed interface Handler extends Route {

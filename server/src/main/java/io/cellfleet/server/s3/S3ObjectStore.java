@@ -57,6 +57,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private final ResponseDecoder decoder;
   private final RequestSigner signer;
   private final Connector connector;
+  private final BucketLocation location;
   private final ConnectionPool leasePool;
   private final ConnectionPool generalPool;
   private final CredentialsCache credentialsCache;
@@ -95,6 +96,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       AwsCredentialsProvider credentialsProvider,
       SslContextBuilder sslContextBuilder) {
     this.eventLoop = eventLoop;
+    this.location = location;
     endpoint =
         url == null
             ? S3Endpoint.createForAws(location.name(), region)
@@ -108,6 +110,10 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     leasePool = new ConnectionPool(connector);
     generalPool = new ConnectionPool(connector);
     credentialsCache = new CredentialsCache(credentialsProvider, CREDENTIALS_REFRESH_INTERVAL);
+  }
+
+  public BucketLocation getLocation() {
+    return location;
   }
 
   /** Creates a client for a server that checks no signature. It consults no AWS setting. */

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -129,6 +130,24 @@ final class CellApiTest extends HttpServerFixture {
   }
 
   @Test
+  void answersOnlyPingWithItsFleetIdWithoutToken() throws IOException {
+    startServer(HttpLimits.DEFAULT, new BearerToken("secret"));
+
+    assertThat(fetchResponse("GET /v1/ping", "", "Cell-Fleet: fleet1").body())
+        .isEqualTo("{\"fleetId\":\"fleet1\"}");
+    assertProblem(fetchResponse("GET /v1/ping", "", "Cell-Fleet: fleet2"), 421, "wrong_fleet");
+    assertProblem(fetchResponse("GET /v1/ping", ""), 401, "unauthorized");
+  }
+
+  @Test
+  void refusesMalformedDeadline() throws IOException {
+    for (String value : List.of("soon", "-1", "1.5", "9".repeat(20))) {
+      assertProblem(fetchResponse(COMMAND, "", "Cell-Deadline: " + value), 400, "invalid_deadline");
+    }
+    assertThat(node.clientRequests).isEmpty();
+  }
+
+  @Test
   void checksFleetIdBeforeToken() {
     var api = node.createCellApi(loop, new BearerToken("secret"));
     var request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/v1/routes");
@@ -211,7 +230,9 @@ final class CellApiTest extends HttpServerFixture {
   void listsRoutes() throws IOException {
     assertThat(fetchResponse("GET /v1/routes", "").body().replace('"', '\''))
         .isEqualTo(
-            "{'fleetId':'fleet1','hasOlderNodes':false,"
+            "{'fleetId':'fleet1','isSuccessor':false,'hasOlderNodes':false,'dateSeconds':"
+                + FakeNode.DATE_SECONDS
+                + ","
                 + "'nodes':[{'nodeId':'n1','url':'http://n1:8080','shards':['s0','s10']}]}");
     assertProblem(fetchResponse("POST /v1/routes", ""), 405, "method_not_allowed");
   }

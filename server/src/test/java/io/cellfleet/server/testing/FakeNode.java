@@ -142,6 +142,11 @@ public final class FakeNode implements Node {
   }
 
   @Override
+  public CompletableFuture<Boolean> isSuccessorOf(String previousFleetId) {
+    return completedFuture(false);
+  }
+
+  @Override
   public boolean hasOlderRevision() {
     return false;
   }
