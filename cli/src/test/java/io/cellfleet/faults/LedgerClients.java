@@ -165,10 +165,17 @@ final class LedgerClients implements CheckedClients {
       recordReceipt(request, reply.value(), reply.version());
     } catch (CellRejectedException _) {
       recordAnswer(request, Outcome.REJECTED, NO_VERSION);
-    } catch (FleetUnavailableException _) {
-      recordAnswer(request, Outcome.REFUSED, NO_VERSION);
-    } catch (OutcomeUnknownException _) {
-      recordAnswer(request, Outcome.UNKNOWN, NO_VERSION);
+    } catch (OutcomeUnknownException unknown) {
+      // The history judges each call by itself, since it knows the other calls with the key.
+      Outcome outcome =
+          unknown.mayBeAppliedByThisCall()
+              ? Outcome.UNKNOWN
+              : switch (unknown.getCause()) {
+                case CellRejectedException _ -> Outcome.REJECTED;
+                case FleetUnavailableException _ -> Outcome.REFUSED;
+                case null, default -> throw unknown;
+              };
+      recordAnswer(request, outcome, NO_VERSION);
     }
   }
 

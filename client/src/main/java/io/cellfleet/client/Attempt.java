@@ -11,4 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param endNanos {@link System#nanoTime} once the outcome was known
  */
 public record Attempt(
-    @Nullable InetSocketAddress endpoint, long startNanos, long endNanos, Outcome outcome) {}
+    @Nullable InetSocketAddress endpoint, long startNanos, long endNanos, Outcome outcome) {
+  static Attempt createUnsent(@Nullable InetSocketAddress endpoint, Outcome outcome) {
+    long nowNanos = System.nanoTime();
+    return new Attempt(endpoint, nowNanos, nowNanos, outcome);
+  }
+}

@@ -6,7 +6,11 @@ import io.cellfleet.client.Outcome.Response;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -33,6 +37,10 @@ final class Call {
   private static final Failure ABANDONED =
       new Failure(FailureKind.ABANDONED, "another attempt was answered first");
 
+  private static final Failure EXPIRED =
+      new Failure(
+          FailureKind.NOT_SENT, "the call's timeout passed before the attempt had a connection");
+
   private record PendingAttempt(int index, @Nullable InetSocketAddress endpoint, long startNanos) {}
 
   final CompletableFuture<Outcome> result = new CompletableFuture<>();
@@ -43,8 +51,7 @@ final class Call {
   private final CellRequest request;
   private final EndpointSelector selector;
   private final Consumer<Attempt> listener;
-  private final long submitNanos = System.nanoTime();
-  private final long submitEpochMs = System.currentTimeMillis();
+  private final CallDeadline deadline;
   private final List<PendingAttempt> pendingAttempts = new ArrayList<>(1);
   private @Nullable Future<?> timer;
 
@@ -59,12 +66,14 @@ final class Call {
       HedgeBudget hedgeBudget,
       ConnectionPools pools,
       CellRequest request,
+      CallDeadline deadline,
       EndpointSelector selector,
       Consumer<Attempt> listener) {
     this.options = options;
     this.hedgeBudget = hedgeBudget;
     this.pools = pools;
     this.request = request;
+    this.deadline = deadline;
     this.selector = selector;
     this.listener = listener;
   }
@@ -72,31 +81,78 @@ final class Call {
   /** May be called on any thread. */
   void submitRequest() {
     hedgeBudget.recordRequest();
-    runGuarded(() -> pools.eventLoop.execute(() -> runGuarded(this::startAttempt)));
+    runOnEventLoop(this::prepareAttempt);
+  }
+
+  private void prepareAttempt() {
+    CompletableFuture<Optional<Failure>> preparation = selector.prepareAttempt();
+    if (preparation.isDone()) {
+      handlePreparation(preparation.join());
+    } else {
+      var _ =
+          preparation.whenComplete(
+              (_, _) -> runOnEventLoop(() -> handlePreparation(preparation.join())));
+    }
+  }
+
+  private void handlePreparation(Optional<Failure> failure) {
+    failure.ifPresentOrElse(
+        cause -> handleFailedAttempt(Attempt.createUnsent(null, cause)), this::startAttempt);
   }
 
   private void startAttempt() {
     int index = attemptCount++;
-    var pending = new PendingAttempt(index, selector.selectEndpoint(index), System.nanoTime());
+    InetSocketAddress endpoint = selector.selectEndpoint(index);
+    var pending = new PendingAttempt(index, endpoint, System.nanoTime());
     pendingAttempts.add(pending);
     scheduleHedge();
+    if (endpoint == null) {
+      var failure = new Failure(FailureKind.NOT_SENT, "no endpoint is available");
+      handleAttempt(pending, Attempt.createUnsent(null, failure));
+      return;
+    }
+    boolean isDiscovered = selector.isEndpointDiscovered();
     pools.sendAttempt(
-        pending.endpoint(),
-        request,
-        selector.getHeaders(),
-        attempt -> runGuarded(() -> handleAttempt(pending, verifyOrigin(attempt))));
+        new Transmission(
+            endpoint, isDiscovered, request, createHeaders(), () -> findWithdrawalReason(index)),
+        attempt -> runGuarded(() -> handleAttempt(pending, verifyOrigin(attempt, isDiscovered))));
   }
 
-  /** A proxy's own page can have status 200, and says nothing about the request's outcome. */
-  private Attempt verifyOrigin(Attempt attempt) {
+  private Map<String, String> createHeaders() {
+    OptionalLong dateSeconds = selector.estimateDateSeconds();
+    if (request.idempotencyKey == null || dateSeconds.isEmpty()) {
+      return selector.getHeaders();
+    }
+    var headers = new HashMap<>(selector.getHeaders());
+    headers.put(
+        "Cell-Deadline",
+        Long.toString(deadline.computeDeadlineDateSeconds(dateSeconds.getAsLong())));
+    return headers;
+  }
+
+  /** An attempt may have waited for its connection, and this process may have been paused. */
+  private Optional<Failure> findWithdrawalReason(int attemptIndex) {
+    if (result.isDone()) {
+      return Optional.of(ABANDONED);
+    }
+    return deadline.permitsWrite(attemptIndex) ? Optional.empty() : Optional.of(EXPIRED);
+  }
+
+  /**
+   * A proxy's own page can have status 200, and says nothing about the request's outcome. Nor does
+   * any response of an unrelated server that has taken a node's address.
+   */
+  private Attempt verifyOrigin(Attempt attempt, boolean isDiscovered) {
     if (attempt.outcome() instanceof Response response
-        && response.status() == 200
-        && response.version() < 0
+        && (response.status() == 200
+            ? response.version() < 0
+            : isDiscovered && !response.isFromNode())
         && request.target.startsWith("/v1/cells/")) {
       var failure =
           new Failure(
               FailureKind.CONNECTION_LOST,
-              "a response with status=200 has no Cell-Version, so no node sent it");
+              "a response with status=%d has no Cell-Version, so no node sent it"
+                  .formatted(response.status()));
       return new Attempt(attempt.endpoint(), attempt.startNanos(), attempt.endNanos(), failure);
     }
     return attempt;
@@ -139,6 +195,10 @@ final class Call {
       completeCall(attempt.outcome());
       return;
     }
+    handleFailedAttempt(attempt);
+  }
+
+  private void handleFailedAttempt(Attempt attempt) {
     listener.accept(attempt);
     if (options.retryTimeout().isZero() || !selector.shouldRetry(attempt)) {
       permanentFailure = attempt.outcome();
@@ -163,7 +223,8 @@ final class Call {
   private void scheduleRetry(Outcome lastOutcome) {
     long delayMs =
         Math.min(
-            ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs), computeRemainingMs());
+            ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs),
+            deadline.computeRemainingMs());
     backoffMs = Math.min(backoffMs * 3 / 2, MAX_BACKOFF_MS);
     replaceTimer(Duration.ofMillis(delayMs), () -> retryRequest(lastOutcome));
   }
@@ -171,23 +232,14 @@ final class Call {
   /** Checks the timeout after the backoff, because this process may have been paused in it. */
   private void retryRequest(Outcome lastOutcome) {
     if (canStartAttempt()) {
-      startAttempt();
+      prepareAttempt();
     } else {
       completeCall(lastOutcome);
     }
   }
 
   private boolean canStartAttempt() {
-    return computeRemainingMs() > 0 && !result.isDone();
-  }
-
-  /** Reads both clocks, because the monotonic one stops while the machine is suspended. */
-  private long computeRemainingMs() {
-    long elapsedMs =
-        Math.max(
-            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - submitNanos),
-            System.currentTimeMillis() - submitEpochMs);
-    return options.retryTimeout().toMillis() - elapsedMs;
+    return deadline.computeRemainingMs() > 0 && !result.isDone();
   }
 
   private void completeCall(Outcome outcome) {
@@ -205,6 +257,10 @@ final class Call {
     if (timer != null) {
       timer.cancel(false);
     }
+  }
+
+  private void runOnEventLoop(Runnable action) {
+    runGuarded(() -> pools.eventLoop.execute(() -> runGuarded(action)));
   }
 
   private void runGuarded(Runnable action) {

@@ -5,6 +5,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -30,12 +31,18 @@ public final class CellClient implements AutoCloseable {
   private static final long SLICE_HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   private final ClientOptions options;
+  private final InstantSource wallClock;
   private final HedgeBudget hedgeBudget = new HedgeBudget();
   private final EventLoopGroup eventLoops;
   private final List<ConnectionPools> poolsByEventLoop = new ArrayList<>();
   private final Set<Call> pendingCalls = ConcurrentHashMap.newKeySet();
 
   public CellClient(ClientOptions options) {
+    this(options, InstantSource.system());
+  }
+
+  CellClient(ClientOptions options, InstantSource wallClock) {
+    this.wallClock = wallClock;
     this.options = options;
     eventLoops =
         new MultiThreadIoEventLoopGroup(
@@ -58,7 +65,8 @@ public final class CellClient implements AutoCloseable {
     ConnectionPools pools =
         poolsByEventLoop.get(
             Math.floorMod((timeSlice * SLICE_HASH_MULTIPLIER) >> 32, poolsByEventLoop.size()));
-    var call = new Call(options, hedgeBudget, pools, request, selector, listener);
+    var deadline = new CallDeadline(request, options.retryTimeout(), wallClock);
+    var call = new Call(options, hedgeBudget, pools, request, deadline, selector, listener);
     pendingCalls.add(call);
     var _ = call.result.whenComplete((_, _) -> pendingCalls.remove(call));
     call.submitRequest();

@@ -1,7 +1,6 @@
 package io.cellfleet.client;
 
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -23,10 +22,14 @@ public final class CellReference {
 
   /** Runs a command at most once, under a random idempotency key. */
   public <T> Reply<T> sendCommand(String method, Object argument, Class<T> resultType) {
-    return sendCommand(method, argument, resultType, UUID.randomUUID().toString());
+    return client.sendRequest(this, createCommand(method, argument), resultType);
   }
 
-  /** Runs a command, or returns the reply that {@code idempotencyKey} got in the last 2 minutes. */
+  /**
+   * Runs a command, or returns the reply of an earlier call with {@code idempotencyKey} that began
+   * in the last 2 minutes. It retries for at most 30 s. Because such a call may have applied the
+   * command, every failure but a recorded rejection is an {@link OutcomeUnknownException}.
+   */
   public <T> Reply<T> sendCommand(
       String method, Object argument, Class<T> resultType, String idempotencyKey) {
     return client.sendRequest(this, createCommand(method, argument, idempotencyKey), resultType);
@@ -35,7 +38,7 @@ public final class CellReference {
   /** Like {@link #sendCommand(String, Object, Class)}, without blocking. */
   public <T> CompletableFuture<Reply<T>> sendCommandAsync(
       String method, Object argument, Class<T> resultType) {
-    return sendCommandAsync(method, argument, resultType, UUID.randomUUID().toString());
+    return client.sendRequestAsync(this, createCommand(method, argument), resultType);
   }
 
   /** Like {@link #sendCommand(String, Object, Class, String)}, without blocking. */
@@ -70,8 +73,13 @@ public final class CellReference {
     return router.createSelector(type, id);
   }
 
+  private CellRequest createCommand(String method, Object argument) {
+    return CellRequest.createCommand(type, id, method, Json.encodeBody(argument));
+  }
+
   private CellRequest createCommand(String method, Object argument, String idempotencyKey) {
-    return CellRequest.createCommand(type, id, method, Json.encodeBody(argument), idempotencyKey);
+    return CellRequest.createCommand(type, id, method, Json.encodeBody(argument), idempotencyKey)
+        .copyAsPossibleRepeat();
   }
 
   private CellRequest createQuery(String method, Object argument) {

@@ -3,6 +3,7 @@ package io.cellfleet.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
+import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -12,15 +13,30 @@ public final class CellRequest {
   /** A request that a node answers without its event loop. */
   public static final CellRequest PING = new CellRequest("/v1/ping", new byte[0], null);
 
-  static final CellRequest ROUTES = new CellRequest("/v1/routes", new byte[0], null);
-
   final String target;
   final byte[] body;
 
   /** Null for a query. */
   final @Nullable String idempotencyKey;
 
+  /** Whether an earlier call, perhaps of another process, may have sent this command. */
+  final boolean mayBeRepeat;
+
+  /** Replaces {@link ClientOptions#attemptTimeout}, unless it is null. */
+  final @Nullable Duration attemptTimeout;
+
   private CellRequest(String target, byte[] body, @Nullable String idempotencyKey) {
+    this(target, body, idempotencyKey, /* mayBeRepeat= */ false, /* attemptTimeout= */ null);
+  }
+
+  private CellRequest(
+      String target,
+      byte[] body,
+      @Nullable String idempotencyKey,
+      boolean mayBeRepeat,
+      @Nullable Duration attemptTimeout) {
+    this.mayBeRepeat = mayBeRepeat;
+    this.attemptTimeout = attemptTimeout;
     this.target = target;
     this.body = body;
     this.idempotencyKey = idempotencyKey;
@@ -38,6 +54,7 @@ public final class CellRequest {
       throw new IllegalArgumentException(
           "idempotencyKey='%s' must consist of visible ASCII characters".formatted(idempotencyKey));
     }
+    checkWellFormed("argument", json);
     return new CellRequest(formatPath(type, id, method), json.getBytes(UTF_8), idempotencyKey);
   }
 
@@ -47,20 +64,52 @@ public final class CellRequest {
     var target = new StringBuilder(formatPath(type, id, method));
     char separator = '?';
     for (var parameter : parameters.entrySet()) {
-      target.append(separator).append(encodeComponent(parameter.getKey()));
-      target.append('=').append(encodeComponent(parameter.getValue()));
+      target.append(separator).append(encodeComponent("argument", parameter.getKey()));
+      target.append('=').append(encodeComponent("argument", parameter.getValue()));
       separator = '&';
     }
     return new CellRequest(target.toString(), new byte[0], null);
   }
 
-  private static String formatPath(String type, String id, String method) {
-    return String.join(
-        "/", "/v1/cells", encodeComponent(type), encodeComponent(id), encodeComponent(method));
+  /** {@code previousFleetId} is empty, or asks whether the node's fleet succeeds that one. */
+  static CellRequest createRoutesRequest(String previousFleetId, Duration attemptTimeout) {
+    String query =
+        previousFleetId.isEmpty()
+            ? ""
+            : "?previousFleetId=" + encodeComponent("previousFleetId", previousFleetId);
+    return new CellRequest(
+        "/v1/routes" + query, new byte[0], null, /* mayBeRepeat= */ false, attemptTimeout);
   }
 
-  private static String encodeComponent(String text) {
+  CellRequest copyAsPossibleRepeat() {
+    return new CellRequest(target, body, idempotencyKey, /* mayBeRepeat= */ true, attemptTimeout);
+  }
+
+  private static String formatPath(String type, String id, String method) {
+    return String.join(
+        "/",
+        "/v1/cells",
+        encodeComponent("type", type),
+        encodeComponent("id", id),
+        encodeComponent("method", method));
+  }
+
+  private static String encodeComponent(String name, String text) {
+    checkWellFormed(name, text);
     // URLEncoder writes a space as '+', which is a literal plus sign in a path.
     return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+
+  /** UTF-8 encoders replace an unpaired surrogate with '?', which maps different texts to one. */
+  private static void checkWellFormed(String name, String text) {
+    for (int index = 0; index < text.length(); ) {
+      int codePoint = text.codePointAt(index);
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        throw new IllegalArgumentException(
+            "%s has the unpaired surrogate U+%04X, expected well-formed Unicode text"
+                .formatted(name, codePoint));
+      }
+      index += Character.charCount(codePoint);
+    }
   }
 }

@@ -25,6 +25,8 @@ public record ClientOptions(
   /** A retry after the fleet's 2-minute deduplication window could apply a command twice. */
   public static final Duration MAX_RETRY_TIMEOUT = Duration.ofSeconds(90);
 
+  private static final Duration MAX_ATTEMPT_TIMEOUT = Duration.ofDays(365);
+
   /** About twice the 99th percentile of a write. */
   public static final Duration DEFAULT_HEDGE_DELAY = Duration.ofMillis(200);
 
@@ -51,6 +53,10 @@ public record ClientOptions(
     }
     if (!apiToken.chars().allMatch(c -> c >= ' ' && c <= '~')) {
       throw new IllegalArgumentException("apiToken must consist of printable ASCII characters");
+    }
+    // A duration that stands for no timeout would overflow in nanoseconds.
+    if (attemptTimeout.compareTo(MAX_ATTEMPT_TIMEOUT) > 0) {
+      attemptTimeout = MAX_ATTEMPT_TIMEOUT;
     }
   }
 

@@ -13,7 +13,6 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.timeout.IdleStateEvent;
-import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -60,20 +59,29 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpRespon
       exceptionCaught(context, response.decoderResult().cause());
       return;
     }
-    if (!HttpUtil.isKeepAlive(response)) {
+    int status = response.status().code();
+    if (exchange == null || status == 101) {
+      failExchange(FailureKind.CONNECTION_LOST, "unrequested response with status=" + status);
+      return;
+    }
+    // The final response follows an interim one.
+    if (status < 200) {
+      return;
+    }
+    // After 421, a new connection can lead to another backend of a load balancer.
+    if (!HttpUtil.isKeepAlive(response) || status == 421) {
       channel.close();
     }
     HttpHeaders headers = response.headers();
     completeExchange(
         new Outcome.Response(
-            response.status().code(),
+            status,
             Long.parseLong(headers.get("Cell-Version", "-1")),
             Long.parseLong(headers.get("Cell-Generation", "-1")),
             headers.get("Cell-Owner", ""),
             headers.contains("Cell-Handoff", "true", true),
             headers.contains("Idempotent-Replayed", "true", true),
-            response.status().code() == 409
-                && headers.contains("Cell-Rejection-Recorded", "true", true),
+            status == 409 && headers.contains("Cell-Rejection-Recorded", "true", true),
             headers.get("Server-Timing", ""),
             response.content().toString(UTF_8)));
   }
@@ -89,12 +97,6 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpRespon
   }
 
   private void handleException(Throwable exception) {
-    for (Throwable cause = exception; cause != null; cause = cause.getCause()) {
-      if (cause instanceof CertificateException) {
-        failExchange(FailureKind.CERTIFICATE_REJECTED, cause.toString());
-        return;
-      }
-    }
     failExchange(FailureKind.CONNECTION_LOST, exception.toString());
   }
 

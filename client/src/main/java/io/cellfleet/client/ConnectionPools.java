@@ -3,7 +3,6 @@ package io.cellfleet.client;
 import io.cellfleet.client.Outcome.Failure;
 import io.cellfleet.client.Outcome.FailureKind;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -12,18 +11,11 @@ import io.netty.channel.pool.ChannelHealthChecker;
 import io.netty.channel.pool.ChannelPool;
 import io.netty.channel.pool.FixedChannelPool;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
-import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -38,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class ConnectionPools {
   private static final int CONNECT_TIMEOUT_MS = 2_000;
   private static final int ACQUIRE_TIMEOUT_MS = 2_000;
+  private static final int MAX_HANDSHAKE_TIMEOUT_MS = 10_000;
   private static final int MAX_PENDING_ACQUIRES = 10_000;
   private static final int IDLE_TIMEOUT_SECONDS = 20;
 
@@ -65,67 +58,29 @@ final class ConnectionPools {
   }
 
   /** Sends one attempt and calls {@code callback} exactly once, on the event loop. */
-  void sendAttempt(
-      @Nullable InetSocketAddress endpoint,
-      CellRequest request,
-      Map<String, String> extraHeaders,
-      Consumer<Attempt> callback) {
-    if (endpoint == null) {
-      callback.accept(createUnsentAttempt(null, "no endpoint is available"));
-      return;
-    }
+  void sendAttempt(Transmission transmission, Consumer<Attempt> callback) {
+    InetSocketAddress endpoint = transmission.endpoint();
     recentEndpoints.add(endpoint);
     ChannelPool pool = pools.computeIfAbsent(endpoint, this::createPool);
     var acquisition = pool.acquire();
     acquisition.addListener(_ -> {
       if (!acquisition.isSuccess()) {
-        callback.accept(createUnsentAttempt(endpoint, acquisition.cause().toString()));
+        callback.accept(
+            Attempt.createUnsent(
+                endpoint, new Failure(FailureKind.NOT_SENT, acquisition.cause().toString())));
         return;
       }
       Channel channel = acquisition.getNow();
-      ConnectionHandler handler = channel.pipeline().get(ConnectionHandler.class);
-      if (handler == null) {
-        pool.release(channel);
-        callback.accept(createUnsentAttempt(endpoint, "the pooled connection is closed"));
-        return;
-      }
-      long startNanos = System.nanoTime();
-      handler.sendRequest(
-          encodeRequest(endpoint, request, extraHeaders),
-          options.attemptTimeout(),
-          outcome -> {
-            var attempt = new Attempt(endpoint, startNanos, System.nanoTime(), outcome);
-            pool.release(channel);
-            callback.accept(attempt);
-          });
+      new AttemptSender(
+              options,
+              transmission,
+              channel,
+              attempt -> {
+                pool.release(channel);
+                callback.accept(attempt);
+              })
+          .startAttempt();
     });
-  }
-
-  private static Attempt createUnsentAttempt(@Nullable InetSocketAddress endpoint, String detail) {
-    long nowNanos = System.nanoTime();
-    return new Attempt(endpoint, nowNanos, nowNanos, new Failure(FailureKind.NOT_SENT, detail));
-  }
-
-  private FullHttpRequest encodeRequest(
-      InetSocketAddress endpoint, CellRequest request, Map<String, String> extraHeaders) {
-    HttpMethod verb = request.idempotencyKey == null ? HttpMethod.GET : HttpMethod.POST;
-    var encoded =
-        new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1, verb, request.target, Unpooled.wrappedBuffer(request.body));
-    HttpHeaders headers = encoded.headers();
-    headers.set(
-        HttpHeaderNames.HOST,
-        NetUtil.toSocketAddressString(endpoint.getHostString(), endpoint.getPort()));
-    extraHeaders.forEach(headers::set);
-    if (!options.apiToken().isEmpty()) {
-      headers.set(HttpHeaderNames.AUTHORIZATION, "Bearer " + options.apiToken());
-    }
-    if (request.idempotencyKey != null) {
-      headers.set("Idempotency-Key", request.idempotencyKey);
-      headers.set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
-      headers.setInt(HttpHeaderNames.CONTENT_LENGTH, request.body.length);
-    }
-    return encoded;
   }
 
   private ChannelPool createPool(InetSocketAddress endpoint) {
@@ -144,11 +99,12 @@ final class ConnectionPools {
           public void channelCreated(Channel channel) {
             SslContext tlsContext = options.tlsContext();
             if (tlsContext != null) {
-              channel
-                  .pipeline()
-                  .addLast(
-                      tlsContext.newHandler(
-                          channel.alloc(), endpoint.getHostString(), endpoint.getPort()));
+              SslHandler tls =
+                  tlsContext.newHandler(
+                      channel.alloc(), endpoint.getHostString(), endpoint.getPort());
+              tls.setHandshakeTimeoutMillis(
+                  Math.clamp(options.attemptTimeout().toMillis(), 1, MAX_HANDSHAKE_TIMEOUT_MS));
+              channel.pipeline().addLast(tls);
             }
             channel
                 .pipeline()

@@ -21,6 +21,10 @@ final class Endpoint {
   private static final long MAX_PROBE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   final InetSocketAddress address;
+
+  /** Whether the address comes from a route table. Unlike a seed, it is unreachable at first. */
+  final boolean isDiscovered;
+
   private final Supplier<CompletableFuture<Boolean>> probe;
   private volatile boolean reachable;
   private volatile long lastResponseNanos = System.nanoTime();
@@ -29,9 +33,10 @@ final class Endpoint {
   private long probeDelayNanos = MIN_PROBE_DELAY_NANOS;
 
   Endpoint(
-      InetSocketAddress address, boolean reachable, Supplier<CompletableFuture<Boolean>> probe) {
+      InetSocketAddress address, boolean isDiscovered, Supplier<CompletableFuture<Boolean>> probe) {
     this.address = address;
-    this.reachable = reachable;
+    this.isDiscovered = isDiscovered;
+    this.reachable = !isDiscovered;
     this.probe = probe;
   }
 

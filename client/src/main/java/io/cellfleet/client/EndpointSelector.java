@@ -2,6 +2,9 @@ package io.cellfleet.client;
 
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the entry node of each attempt. Called on the client's threads; must not block. */
@@ -15,6 +18,21 @@ public interface EndpointSelector {
   /** Returns further headers for the attempt whose endpoint was selected last. */
   default Map<String, String> getHeaders() {
     return Map.of();
+  }
+
+  /** Returns whether the endpoint that was selected last comes from a route table. */
+  default boolean isEndpointDiscovered() {
+    return false;
+  }
+
+  /** Completes when a first attempt or a retry may start, or with the failure that replaces it. */
+  default CompletableFuture<Optional<Outcome.Failure>> prepareAttempt() {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  /** Returns a store date that has passed, without which a command has no deadline. */
+  default OptionalLong estimateDateSeconds() {
+    return OptionalLong.empty();
   }
 
   /** Receives each attempt that is still unanswered when a hedge is due. */

@@ -5,6 +5,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -118,6 +119,7 @@ public final class FleetClient implements AutoCloseable {
     private Duration hedgeDelay = ClientOptions.DEFAULT_HEDGE_DELAY;
     private int threadCount = 2;
     private int maxConnectionsPerEndpoint = 1_024;
+    private InstantSource wallClock = InstantSource.system();
 
     private Builder(List<BaseUrl> seeds) {
       this.seeds = seeds;
@@ -147,7 +149,10 @@ public final class FleetClient implements AutoCloseable {
       return this;
     }
 
-    /** Sets how long after a call a retry may start, at most 90 s. Default: 30 s. */
+    /**
+     * Sets how long after a call a retry may start, at most 90 s. A command with the caller's
+     * idempotency key retries for at most 30 s. Default: 30 s.
+     */
     public Builder retryTimeout(Duration retryTimeout) {
       this.retryTimeout = retryTimeout;
       return this;
@@ -173,6 +178,11 @@ public final class FleetClient implements AutoCloseable {
       return this;
     }
 
+    Builder wallClock(InstantSource wallClock) {
+      this.wallClock = wallClock;
+      return this;
+    }
+
     /** Creates the client, which connects on its first request. */
     public FleetClient build() {
       var options =
@@ -185,7 +195,7 @@ public final class FleetClient implements AutoCloseable {
               hedgeDelay,
               createTlsContext());
       return new FleetClient(
-          new CellClient(options),
+          new CellClient(options, wallClock),
           new OwnerRouter(options, seeds.stream().map(BaseUrl::address).toList(), routeToOwner));
     }
 

@@ -3,35 +3,45 @@ package io.cellfleet.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
+import io.cellfleet.client.Outcome.Failure;
+import io.cellfleet.client.Outcome.FailureKind;
 import io.cellfleet.client.Outcome.Response;
 import io.cellfleet.client.RouteTable.Node;
+import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Knows which fleet a client belongs to, and where its nodes are.
  *
- * <p>Invariant: the pinned fleet id comes from a seed, and is replaced only once no seed and no
- * known node has it. Every request names it, so a node of another fleet that has taken over an
- * address refuses the request.
+ * <p>Invariant: the pinned fleet id comes from a seed before the first request is sent, and only
+ * {@link FleetIdVerifier} replaces it. Every request names it, so a node of another fleet that has
+ * taken over an address refuses the request.
  *
- * <p>Only requests cause refreshes, one at a time and at least {@link #MIN_REFRESH_INTERVAL} apart.
- * Thread-safe.
+ * <p>Only requests cause refreshes, one at a time. Unless a request waits for them, they are at
+ * least {@link #MIN_REFRESH_INTERVAL} apart. Thread-safe.
  */
 final class FleetDirectory implements AutoCloseable {
+  static final String FLEET_HEADER = "Cell-Fleet";
+
   static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(500);
 
   /** A paused owner sends no response that could reveal a stale route. */
   static final Duration MAX_TABLE_AGE = Duration.ofSeconds(5);
 
-  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
+  /** Bounds the drift of the estimated store date in an idle client. */
+  private static final Duration MAX_DATE_AGE = Duration.ofHours(1);
 
-  private static final System.Logger LOG = System.getLogger(FleetDirectory.class.getName());
+  /** The first requests wait for one of these seeds, so a silent seed does not delay them. */
+  private static final int INITIAL_SEED_COUNT = 3;
 
   /**
    * The latest table of the pinned fleet.
@@ -42,40 +52,46 @@ final class FleetDirectory implements AutoCloseable {
   record Routes(RouteTable table, Map<Node, Endpoint> endpoints, Map<String, String> headers) {}
 
   final List<Endpoint> seeds;
+  final StoreDateEstimate storeDate = new StoreDateEstimate();
 
-  /** Has its own thread and connections, so a table is not queued or parsed among requests. */
-  private final CellClient routeClient;
-
-  private final boolean usesTls;
+  private final RouteFetcher fetcher;
+  private final FleetIdVerifier verifier;
+  private final Duration attemptTimeout;
   private final boolean discoversNodes;
-  private final AtomicBoolean refreshing = new AtomicBoolean();
   private final AtomicBoolean mismatchSeen = new AtomicBoolean();
+
+  /** The latest refresh. It has a failure only if no seed has answered yet. */
+  private volatile CompletableFuture<Optional<Failure>> refresh = completedFuture(Optional.empty());
+
+  private volatile boolean seedAnswered;
   private volatile long lastRefreshNanos = System.nanoTime() - MAX_TABLE_AGE.toNanos();
   private volatile Routes routes = new Routes(RouteTable.EMPTY, Map.of(), createHeaders(""));
 
   FleetDirectory(
       ClientOptions options, List<InetSocketAddress> seedAddresses, boolean discoversNodes) {
     this.discoversNodes = discoversNodes;
-    usesTls = options.tlsContext() != null;
-    routeClient =
-        new CellClient(
-            new ClientOptions(
-                options.apiToken(),
-                1,
-                2,
-                FETCH_TIMEOUT,
-                Duration.ZERO,
-                options.hedgeDelay(),
-                options.tlsContext()));
+    attemptTimeout = options.attemptTimeout();
+    fetcher = new RouteFetcher(options);
     seeds = seedAddresses.stream().map(this::createSeedEndpoint).toList();
+    verifier = new FleetIdVerifier(fetcher, seeds);
   }
 
   Routes getRoutes() {
     return routes;
   }
 
+  /** Completes when a request can have the fleet id and a deadline, or with why it cannot. */
+  CompletableFuture<Optional<Failure>> awaitRoutes() {
+    return seedAnswered && !isTableOlderThan(MAX_DATE_AGE)
+        ? completedFuture(Optional.empty())
+        : startRefresh(Duration.ZERO);
+  }
+
   /** Updates {@code endpoint} with the outcome of a request to it. */
   void recordOutcome(Endpoint endpoint, Outcome outcome) {
+    if (outcome instanceof Failure failure && failure.kind() == FailureKind.ABANDONED) {
+      return;
+    }
     if (isFromPinnedFleet(outcome)) {
       endpoint.recordResponse();
       return;
@@ -87,29 +103,83 @@ final class FleetDirectory implements AutoCloseable {
   }
 
   void refreshIfOlderThan(Duration maxAge) {
-    if (!isTableOlderThan(maxAge) || !refreshing.compareAndSet(false, true)) {
-      return;
+    if (isTableOlderThan(maxAge) && refresh.isDone()) {
+      var _ = startRefresh(maxAge);
     }
-    // Another refresh may have completed since the first check.
-    if (!isTableOlderThan(maxAge)) {
-      refreshing.set(false);
-      return;
-    }
-    var _ =
-        (mismatchSeen.getAndSet(false) ? verifyFleetId() : refreshTable())
-            .whenComplete((_, _) -> {
-              lastRefreshNanos = System.nanoTime();
-              refreshing.set(false);
-            });
   }
 
   @Override
   public void close() {
-    routeClient.close();
+    fetcher.close();
+  }
+
+  private synchronized CompletableFuture<Optional<Failure>> startRefresh(Duration maxAge) {
+    // Another refresh may have started or completed since the caller's check.
+    if (refresh.isDone() && isTableOlderThan(maxAge)) {
+      CompletableFuture<Optional<Failure>> fetch =
+          seedAnswered
+              ? (mismatchSeen.getAndSet(false) ? verifyFleetId() : refreshTable())
+                  .handle((_, _) -> Optional.empty())
+              : fetchFirstTable();
+      refresh = fetch.whenComplete((_, _) -> lastRefreshNanos = System.nanoTime());
+    }
+    return refresh;
   }
 
   private boolean isTableOlderThan(Duration age) {
     return System.nanoTime() - lastRefreshNanos >= age.toNanos();
+  }
+
+  /** Completes with the first table, or once all selected seeds have failed to give one. */
+  private CompletableFuture<Optional<Failure>> fetchFirstTable() {
+    List<Endpoint> sources = new ArrayList<>(seeds);
+    Collections.shuffle(sources);
+    var result = new CompletableFuture<Optional<Failure>>();
+    List<CompletableFuture<Optional<Failure>>> fetches =
+        sources.stream()
+            .limit(INITIAL_SEED_COUNT)
+            .map(seed ->
+                fetcher
+                    .fetchSeedRoutes(seed.address, /* previousFleetId= */ "", attemptTimeout)
+                    .exceptionally(error -> new Failure(FailureKind.NOT_SENT, error.toString()))
+                    .thenApply(outcome -> {
+                      recordOutcome(seed, outcome);
+                      RouteTable table = fetcher.parseTable(outcome);
+                      if (!table.isEmpty() && !result.isDone()) {
+                        adoptTable(table);
+                        seedAnswered = true;
+                        result.complete(Optional.empty());
+                      }
+                      return describeRetryableFailure(seed, outcome);
+                    }))
+            .toList();
+    var _ =
+        CompletableFuture.allOf(fetches.toArray(CompletableFuture<?>[]::new))
+            .thenRun(() -> {
+              // A final refusal comes from a proxy that hides the routes, or is one that requests
+              // get too, such as 401.
+              if (fetches.stream().anyMatch(fetch -> fetch.join().isEmpty())) {
+                seedAnswered = true;
+              }
+              result.complete(seedAnswered ? Optional.empty() : fetches.getFirst().join());
+            });
+    return result;
+  }
+
+  private static Optional<Failure> describeRetryableFailure(Endpoint seed, Outcome outcome) {
+    if (!outcome.isRetryable()) {
+      return Optional.empty();
+    }
+    String prefix = "GET /v1/routes at %s: ".formatted(NetUtil.toSocketAddressString(seed.address));
+    return Optional.of(
+        switch (outcome) {
+          case Failure(FailureKind kind, String detail) ->
+              new Failure(
+                  kind == FailureKind.CERTIFICATE_REJECTED ? kind : FailureKind.NOT_SENT,
+                  prefix + detail);
+          case Response response ->
+              new Failure(FailureKind.NOT_SENT, prefix + "status=" + response.status());
+        });
   }
 
   /** Asks a node, which spreads the load, unless the id has yet to be taken from a seed. */
@@ -120,62 +190,27 @@ final class FleetDirectory implements AutoCloseable {
         Endpoint.selectReachable(pinned ? nodes : seeds, _ -> true)
             .or(() -> Endpoint.selectReachable(pinned ? seeds : nodes, _ -> true))
             .orElseGet(() -> Endpoint.selectRandom(seeds));
-    return fetchRoutes(source.address, routes.headers())
+    return fetcher
+        .fetchRoutes(source.address, source.isDiscovered, routes.headers())
         .thenAccept(outcome -> {
           recordOutcome(source, outcome);
-          RouteTable table = RouteTable.parse(outcome, usesTls);
-          boolean isSeed = seeds.contains(source);
-          if (!pinned && isSeed && !table.isEmpty()) {
+          RouteTable table = fetcher.parseTable(outcome);
+          if (!pinned && !source.isDiscovered && !table.isEmpty()) {
             adoptTable(table);
           } else if (!table.isEmpty() && mayDescribePinnedFleet(table)) {
             adoptTable(table.withFleetId(routes.table().fleetId()));
           } else {
             // A node of the first release refuses no id, so only its table reveals a mismatch.
             mismatchSeen.compareAndSet(false, !table.isEmpty());
-            if (!isSeed) {
+            if (source.isDiscovered) {
               source.markUnreachable();
             }
           }
         });
   }
 
-  /** Keeps the pinned id if a seed or a known node still has it, and otherwise takes the seeds'. */
   private CompletableFuture<Void> verifyFleetId() {
-    return fetchTables(seeds)
-        .thenCompose(seedTables ->
-            adoptPinnedTable(seedTables)
-                ? completedFuture(null)
-                : fetchTables(routes.endpoints().values())
-                    .thenAccept(nodeTables -> {
-                      if (!adoptPinnedTable(nodeTables)) {
-                        replaceFleetId(seedTables);
-                      }
-                    }));
-  }
-
-  /** Returns false if none of {@code tables} has the pinned id. */
-  private boolean adoptPinnedTable(List<RouteTable> tables) {
-    var match =
-        tables.stream()
-            .filter(table -> table.fleetId().equals(routes.table().fleetId()))
-            .findFirst();
-    match.ifPresent(this::adoptTable);
-    return match.isPresent();
-  }
-
-  /** Seeds with different ids give no way to tell the restarted fleet from a foreign one. */
-  private void replaceFleetId(List<RouteTable> seedTables) {
-    List<RouteTable> identified =
-        seedTables.stream().filter(table -> !table.fleetId().isEmpty()).toList();
-    List<RouteTable> candidates = identified.isEmpty() ? seedTables : identified;
-    if (candidates.stream().map(RouteTable::fleetId).distinct().count() == 1) {
-      LOG.log(
-          System.Logger.Level.INFO,
-          "No node has fleetId={0} any more; using fleetId={1} of the seeds",
-          routes.table().fleetId(),
-          candidates.getFirst().fleetId());
-      adoptTable(candidates.getFirst());
-    }
+    return verifier.findOwnTable(routes).thenAccept(table -> table.ifPresent(this::adoptTable));
   }
 
   private void adoptTable(RouteTable table) {
@@ -184,14 +219,18 @@ final class FleetDirectory implements AutoCloseable {
             ? routes.endpoints()
             : table.nodes().stream()
                 .collect(toUnmodifiableMap(node -> node, this::getOrCreateEndpoint));
+    storeDate.recordDate(table.dateSeconds());
     routes = new Routes(table, endpoints, createHeaders(table.fleetId()));
   }
 
   private Endpoint createSeedEndpoint(InetSocketAddress address) {
     return new Endpoint(
         address,
-        /* reachable= */ true,
-        () -> fetchRoutes(address, routes.headers()).thenApply(FleetDirectory::isFromPinnedFleet));
+        /* isDiscovered= */ false,
+        () ->
+            fetcher
+                .fetchRoutes(address, /* isDiscovered= */ false, routes.headers())
+                .thenApply(FleetDirectory::isFromPinnedFleet));
   }
 
   /**
@@ -204,9 +243,11 @@ final class FleetDirectory implements AutoCloseable {
         ? existing
         : new Endpoint(
             node.address(),
-            /* reachable= */ false,
+            /* isDiscovered= */ true,
             () ->
-                fetchTable(node.address(), routes.headers())
+                fetcher
+                    .fetchRoutes(node.address(), /* isDiscovered= */ true, routes.headers())
+                    .thenApply(fetcher::parseTable)
                     .thenApply(
                         table -> mayDescribePinnedFleet(table) && table.nodes().contains(node)));
   }
@@ -218,47 +259,11 @@ final class FleetDirectory implements AutoCloseable {
         : pinned.fleetId().isEmpty() || pinned.fleetId().equals(table.fleetId());
   }
 
-  /** Returns the tables of those {@code sources} that have one, whichever fleet they belong to. */
-  private CompletableFuture<List<RouteTable>> fetchTables(Collection<Endpoint> sources) {
-    List<CompletableFuture<RouteTable>> tables =
-        sources.stream().map(source -> fetchTable(source.address, createHeaders(""))).toList();
-    return CompletableFuture.allOf(tables.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ ->
-            tables.stream()
-                .map(CompletableFuture::join)
-                .filter(table -> !table.isEmpty())
-                .toList());
-  }
-
-  private CompletableFuture<RouteTable> fetchTable(
-      InetSocketAddress address, Map<String, String> headers) {
-    return fetchRoutes(address, headers).thenApply(outcome -> RouteTable.parse(outcome, usesTls));
-  }
-
-  private CompletableFuture<Outcome> fetchRoutes(
-      InetSocketAddress address, Map<String, String> headers) {
-    return routeClient.sendRequest(
-        CellRequest.ROUTES, new FixedSelector(address, headers), _ -> {});
-  }
-
   private static boolean isFromPinnedFleet(Outcome outcome) {
     return outcome instanceof Response response && !response.isFromAnotherFleet();
   }
 
   private static Map<String, String> createHeaders(String fleetId) {
-    return fleetId.isEmpty() ? Map.of() : Map.of("Cell-Fleet", fleetId);
-  }
-
-  private record FixedSelector(InetSocketAddress address, Map<String, String> headers)
-      implements EndpointSelector {
-    @Override
-    public InetSocketAddress selectEndpoint(int attemptIndex) {
-      return address;
-    }
-
-    @Override
-    public Map<String, String> getHeaders() {
-      return headers;
-    }
+    return fleetId.isEmpty() ? Map.of() : Map.of(FLEET_HEADER, fleetId);
   }
 }

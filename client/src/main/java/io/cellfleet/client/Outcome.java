@@ -1,5 +1,8 @@
 package io.cellfleet.client;
 
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
 /** How one attempt ended. */
 public sealed interface Outcome {
   /** Returns whether the request may be sent again, with the same idempotency key. */
@@ -41,6 +44,20 @@ public sealed interface Outcome {
     public boolean isFromAnotherFleet() {
       return status == 421;
     }
+
+    /** Returns false for the page of a proxy or of an unrelated server. */
+    boolean isFromNode() {
+      return version >= 0 || parseBody().has("retryable");
+    }
+
+    /** Returns a missing node if the body is not JSON. */
+    JsonNode parseBody() {
+      try {
+        return Json.MAPPER.readTree(body);
+      } catch (JacksonException _) {
+        return Json.MAPPER.missingNode();
+      }
+    }
   }
 
   /** No response arrived. */
@@ -53,7 +70,7 @@ public sealed interface Outcome {
 
   /** Why no response arrived. */
   enum FailureKind {
-    /** There was no endpoint or no connection, so the attempt was certainly not applied. */
+    /** There was no endpoint, no connection or no time left, so it was certainly not applied. */
     NOT_SENT,
     /** The server's certificate failed verification, so the request was not sent. */
     CERTIFICATE_REJECTED,

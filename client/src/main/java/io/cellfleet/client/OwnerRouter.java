@@ -10,14 +10,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the cell's owner for a request's first attempt, and another endpoint for each retry or
  * hedge.
  *
- * <p>Routes are hints: any node forwards to the owner, so no request waits for a route table.
- * Thread-safe.
+ * <p>Routes are hints: any node forwards to the owner, so requests wait for a route table only for
+ * its fleet id and store date: the first ones, and those after a long idle time. Thread-safe.
  */
 public final class OwnerRouter implements AutoCloseable {
   private final FleetDirectory directory;
@@ -77,6 +79,21 @@ public final class OwnerRouter implements AutoCloseable {
     @Override
     public Map<String, String> getHeaders() {
       return routes.headers();
+    }
+
+    @Override
+    public boolean isEndpointDiscovered() {
+      return busyEndpoints.getLast().isDiscovered;
+    }
+
+    @Override
+    public CompletableFuture<Optional<Failure>> prepareAttempt() {
+      return directory.awaitRoutes();
+    }
+
+    @Override
+    public OptionalLong estimateDateSeconds() {
+      return directory.storeDate.estimateSeconds();
     }
 
     @Override

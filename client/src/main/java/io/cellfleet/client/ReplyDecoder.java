@@ -41,25 +41,27 @@ final class ReplyDecoder<T> {
       throw failure;
     }
     // Any other refusal records no idempotency key, so it does not stop a delayed earlier attempt.
-    throw attempts.stream().anyMatch(ReplyDecoder::mayBeApplied) ? wrapIfCommand(failure) : failure;
+    boolean mayBeApplied = attempts.stream().anyMatch(ReplyDecoder::mayBeApplied);
+    throw mayBeApplied || request.mayBeRepeat ? wrapIfCommand(failure, mayBeApplied) : failure;
   }
 
   /** Returns the exception for a request that was cancelled while it was in flight. */
   CellException createCancellationException(String reason) {
     return wrapIfCommand(
         new FleetUnavailableException(
-            "%s was cancelled: %s".formatted(request.target, reason), 0, ""));
+            "%s was cancelled: %s".formatted(request.target, reason), 0, ""),
+        /* mayBeAppliedByThisCall= */ true);
   }
 
-  private CellException wrapIfCommand(CellException failure) {
+  private CellException wrapIfCommand(CellException failure, boolean mayBeAppliedByThisCall) {
     return request.idempotencyKey == null
         ? failure
-        : new OutcomeUnknownException(failure, request.idempotencyKey);
+        : new OutcomeUnknownException(failure, request.idempotencyKey, mayBeAppliedByThisCall);
   }
 
   private T decodeValue(Response response) {
     try {
-      return Json.MAPPER.readValue(response.body(), resultType);
+      return Json.RESULT_MAPPER.readValue(response.body(), resultType);
     } catch (JacksonException e) {
       throw new IllegalStateException(
           "%s succeeded at version=%d, but its result does not match resultType=%s: %s"
@@ -81,7 +83,7 @@ final class ReplyDecoder<T> {
       case Failure failure ->
           new FleetUnavailableException(prefix + failure.kind() + ": " + failure.detail(), 0, "");
       case Response response -> {
-        JsonNode problem = parseProblem(response);
+        JsonNode problem = response.parseBody();
         int status = response.status();
         String code = problem.path("code").asString("");
         String message =
@@ -91,7 +93,8 @@ final class ReplyDecoder<T> {
                         status,
                         code,
                         problem.path("detail").asString("the response has no problem details"));
-        if (response.isRetryable() || code.isEmpty()) {
+        // A cell may reject a request with an empty code.
+        if (response.isRetryable() || (code.isEmpty() && !response.isFromNode())) {
           yield new FleetUnavailableException(message, status, code);
         }
         yield switch (status) {
@@ -110,18 +113,14 @@ final class ReplyDecoder<T> {
             case NOT_SENT, CERTIFICATE_REJECTED -> false;
             case CONNECTION_LOST, TIMED_OUT, ABANDONED -> true;
           };
-      // Unlike a node, a proxy can answer 500 or 503 after it has forwarded the request.
       case Response response ->
           response.status() == 504
-              || (response.status() >= 500 && !parseProblem(response).has("retryable"));
+              || (mayFollowForwarding(response.status()) && !response.parseBody().has("retryable"));
     };
   }
 
-  private static JsonNode parseProblem(Response response) {
-    try {
-      return Json.MAPPER.readTree(response.body());
-    } catch (JacksonException _) {
-      return Json.MAPPER.missingNode();
-    }
+  /** Unlike a node, a proxy can answer with such a status after it has forwarded the request. */
+  private static boolean mayFollowForwarding(int status) {
+    return status < 300 || status == 408 || status >= 499;
   }
 }

@@ -20,14 +20,29 @@ import tools.jackson.databind.JsonNode;
  *
  * @param fleetId empty if the node is of the first release, or has not joined its fleet
  * @param hasOlderNodes whether the fleet may have a node of the first release
+ * @param dateSeconds a store date that had passed, or 0 if the node is of an earlier release
  * @param shards by their lowest cell hash
  */
 record RouteTable(
-    String fleetId, boolean hasOlderNodes, Set<Node> nodes, NavigableMap<Long, Shard> shards) {
-  static final RouteTable EMPTY = new RouteTable("", true, Set.of(), new TreeMap<>());
+    String fleetId,
+    Succession succession,
+    boolean hasOlderNodes,
+    long dateSeconds,
+    Set<Node> nodes,
+    NavigableMap<Long, Shard> shards) {
+  static final RouteTable EMPTY =
+      new RouteTable("", Succession.UNKNOWN, true, 0, Set.of(), new TreeMap<>());
 
   private static final int HASH_BITS = 62;
   private static final System.Logger LOG = System.getLogger(RouteTable.class.getName());
+
+  /** Whether the node has the bucket of the fleet that the request named as the previous one. */
+  enum Succession {
+    CONFIRMED,
+    UNCONFIRMED,
+    /** The node is of an earlier release, which cannot tell. */
+    UNKNOWN
+  }
 
   record Node(String nodeId, InetSocketAddress address) {}
 
@@ -52,12 +67,13 @@ record RouteTable(
     var table =
         new RouteTable(
             document.path("fleetId").asString(""),
+            parseSuccession(document.path("isSuccessor")),
             document.path("hasOlderNodes").asBoolean(true),
+            document.path("dateSeconds").asLong(0),
             new HashSet<>(),
             new TreeMap<>());
     for (JsonNode entry : document.required("nodes")) {
-      String urlText = entry.path("url").asString("");
-      BaseUrl url = urlText.isEmpty() ? null : BaseUrl.parse(urlText);
+      BaseUrl url = parseUrl(entry.path("url").asString(""));
       if (url != null && url.usesTls() == usesTls) {
         var node = new Node(entry.required("nodeId").asString(), url.address());
         table.nodes.add(node);
@@ -65,6 +81,23 @@ record RouteTable(
       }
     }
     return table;
+  }
+
+  private static Succession parseSuccession(JsonNode isSuccessor) {
+    if (!isSuccessor.isBoolean()) {
+      return Succession.UNKNOWN;
+    }
+    return isSuccessor.asBoolean() ? Succession.CONFIRMED : Succession.UNCONFIRMED;
+  }
+
+  /** Returns null for an invalid URL. Other nodes then forward to its node. */
+  private static @Nullable BaseUrl parseUrl(String text) {
+    try {
+      return BaseUrl.parse(text);
+    } catch (IllegalArgumentException e) {
+      LOG.log(System.Logger.Level.DEBUG, "Ignoring a node of GET /v1/routes", e);
+      return null;
+    }
   }
 
   /** {@code name} is "s" followed by the leading bits of the shard's hashes. */
@@ -90,7 +123,7 @@ record RouteTable(
   }
 
   RouteTable withFleetId(String newFleetId) {
-    return new RouteTable(newFleetId, hasOlderNodes, nodes, shards);
+    return new RouteTable(newFleetId, succession, hasOlderNodes, dateSeconds, nodes, shards);
   }
 
   @Nullable Node findOwner(long cellHash) {

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -88,9 +89,7 @@ class ConnectionPoolsTest {
               socket.getOutputStream().write(REFUSAL);
             }
             pools.sendAttempt(
-                (InetSocketAddress) server.getLocalSocketAddress(),
-                command,
-                Map.of(),
+                createTransmission((InetSocketAddress) server.getLocalSocketAddress(), command),
                 attempt::complete);
             return null;
           });
@@ -102,6 +101,35 @@ class ConnectionPoolsTest {
     }
   }
 
+  @Test
+  void skipsInterimResponses() throws IOException {
+    try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      server.setSoTimeout((int) TIMEOUT.toMillis());
+      var endpoint = (InetSocketAddress) server.getLocalSocketAddress();
+      var command = CellRequest.createCommand("cart", "c1", "addItem", "{}");
+      var attempt = new CompletableFuture<Attempt>();
+      pools.eventLoop.execute(
+          () -> pools.sendAttempt(createTransmission(endpoint, command), attempt::complete));
+      sockets.add(server.accept());
+      assertThat(sockets.getFirst().getInputStream().read()).isEqualTo('P');
+
+      var output = sockets.getFirst().getOutputStream();
+      output.write(
+          "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 103 Early Hints\r\n\r\n".getBytes(US_ASCII));
+      output.write(RESPONSE);
+
+      assertThat(attempt)
+          .succeedsWithin(TIMEOUT)
+          .extracting(Attempt::outcome)
+          .isEqualTo(new Outcome.Response(200, -1, -1, "", false, false, false, "", "{}"));
+    }
+  }
+
+  private static Transmission createTransmission(InetSocketAddress endpoint, CellRequest request) {
+    return new Transmission(
+        endpoint, /* isDiscovered= */ false, request, Map.of(), Optional::empty);
+  }
+
   private void completeConcurrentAttempts(ServerSocket server, int count) throws IOException {
     var endpoint = (InetSocketAddress) server.getLocalSocketAddress();
     var query = CellRequest.createQuery("cart", "c1", "listItems", Map.of());
@@ -110,7 +138,7 @@ class ConnectionPoolsTest {
       var attempt = new CompletableFuture<Attempt>();
       attempts.add(attempt);
       pools.eventLoop.execute(
-          () -> pools.sendAttempt(endpoint, query, Map.of(), attempt::complete));
+          () -> pools.sendAttempt(createTransmission(endpoint, query), attempt::complete));
       sockets.add(server.accept());
     }
     for (Socket socket : sockets.subList(sockets.size() - count, sockets.size())) {

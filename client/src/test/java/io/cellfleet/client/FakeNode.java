@@ -12,10 +12,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** A cell API on a free loopback port that records requests and sends configured responses. */
@@ -41,10 +44,23 @@ final class FakeNode implements AutoCloseable {
   /** Empty for a node of the first release. */
   volatile String fleetId = "";
 
+  /** The ids whose bucket this node has. Null for a node of an earlier release. */
+  volatile Set<String> previousFleetIds;
+
+  /** Is called for each request, so that this node can act as a load balancer. */
+  volatile Function<HttpExchange, String> backendFleetId = _ -> fleetId;
+
+  volatile long dateSeconds;
+  volatile Runnable beforeResponse = () -> {};
+
+  final List<Headers> webServerRequests = new CopyOnWriteArrayList<>();
+
   private volatile CompletableFuture<Void> resumed = CompletableFuture.completedFuture(null);
   private volatile String routes = "";
   private volatile List<Response> responses = List.of(Response.OK);
   private final HttpServer server;
+  private final Set<InetSocketAddress> nodeConnections = ConcurrentHashMap.newKeySet();
+  private volatile Response webPage;
 
   FakeNode() throws IOException {
     this(HttpServer.create());
@@ -60,19 +76,37 @@ final class FakeNode implements AutoCloseable {
           if (!exchange.getRequestHeaders().containsKey("Cell-Fleet")) {
             unpinnedRouteRequestCount.incrementAndGet();
           }
-          if (admitRequest(exchange)) {
+          String id = backendFleetId.apply(exchange);
+          if (admitRequest(exchange, id)) {
             String identity =
-                fleetId.isEmpty()
-                    ? ""
-                    : "\"fleetId\":\"%s\",\"hasOlderNodes\":false,".formatted(fleetId);
+                id.isEmpty() ? "" : "\"fleetId\":\"%s\",\"hasOlderNodes\":false,".formatted(id);
+            if (previousFleetIds != null) {
+              String query = String.valueOf(exchange.getRequestURI().getQuery());
+              identity +=
+                  "\"isSuccessor\":%b,\"dateSeconds\":%d,"
+                      .formatted(
+                          previousFleetIds.contains(query.replace("previousFleetId=", "")),
+                          dateSeconds);
+            }
             sendResponse(
                 exchange, new Response(200, "{%s\"nodes\":[%s]}".formatted(identity, routes)));
           }
         });
     server.createContext(
+        "/v1/ping",
+        exchange -> {
+          if (admitRequest(exchange, fleetId)) {
+            sendResponse(
+                exchange,
+                previousFleetIds == null
+                    ? Response.createProblem(401, "unauthorized")
+                    : new Response(200, "{\"fleetId\":\"%s\"}".formatted(fleetId)));
+          }
+        });
+    server.createContext(
         "/v1/cells",
         exchange -> {
-          if (!admitRequest(exchange)) {
+          if (!admitRequest(exchange, backendFleetId.apply(exchange))) {
             return;
           }
           Response response = responses.get(Math.min(requests.size(), responses.size() - 1));
@@ -85,6 +119,7 @@ final class FakeNode implements AutoCloseable {
               .getResponseHeaders()
               .putAll(Headers.of("Cell-Owner", owner, "Cell-Version", "7", "Cell-Generation", "3"));
           exchange.getResponseHeaders().putAll(extraHeaders);
+          beforeResponse.run();
           sendResponse(exchange, response);
         });
     server.start();
@@ -108,6 +143,13 @@ final class FakeNode implements AutoCloseable {
   /** Accepts connections but answers nothing, like a stopped process. */
   void pauseRequests() {
     resumed = new CompletableFuture<>();
+  }
+
+  /**
+   * Ends the node's connections at their next request, and answers all others with {@code page}.
+   */
+  void replaceWithWebServer(Response page) {
+    webPage = page;
   }
 
   void resumeRequests() {
@@ -134,10 +176,20 @@ final class FakeNode implements AutoCloseable {
         + server.getAddress().getPort();
   }
 
-  private boolean admitRequest(HttpExchange exchange) throws IOException {
+  private boolean admitRequest(HttpExchange exchange, String id) throws IOException {
     resumed.join();
+    if (webPage == null) {
+      nodeConnections.add(exchange.getRemoteAddress());
+    } else if (nodeConnections.remove(exchange.getRemoteAddress())) {
+      exchange.close();
+      return false;
+    } else {
+      webServerRequests.add(exchange.getRequestHeaders());
+      sendResponse(exchange, webPage);
+      return false;
+    }
     String expectedId = exchange.getRequestHeaders().getFirst("Cell-Fleet");
-    if (fleetId.isEmpty() || expectedId == null || expectedId.equals(fleetId)) {
+    if (id.isEmpty() || expectedId == null || expectedId.equals(id)) {
       return true;
     }
     sendResponse(exchange, Response.createProblem(421, "wrong_fleet"));

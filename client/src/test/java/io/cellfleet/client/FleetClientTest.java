@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -91,9 +92,76 @@ class FleetClientTest {
             });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {401, 409, 422, 429, 500, 503})
+  void keepsOutcomeUnknownWhenRepeatIsRefused(int status) {
+    node.setResponses(createProblem(status, "some_code"));
+
+    try (FleetClient sender =
+        FleetClient.builder(node.getUrl()).retryTimeout(Duration.ZERO).build()) {
+      assertThatThrownBy(() ->
+              sender.getCell("cart", "a").sendCommand("addItem", Map.of(), Void.class, "order-17"))
+          .isInstanceOfSatisfying(
+              OutcomeUnknownException.class,
+              e -> {
+                assertThat(e.getStatus()).isEqualTo(status);
+                assertThat(e.mayBeAppliedByThisCall()).isFalse();
+              });
+    }
+  }
+
   @Test
-  void reportsUnknownOutcomeForStatus503OfProxy() {
-    node.setResponses(new Response(503, "upstream reset"));
+  void reportsUnknownOutcomeForFailureAfterAttemptThatMayStillApply() {
+    node.setResponses(createProblem(504, "outcome_unknown"), createProblem(500, "cell_exception"));
+
+    assertThatThrownBy(() -> cart.sendCommand("addItem", Map.of(), Void.class))
+        .hasCauseInstanceOf(CellFailedException.class)
+        .isInstanceOfSatisfying(
+            OutcomeUnknownException.class, e -> assertThat(e.mayBeAppliedByThisCall()).isTrue());
+  }
+
+  @Test
+  void reportsRejectionWithEmptyCode() {
+    node.setResponses(createProblem(409, ""));
+
+    assertThatThrownBy(this::sendCommandWithoutRetry).isInstanceOf(CellRejectedException.class);
+  }
+
+  @Test
+  void refusesUnpairedSurrogateButSendsPair() {
+    String pair = Character.toString(0x1F375);
+    String half = pair.substring(0, 1);
+    List<ThrowingCallable> calls =
+        List.of(
+            () -> client.getCell("cart", half).sendQuery("listItems", Void.class),
+            () -> cart.sendQuery("getItem", Map.of("sku", pair.substring(1)), Void.class),
+            () -> cart.sendCommand("addItem", Map.of("sku", half), Void.class),
+            () -> cart.sendCommand("addItem", Map.of(half, 1), Void.class));
+
+    assertThat(calls)
+        .allSatisfy(call ->
+            assertThatThrownBy(call)
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("unpaired surrogate"));
+    cart.sendCommand("addItem", Map.of("sku", pair), Void.class);
+    assertThat(node.requests.getFirst().body()).contains(pair);
+  }
+
+  @Test
+  void acceptsAttemptTimeoutThatOverflowsInNanoseconds() {
+    try (FleetClient sender =
+        FleetClient.builder(node.getUrl())
+            .attemptTimeout(Duration.ofMillis(Long.MAX_VALUE))
+            .build()) {
+      assertThat(sender.getCell("cart", "a").sendQueryAsync("listItems", Void.class))
+          .succeedsWithin(Duration.ofSeconds(30));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {202, 408, 503})
+  void reportsUnknownOutcomeForStatusOfProxy(int status) {
+    node.setResponses(new Response(status, "upstream reset"));
 
     assertThatThrownBy(this::sendCommandWithoutRetry).isInstanceOf(OutcomeUnknownException.class);
   }

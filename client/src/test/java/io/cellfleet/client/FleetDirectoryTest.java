@@ -72,7 +72,16 @@ class FleetDirectoryTest {
     }
     moveToFleet("foreign", owner);
 
-    assertCommandIsRefusedThroughout(owner);
+    int routeRequestCount = seedA.unpinnedRouteRequestCount.get();
+
+    var reply = client.getCell("cart", "alice").sendCommandAsync("addItem", Map.of(), Void.class);
+
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> reply.isDone() || seedA.unpinnedRouteRequestCount.get() >= routeRequestCount + 2);
+    assertThat(reply).isNotDone();
+    assertThat(owner.requests).isEmpty();
   }
 
   @Test

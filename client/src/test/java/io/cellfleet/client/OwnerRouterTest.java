@@ -2,12 +2,17 @@ package io.cellfleet.client;
 
 import static io.cellfleet.client.FakeNode.sendQueriesUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OwnerRouterTest {
   @AutoClose private final FakeNode seed = new FakeNode();
@@ -69,6 +74,56 @@ class OwnerRouterTest {
     int refreshCount = seed.routeRequestCount.get();
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
         .isGreaterThan(FleetDirectory.MIN_REFRESH_INTERVAL.multipliedBy(refreshCount - 1));
+  }
+
+  @Test
+  void usesTableWithInvalidUrlOfAnotherNode() {
+    String invalidEntry = "{\"nodeId\":\"b\",\"url\":\"http://shop node\",\"shards\":[]}";
+    Stream.of(seed, nodeA)
+        .forEach(node -> node.setRoutes(invalidEntry, nodeA.formatRoute("a", "s")));
+
+    sendQueriesUntil(client, () -> !nodeA.requests.isEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "http://shop_node_2:8080, shop_node_2, 8080",
+    "https://shop_node_2/, shop_node_2, 443",
+    "http://[::1]:81, ::1, 81"
+  })
+  void parsesHostAndPort(String url, String host, int port) {
+    assertThat(BaseUrl.parse(url).address())
+        .isEqualTo(InetSocketAddress.createUnresolved(host, port));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"secret, 404", "secret, 401", "secret, 200", "'', 404"})
+  void retriesThroughSeedAndKeepsTokenFromWebServerAtAddressOfNode(String token, int status) {
+    setOwner("a", nodeA);
+    Stream.of(seed, nodeA).forEach(node -> node.fleetId = "fleet");
+    try (FleetClient sender =
+        FleetClient.builder(seed.getUrl())
+            .apiToken(token)
+            .hedgeDelay(Duration.ofSeconds(30))
+            .build()) {
+      CellReference cell = sender.getCell("cart", "alice");
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> {
+            cell.sendCommand("addItem", Map.of(), Void.class);
+            return !nodeA.requests.isEmpty();
+          });
+
+      nodeA.replaceWithWebServer(new FakeNode.Response(status, "{}"));
+
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> {
+            cell.sendCommand("addItem", Map.of(), Void.class);
+            return nodeA.webServerRequests.size() >= 2;
+          });
+    }
+    assertThat(nodeA.webServerRequests).noneMatch(headers -> headers.containsKey("Authorization"));
   }
 
   private void setOwner(String nodeId, FakeNode owner) {

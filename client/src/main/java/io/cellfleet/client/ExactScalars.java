@@ -1,0 +1,94 @@
+package io.cellfleet.client;
+
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.deser.std.StdScalarDeserializer;
+import tools.jackson.databind.module.SimpleModule;
+
+/**
+ * Reads the scalar types that Jackson converts lossily whatever its settings: it rounds a number to
+ * a {@code double}, takes a number for a time, and an empty string for null.
+ */
+final class ExactScalars {
+  private ExactScalars() {}
+
+  static SimpleModule createModule() {
+    var module = new SimpleModule();
+    addTextType(module, Instant.class, Instant::parse);
+    addTextType(module, LocalDate.class, LocalDate::parse);
+    addTextType(module, Duration.class, Duration::parse);
+    addTextType(module, UUID.class, UUID::fromString);
+    addNumberType(module, Double.class, Double::valueOf, null);
+    addNumberType(module, double.class, Double::valueOf, 0.0);
+    addNumberType(module, Float.class, Float::valueOf, null);
+    addNumberType(module, float.class, Float::valueOf, 0f);
+    addNumberType(module, Byte.class, Byte::valueOf, null);
+    addNumberType(module, byte.class, Byte::valueOf, (byte) 0);
+    return module;
+  }
+
+  private static <T> void addTextType(
+      SimpleModule module, Class<T> type, Function<String, T> parser) {
+    module.addDeserializer(type, new Deserializer<>(type, /* isNumber= */ false, parser, null));
+  }
+
+  /** A number fits if the shortest decimal form of its converted value is the same number. */
+  private static <T extends Number> void addNumberType(
+      SimpleModule module, Class<T> type, Function<String, T> parser, @Nullable T missingValue) {
+    Function<String, T> exactParser =
+        text -> {
+          T value = parser.apply(text);
+          if (new BigDecimal(value.toString()).compareTo(new BigDecimal(text)) != 0) {
+            throw new NumberFormatException("it would be rounded to " + value);
+          }
+          return value;
+        };
+    module.addDeserializer(
+        type, new Deserializer<>(type, /* isNumber= */ true, exactParser, missingValue));
+  }
+
+  private static final class Deserializer<T> extends StdScalarDeserializer<T> {
+    private final boolean isNumber;
+    private final Function<String, T> textParser;
+    private final @Nullable T missingValue;
+
+    Deserializer(
+        Class<T> type, boolean isNumber, Function<String, T> textParser, @Nullable T missingValue) {
+      super(type);
+      this.isNumber = isNumber;
+      this.textParser = textParser;
+      this.missingValue = missingValue;
+    }
+
+    @Override
+    public T deserialize(JsonParser parser, DeserializationContext context) {
+      JsonToken token = parser.currentToken();
+      if (isNumber ? !token.isNumeric() : token != JsonToken.VALUE_STRING) {
+        throw context.wrongTokenException(
+            parser,
+            handledType(),
+            isNumber ? JsonToken.VALUE_NUMBER_FLOAT : JsonToken.VALUE_STRING,
+            "cannot read a " + handledType().getSimpleName());
+      }
+      try {
+        return textParser.apply(parser.getString());
+      } catch (DateTimeException | IllegalArgumentException e) {
+        throw context.weirdStringException(parser.getString(), handledType(), e.getMessage());
+      }
+    }
+
+    @Override
+    public @Nullable T getNullValue(DeserializationContext context) {
+      return missingValue;
+    }
+  }
+}

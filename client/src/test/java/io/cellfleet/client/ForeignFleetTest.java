@@ -1,0 +1,123 @@
+package io.cellfleet.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The client's only address is a seed, which can lead to another fleet. */
+class ForeignFleetTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  @AutoClose private final FakeNode seed = new FakeNode();
+
+  @AutoClose
+  private final FleetClient client =
+      FleetClient.builder(seed.getUrl()).routeToOwner(false).hedgeDelay(TIMEOUT).build();
+
+  ForeignFleetTest() throws IOException {}
+
+  @BeforeEach
+  void startOwnFleet() {
+    seed.fleetId = "own";
+    seed.previousFleetIds = Set.of();
+  }
+
+  @Test
+  void namesFleetInFirstCommand() {
+    sendCommand().join();
+
+    assertThat(listCommandFleetIds()).containsExactly("own");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsNoCommandToAnotherFleetWhileOwnIsDown(boolean isEarlierRelease) {
+    pinFleet();
+    seed.fleetId = "foreign";
+    seed.previousFleetIds = isEarlierRelease ? null : Set.of();
+    int requestCount = seed.unpinnedRouteRequestCount.get();
+
+    var reply = sendCommand();
+
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> reply.isDone() || seed.unpinnedRouteRequestCount.get() >= requestCount + 2);
+    assertThat(seed.requests).isEmpty();
+    seed.fleetId = "own";
+    assertThat(reply).succeedsWithin(TIMEOUT);
+  }
+
+  @Test
+  void followsFleetThatHasRestartedOnSameBucket() {
+    pinFleet();
+    seed.previousFleetIds = Set.of("own");
+    seed.fleetId = "restarted";
+
+    assertThat(sendCommand()).succeedsWithin(TIMEOUT);
+    assertThat(listCommandFleetIds()).containsExactly("restarted");
+  }
+
+  /** Nodes of an earlier release cannot tell a restarted fleet from a foreign one. */
+  @Test
+  void keepsFleetIdWhileOneBackendOfLoadBalancerHasIt() {
+    seed.previousFleetIds = null;
+    pinFleet();
+    var requestCounts = new ConcurrentHashMap<URI, Integer>();
+    // Every request without an id reaches the foreign backend, and so does every second other one.
+    seed.backendFleetId =
+        exchange ->
+            exchange.getRequestHeaders().containsKey("Cell-Fleet")
+                    && requestCounts.merge(exchange.getRequestURI(), 1, Integer::sum) % 2 == 0
+                ? "own"
+                : "foreign";
+    int requestCount = seed.unpinnedRouteRequestCount.get();
+
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> {
+          sendCommand().join();
+          return seed.unpinnedRouteRequestCount.get() >= requestCount + 2;
+        });
+
+    assertThat(listCommandFleetIds()).containsOnly("own");
+  }
+
+  /** A client has no setting but the token that names its fleet. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void sendsNoCommandToAnotherFleetWithSameTokenAtFirstContact() {
+    seed.fleetId = "foreign";
+
+    sendCommand().exceptionally(_ -> null).join();
+
+    assertThat(seed.requests).isEmpty();
+  }
+
+  private void pinFleet() {
+    FakeNode.sendQueriesUntil(
+        client, () -> seed.requests.getLast().headers().containsKey("Cell-Fleet"));
+    seed.requests.clear();
+  }
+
+  private CompletableFuture<Reply<Void>> sendCommand() {
+    return client.getCell("cart", "alice").sendCommandAsync("addItem", Map.of(), Void.class);
+  }
+
+  private List<String> listCommandFleetIds() {
+    return seed.requests.stream().map(request -> request.headers().getFirst("Cell-Fleet")).toList();
+  }
+}

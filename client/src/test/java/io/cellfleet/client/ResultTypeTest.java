@@ -1,0 +1,115 @@
+package io.cellfleet.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.math.BigDecimal;
+import java.time.DayOfWeek;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ResultTypeTest {
+  record Result(
+      long count,
+      int index,
+      double ratio,
+      BigDecimal price,
+      boolean active,
+      String name,
+      DayOfWeek day,
+      Instant time,
+      LocalDate date,
+      Duration ttl,
+      UUID id,
+      Optional<Double> weight,
+      List<Long> sizes) {}
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'count':19.90",
+        "'count':''",
+        "'count':'19'",
+        "'count':true",
+        "'index':3000000000",
+        "'ratio':12345678901234567.89",
+        "'ratio':9007199254740993",
+        "'ratio':1e999",
+        "'ratio':'NaN'",
+        "'price':''",
+        "'active':7",
+        "'active':'true'",
+        "'active':''",
+        "'name':7",
+        "'name':false",
+        "'day':1",
+        "'day':'1'",
+        "'day':''",
+        "'time':1700000000000",
+        "'time':'1700000000000'",
+        "'date':'2027-01-09T23:00:00Z'",
+        "'ttl':60",
+        "'id':''",
+        "'weight':9007199254740993",
+        "'sizes':[0.99]"
+      })
+  void refusesMemberThatDoesNotFit(String member) {
+    assertThatThrownBy(() -> decodeResult("{" + member + "}", Result.class))
+        .isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void readsMatchingAndWidenedMembers() {
+    String body =
+        "{'count':19,'index':2,'ratio':3,'price':20,'active':true,'name':'','day':'MONDAY',"
+            + "'time':'1970-01-01T00:00:00Z','date':'1970-01-01','ttl':'PT1M',"
+            + "'id':'00000000-0000-0000-0000-000000000001','weight':1.0E-7,'sizes':[1]}";
+
+    assertThat(decodeResult(body, Result.class))
+        .isEqualTo(
+            new Result(
+                19,
+                2,
+                3,
+                new BigDecimal(20),
+                true,
+                "",
+                DayOfWeek.MONDAY,
+                Instant.EPOCH,
+                LocalDate.EPOCH,
+                Duration.ofMinutes(1),
+                new UUID(0, 1),
+                Optional.of(1e-7),
+                List.of(1L)));
+  }
+
+  @Test
+  void readsMissingMembersAsEmptyZeroOrNull() {
+    assertThat(decodeResult("{}", Result.class))
+        .isEqualTo(
+            new Result(
+                0, 0, 0, null, false, null, null, null, null, null, null, Optional.empty(), null));
+  }
+
+  @Test
+  void keepsAllDigitsInMap() {
+    Object result = decodeResult("{'price':12345678901234567.80}", Map.class);
+
+    assertThat(result).isEqualTo(Map.of("price", new BigDecimal("12345678901234567.80")));
+  }
+
+  private static <T> T decodeResult(String body, Class<T> resultType) {
+    var request = CellRequest.createQuery("cart", "alice", "getItem", Map.of());
+    var response =
+        new Outcome.Response(200, 7, 3, "a", false, false, false, "", body.replace('\'', '"'));
+    return new ReplyDecoder<>(request, resultType).decodeReply(response).value();
+  }
+}
