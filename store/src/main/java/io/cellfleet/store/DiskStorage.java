@@ -19,6 +19,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -27,6 +28,9 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * <p>A file's name is the SHA-256 of its key, so no key text reaches the file system. Invariant: a
  * file gets that name only after its content is synced, so a crash leaves either version whole.
+ *
+ * <p>After a failed sync of the directory, the files may differ from the index, and a later sync
+ * may succeed without making them durable. Every later call therefore fails.
  */
 final class DiskStorage implements ObjectStorage {
   private static final int FORMAT_VERSION = 1;
@@ -36,14 +40,24 @@ final class DiskStorage implements ObjectStorage {
   private final Path directory;
   private final FileChannel lockFile;
 
+  /** Stays open, so that a sync after a rename needs no file descriptor. */
+  private final FileChannel directoryChannel;
+
+  private volatile @Nullable IOException syncFailure;
+
   DiskStorage(Path directory) throws IOException {
+    this(directory, openDirectory(directory.toAbsolutePath()));
+  }
+
+  /** Takes ownership of {@code directoryChannel}. */
+  DiskStorage(Path directory, FileChannel directoryChannel) throws IOException {
     this.directory = directory.toAbsolutePath();
-    createDirectoryDurably(this.directory);
+    this.directoryChannel = directoryChannel;
     lockFile =
         FileChannel.open(
             directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (lockFile.tryLock() == null) {
-      lockFile.close();
+      close();
       throw new IOException("Another store process is using directory " + directory);
     }
   }
@@ -60,6 +74,8 @@ final class DiskStorage implements ObjectStorage {
         }
       }
     }
+    // The previous process may have ended between a rename and its sync.
+    syncEntries();
     return objects;
   }
 
@@ -83,6 +99,7 @@ final class DiskStorage implements ObjectStorage {
 
   @Override
   public void writeObject(ObjectMetadata metadata, ByteBuf body) throws IOException {
+    checkUsable();
     ByteBuf header = Unpooled.buffer();
     try (ByteBufOutputStream output = new ByteBufOutputStream(header)) {
       output.writeInt(FORMAT_VERSION);
@@ -107,11 +124,12 @@ final class DiskStorage implements ObjectStorage {
     }
     Files.move(
         partialFile, resolveFile(metadata.key(), OBJECT_SUFFIX), StandardCopyOption.ATOMIC_MOVE);
-    syncDirectory(directory);
+    syncEntries();
   }
 
   @Override
   public ByteBuf readObject(ObjectMetadata metadata, int offset, int length) throws IOException {
+    checkUsable();
     ByteBuf range = RequestBody.ALLOCATOR.directBuffer(length, length);
     try (FileChannel file = FileChannel.open(resolveFile(metadata.key(), OBJECT_SUFFIX))) {
       file.position(file.size() - metadata.size() + offset);
@@ -128,12 +146,34 @@ final class DiskStorage implements ObjectStorage {
 
   @Override
   public void deleteObject(String key) throws IOException {
+    checkUsable();
     Files.delete(resolveFile(key, OBJECT_SUFFIX));
   }
 
   @Override
   public void syncDeletions() throws IOException {
-    syncDirectory(directory);
+    syncEntries();
+  }
+
+  private void syncEntries() throws IOException {
+    try {
+      directoryChannel.force(true);
+    } catch (IOException failure) {
+      syncFailure = failure;
+    }
+    checkUsable();
+  }
+
+  private void checkUsable() throws IOException {
+    if (syncFailure != null) {
+      throw new IOException(
+          "A sync of directory %s has failed; restart the store".formatted(directory), syncFailure);
+    }
+  }
+
+  private static FileChannel openDirectory(Path path) throws IOException {
+    createDirectoryDurably(path);
+    return FileChannel.open(path);
   }
 
   private Path resolveFile(String key, String suffix) {
@@ -157,6 +197,8 @@ final class DiskStorage implements ObjectStorage {
 
   @Override
   public void close() throws IOException {
-    lockFile.close();
+    try (directoryChannel) {
+      lockFile.close();
+    }
   }
 }

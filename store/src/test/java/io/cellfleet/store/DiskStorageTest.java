@@ -3,12 +3,14 @@ package io.cellfleet.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +52,29 @@ final class DiskStorageTest {
     assertThatThrownBy(this::startStore)
         .hasMessageContaining(file.toString())
         .hasRootCauseMessage("body size=3, expected 4");
+  }
+
+  @Test
+  void servesNothingFromReplacedFileAfterFailedSyncOfDirectory() throws IOException {
+    FileChannel directoryChannel = FileChannel.open(directory);
+    var acknowledged = new ObjectMetadata("key", 5, "\"1\"", 0, Map.of());
+    var replacement = new ObjectMetadata("key", 2, "\"2\"", 0, Map.of());
+    try (var storage = new DiskStorage(directory, directoryChannel)) {
+      storage.writeObject(acknowledged, Unpooled.wrappedBuffer(new byte[5]));
+      directoryChannel.close();
+
+      assertThatThrownBy(
+              () -> storage.writeObject(replacement, Unpooled.wrappedBuffer(new byte[2])))
+          .isInstanceOf(IOException.class);
+
+      assertThatThrownBy(() -> storage.readObject(acknowledged, 0, 5))
+          .hasMessageContaining("restart the store");
+      assertThatThrownBy(() -> storage.deleteObject("key"))
+          .hasMessageContaining("restart the store");
+    }
+    try (var storage = new DiskStorage(directory)) {
+      assertThat(storage.recoverObjects()).containsExactly(replacement);
+    }
   }
 
   private TestStore startStore() throws IOException {
