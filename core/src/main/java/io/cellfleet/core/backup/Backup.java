@@ -2,6 +2,8 @@ package io.cellfleet.core.backup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Bucket;
@@ -62,7 +64,7 @@ public record Backup(
         .thenApply(Backup::requireApplied)
         .thenCompose(etag ->
             writeRetiredLease()
-                .thenCompose(_ -> copyShards(1))
+                .thenCompose(_ -> copyShards(etag, 1))
                 .thenCompose(progress ->
                     copySchema()
                         .thenCompose(
@@ -98,12 +100,12 @@ public record Backup(
   /**
    * A running fleet may delete an object that an attempt needs, so one failure proves no damage.
    */
-  private CompletableFuture<Progress> copyShards(int attempt) {
+  private CompletableFuture<Progress> copyShards(String markEtag, int attempt) {
     var requester = new BackupRequester(scope, source);
     CompletableFuture<Progress> copied =
         new CutReader(scope, new BucketReader(scope, source), requester)
             .readCut()
-            .thenCompose(cut -> new CopyWriter(this, cut).writeCopy());
+            .thenCompose(cut -> new CopyWriter(this, cut).writeCopy(() -> checkMark(markEtag)));
     return copied
         .handle((_, _) -> null)
         .thenCompose(_ -> CorruptObjectException.handleWith(requester.withdrawRequest(), _ -> {}))
@@ -117,7 +119,7 @@ public record Backup(
           }
           logger.warn(
               "Backup attempt {} of {} failed: {}", attempt, MAX_ATTEMPTS, cause.getMessage());
-          return copyShards(attempt + 1);
+          return copyShards(markEtag, attempt + 1);
         });
   }
 
@@ -128,10 +130,28 @@ public record Backup(
         .thenCompose(found ->
             found.isEmpty()
                 ? completedFuture(null)
-                : target.createUnique(
-                    SchemaStore.KEY,
-                    Frames.encode(SchemaStore.KEY, found.get().value()),
-                    Priority.OWNERSHIP));
+                : createExclusively(SchemaStore.KEY, found.get().value(), RecordedSchema.parser()));
+  }
+
+  /** The operator may have deleted the copy, and begun another, while this process was paused. */
+  private CompletableFuture<Void> checkMark(String expectedEtag) {
+    return new BackupRequestStore(scope, target)
+        .findRequest()
+        .thenAccept(found ->
+            checkCondition(
+                found.isPresent() && found.get().etag().equals(expectedEtag),
+                "The copy in the target prefix was deleted or replaced during this backup"));
+  }
+
+  /** Creates an object of the copy whose key another backup, or a node, could also write. */
+  <T extends MessageLite> CompletableFuture<Void> createExclusively(
+      String key, T value, Parser<T> parser) {
+    return target
+        .compareAndSet(key, null, value, parser, Priority.OWNERSHIP)
+        .thenAccept(result ->
+            checkCondition(
+                result instanceof CasResult.Applied<T>,
+                "Another process has written key=%s in the target prefix".formatted(key)));
   }
 
   /** Returns the ETag of a write to the target. */

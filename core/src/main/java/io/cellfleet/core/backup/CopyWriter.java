@@ -9,7 +9,6 @@ import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.Pacer;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Bucket;
-import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.checkpoint.LayerKeys;
 import io.cellfleet.core.checkpoint.PurgeSchedule;
@@ -47,6 +46,7 @@ final class CopyWriter {
   private static final long MAX_BUFFERED_BYTES = 96 << 20;
   private static final int MAX_CONCURRENT_BATCHES = 32;
 
+  private final Backup backup;
   private final TaskScope scope;
   private final Bucket target;
   private final LayerStore sourceLayers;
@@ -61,6 +61,7 @@ final class CopyWriter {
   private @Nullable Throwable firstFailure;
 
   CopyWriter(Backup backup, List<ShardImage> cut) {
+    this.backup = backup;
     this.scope = backup.scope();
     this.target = backup.target();
     this.pacer = new Pacer(scope, backup.maxBytesPerSecond());
@@ -74,13 +75,17 @@ final class CopyWriter {
         new Backup.Progress(0, cut.size(), 0, cut.stream().mapToLong(ShardImage::countBytes).sum());
   }
 
-  /** Log records are copied first, because those of a node that retires are not retained. */
-  CompletableFuture<Backup.Progress> writeCopy() {
+  /**
+   * Log records are copied first, because those of a node that retires are not retained. No
+   * ownership record is written unless {@code targetCheck} succeeds after the last layer.
+   */
+  CompletableFuture<Backup.Progress> writeCopy(Supplier<CompletableFuture<Void>> targetCheck) {
     progressListener.accept(progress);
     return Futures.mapAll(
             cut, image -> copyLaterRecords(image).thenApply(record -> Map.entry(image, record)))
         .thenCompose(
             shards -> Futures.mapAll(shards, shard -> copyLayers(shard.getKey(), shard.getValue())))
+        .thenCompose(leaves -> targetCheck.get().thenApply(_ -> leaves))
         .exceptionallyCompose(failure ->
             target
                 .deleteKeys(writtenKeys)
@@ -195,6 +200,6 @@ final class CopyWriter {
 
   private CompletableFuture<Void> createRecord(OwnershipRecord record) {
     String key = OwnershipStore.getKey(ShardId.of(record));
-    return target.createUnique(key, Frames.encode(key, record), PRIORITY);
+    return backup.createExclusively(key, record, OwnershipRecord.parser());
   }
 }

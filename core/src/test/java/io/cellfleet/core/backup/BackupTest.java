@@ -3,6 +3,7 @@ package io.cellfleet.core.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import io.cellfleet.core.FleetNode;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.TaskScope;
@@ -10,6 +11,7 @@ import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.proto.BackupRequest;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
@@ -21,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
   private final TestEnvironment source = new TestEnvironment(1);
@@ -101,6 +105,44 @@ class BackupTest {
     source.loop.runFor(Duration.ofMinutes(1));
 
     assertThat(backup.exceptionNow()).hasMessageContaining("Another backup");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"shards/s", "schema"})
+  void failsIfAnotherProcessCreatesObjectOfCopyFirst(String key) {
+    source.store.objects.put(
+        "schema", Frames.encode("schema", RecordedSchema.newBuilder().addFingerprints(1).build()));
+    target.store.handler =
+        request -> {
+          if (request instanceof StoreRequest.Create create && create.key().equals(key)) {
+            target.store.applyRequest(
+                new StoreRequest.Create(key, Frames.encode(key, Empty.getDefaultInstance())));
+          }
+          return target.store.applyRequest(request);
+        };
+
+    var backup = startBackup(source.scope);
+    source.loop.runFor(Duration.ofMinutes(1));
+
+    assertThat(backup).isCompletedExceptionally();
+    assertThat(backup.exceptionNow()).hasMessageContaining("has written key=" + key);
+  }
+
+  @Test
+  void writesNoOwnershipRecordAfterItsCopyWasDeleted() {
+    target.store.handler =
+        request -> {
+          if (request instanceof StoreRequest.Create create && create.key().startsWith("layers/")) {
+            target.store.objects.clear();
+          }
+          return target.store.applyRequest(request);
+        };
+
+    var backup = startBackup(source.scope);
+    source.loop.runFor(Duration.ofMinutes(1));
+
+    assertThat(target.store.objects).isEmpty();
+    assertThat(backup.exceptionNow()).hasMessageContaining("deleted or replaced");
   }
 
   private boolean isPauseRequested() {
