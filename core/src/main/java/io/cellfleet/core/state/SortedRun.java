@@ -33,13 +33,24 @@ final class SortedRun {
   private SortedRun() {}
 
   static byte[] encode(Map<ByteString, Optional<ByteString>> mutations) {
+    if (mutations instanceof EncodedMutations encoded) {
+      return encoded.getRun();
+    }
     List<Map.Entry<ByteString, Optional<ByteString>>> entries =
         new ArrayList<>(mutations.entrySet());
     entries.sort(Map.Entry.comparingByKey(ByteString.unsignedLexicographicalComparator()));
+    return encodeSorted(entries);
+  }
+
+  static int countEntryBytes(Map.Entry<ByteString, Optional<ByteString>> entry) {
+    return HEADER_BYTES + entry.getKey().size() + entry.getValue().orElse(ByteString.EMPTY).size();
+  }
+
+  /** Iterates twice over {@code entries}, whose keys must ascend. */
+  static byte[] encodeSorted(Iterable<Map.Entry<ByteString, Optional<ByteString>>> entries) {
     int byteCount = 0;
     for (var entry : entries) {
-      byteCount +=
-          HEADER_BYTES + entry.getKey().size() + entry.getValue().orElse(ByteString.EMPTY).size();
+      byteCount += countEntryBytes(entry);
     }
     ByteBuffer run = ByteBuffer.allocate(byteCount);
     for (var entry : entries) {
@@ -179,6 +190,13 @@ final class SortedRun {
           UnsafeByteOperations.unsafeWrap(run, offset + HEADER_BYTES, keyLength),
           UnsafeByteOperations.unsafeWrap(
               run, offset + HEADER_BYTES + keyLength, getValueLength()));
+    }
+
+    /** Like {@link #getEntry}, for a run that may have deletions. */
+    Map.Entry<ByteString, Optional<ByteString>> getMutation() {
+      return Map.entry(
+          UnsafeByteOperations.unsafeWrap(run, offset + HEADER_BYTES, readInt(run, offset)),
+          getValueLength() == DELETION ? Optional.empty() : Optional.of(getEntry().getValue()));
     }
 
     void advanceToEnd() {

@@ -7,8 +7,10 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.spi.ExecutionResult;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class ApplicationStateTest {
@@ -26,6 +28,36 @@ class ApplicationStateTest {
         .containsExactly("old");
     assertThat(listMessageEntries(restored)).hasSize(5).isEqualTo(listMessageEntries(current));
     assertThat(restoreRun(restored, extractRun(backup)).mutations()).isEmpty();
+  }
+
+  @Test
+  void writesNoMoreThanBackupToCellThatHasGrown() {
+    Table backup = addRows(Table.EMPTY, 10);
+    Table current = addRows(addActivity(Table.EMPTY, "new"), 10_000);
+    ByteString run = extractRun(backup);
+
+    var result = (ExecutionResult.Returned) restoreRun(current, run);
+
+    assertThat(result.mutations().size()).isEqualTo(11);
+    // The rows, the key "new", and the two keys of its alarm.
+    assertThat(result.body().toStringUtf8()).isEqualTo("9993");
+    Table restored = current.applyResult(result);
+    assertThat(extractRun(restored)).isEqualTo(run);
+    assertThat(listMessageEntries(restored)).isEqualTo(listMessageEntries(current));
+    assertThat(restoreRun(restored, run).mutations()).isEmpty();
+    assertThat(ApplicationState.countDifferences(current, run))
+        .isEqualTo(new ExecutionResult.Returned(result.body(), Map.of()));
+  }
+
+  @Test
+  void writesOnlyDifferencesIfTheyAreSmallerThanBackup() {
+    ByteString run = extractRun(addRows(addActivity(Table.EMPTY, "old"), 1_000));
+    Table current = addRows(addActivity(Table.EMPTY, "new"), 1_002);
+
+    ExecutionResult result = restoreRun(current, run);
+
+    assertThat(result.mutations()).hasSize(8);
+    assertThat(extractRun(current.applyResult(result))).isEqualTo(run);
   }
 
   @Test
@@ -55,6 +87,14 @@ class ApplicationStateTest {
 
   private static ExecutionResult restoreRun(Table data, ByteString run) {
     return ApplicationState.computeReplacement(data, run);
+  }
+
+  private static Table addRows(Table data, int rowCount) {
+    Map<ByteString, Optional<ByteString>> rows = new HashMap<>();
+    for (int index = 0; index < rowCount; index++) {
+      rows.put(ByteString.copyFromUtf8("row" + index), Optional.of(ByteString.copyFromUtf8("1")));
+    }
+    return data.applyResult(new ExecutionResult.Returned(ByteString.EMPTY, rows));
   }
 
   private static Table addActivity(Table data, String name) {
