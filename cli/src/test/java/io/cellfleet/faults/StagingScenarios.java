@@ -8,6 +8,7 @@ import io.cellfleet.client.FleetClient;
 import io.cellfleet.client.FleetUnavailableException;
 import io.cellfleet.faults.AccountCell.Account;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.Test;
 /** Backups and restores run during deploys and faults, and a staging node starts on each copy. */
 @Tag("promises")
 class StagingScenarios extends BackupScenario {
+  private static final Duration RESTORE_INTERVAL = Duration.ofSeconds(2);
 
   private final AccountClients accounts = new AccountClients(this);
 
@@ -142,8 +145,9 @@ class StagingScenarios extends BackupScenario {
     runWithClients(
         List.of(clients),
         () ->
-            repeatDuring(
-                () -> clients.restoreCount += restoreCell(entryNode),
+            restoreDuring(
+                entryNode,
+                clients,
                 () -> {
                   for (int round = 0; round < 3; round++) {
                     NodeMonitor owner = findOwner();
@@ -200,6 +204,30 @@ class StagingScenarios extends BackupScenario {
         .filter(node -> node.getNodeId().equals(nodeId))
         .findFirst()
         .orElseThrow();
+  }
+
+  /**
+   * A restore waits before its first write, so runs overlap here in order that their writes keep
+   * arriving while {@code fault} lasts.
+   */
+  private void restoreDuring(NodeMonitor entryNode, RestoreClients clients, Fault fault)
+      throws Exception {
+    var restores = new LinkedBlockingQueue<FutureTask<Integer>>();
+    repeatDuring(
+        () -> {
+          var restore = new FutureTask<>(() -> restoreCell(entryNode));
+          restores.add(restore);
+          Thread.startVirtualThread(restore);
+          Thread.sleep(RESTORE_INTERVAL);
+          return null;
+        },
+        () -> {
+          clients.restoreCount += restores.take().get();
+          fault.injectFault();
+        });
+    for (FutureTask<Integer> restore : restores) {
+      clients.restoreCount += restore.get();
+    }
   }
 
   /** Returns 1 if the restore changed the cell, and otherwise 0. */

@@ -18,11 +18,13 @@ import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.NodeDescription;
+import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.rollout.GateDecision;
 import io.cellfleet.core.rollout.GateQuery;
 import io.cellfleet.core.routing.ClientRequest;
 import io.cellfleet.core.routing.ClientResponse;
 import io.cellfleet.core.schema.SchemaHistory;
+import io.cellfleet.core.schema.SchemaImport;
 import io.cellfleet.core.schema.SchemaStore;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerAddress;
@@ -170,6 +172,15 @@ public final class FleetNode implements Node {
     return incarnation == null
         || incarnation.state().getState() == NodeState.STARTING
         || incarnation.membership().hasOlderRevision();
+  }
+
+  @Override
+  public CompletableFuture<Void> importSchema(RecordedSchema backupSchema, boolean dryRun) {
+    return new SchemaImport(
+            new Bucket(scope, environment.store(), clock, counters),
+            config.schema(),
+            this::hasMixedAppVersions)
+        .importSchema(backupSchema, dryRun);
   }
 
   @Override

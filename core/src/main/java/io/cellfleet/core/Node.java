@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.NodeDescription;
+import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.rollout.GateDecision;
 import io.cellfleet.core.rollout.GateQuery;
 import io.cellfleet.core.routing.ClientRequest;
@@ -74,6 +75,13 @@ public interface Node {
 
   /** Returns false only if this node knows that no peer has an older protocol revision. */
   boolean hasOlderRevision();
+
+  /**
+   * Checks that the application can read the cells of a backup that has {@code backupSchema}, and
+   * records that schema unless {@code dryRun} is set. Completes after a round trip to the store.
+   * Fails with {@link IllegalArgumentException} if the cells must not be restored.
+   */
+  CompletableFuture<Void> importSchema(RecordedSchema backupSchema, boolean dryRun);
 
   NodeReport getReport();
 

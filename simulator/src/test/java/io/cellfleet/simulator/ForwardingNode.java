@@ -6,6 +6,7 @@ import io.cellfleet.core.NodeReport;
 import io.cellfleet.core.OwnerRoutes;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.proto.NodeDescription;
+import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.rollout.GateDecision;
 import io.cellfleet.core.rollout.GateQuery;
 import io.cellfleet.core.routing.ClientRequest;
@@ -79,6 +80,11 @@ class ForwardingNode implements Node {
   @Override
   public boolean hasOlderRevision() {
     return delegate.hasOlderRevision();
+  }
+
+  @Override
+  public CompletableFuture<Void> importSchema(RecordedSchema backupSchema, boolean dryRun) {
+    return delegate.importSchema(backupSchema, dryRun);
   }
 
   @Override

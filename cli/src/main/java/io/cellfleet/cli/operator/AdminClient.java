@@ -1,23 +1,17 @@
 package io.cellfleet.cli.operator;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.ErrorReporter;
-import io.cellfleet.core.state.CellId;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
-import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +28,6 @@ public final class AdminClient {
   /** Whether the next node may be drained, and if not, why. */
   record RolloutGate(boolean open, List<String> reasons, List<String> regressions) {}
 
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final Supplier<HttpClient> DEFAULT_HTTP_CLIENT =
       Suppliers.memoize(HttpClient::newHttpClient);
 
@@ -92,35 +85,11 @@ public final class AdminClient {
         parseBody(response).path("regressions").valueStream().map(JsonNode::asString).toList());
   }
 
-  /**
-   * Replaces the application state of {@code cell}, and returns the number of keys that differed.
-   * It repeats a retryable error until the timeout, and the restore takes effect at most once.
-   */
-  int restoreCell(CellId cell, byte[] state, boolean dryRun) {
-    String path =
-        "/v1/restore?type=%s&id=%s&dryRun=%b"
-            .formatted(
-                URLEncoder.encode(cell.type(), StandardCharsets.UTF_8),
-                URLEncoder.encode(cell.id(), StandardCharsets.UTF_8),
-                dryRun);
-    Map<String, String> headers = Map.of("Idempotency-Key", UUID.randomUUID().toString());
-    Stopwatch stopwatch = Stopwatch.createStarted();
-    while (true) {
-      HttpResponse<String> response =
-          sendRequest("POST", path, headers, HttpRequest.BodyPublishers.ofByteArray(state));
-      if (!parseBody(response).path("retryable").asBoolean(false)
-          || stopwatch.elapsed().compareTo(timeout) > 0) {
-        return parseResult(response, "changedKeyCount").path("changedKeyCount").asInt();
-      }
-      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
-    }
-  }
-
   private HttpResponse<String> sendRequest(String method, String path) {
     return sendRequest(method, path, Map.of(), HttpRequest.BodyPublishers.noBody());
   }
 
-  private HttpResponse<String> sendRequest(
+  HttpResponse<String> sendRequest(
       String method, String path, Map<String, String> headers, HttpRequest.BodyPublisher body) {
     URI url = URI.create(baseUrl + path);
     HttpRequest.Builder request =
@@ -151,7 +120,7 @@ public final class AdminClient {
     }
   }
 
-  private static JsonNode parseResult(HttpResponse<String> response, String requiredMember) {
+  static JsonNode parseResult(HttpResponse<String> response, String requiredMember) {
     JsonNode body = parseBody(response);
     if (response.statusCode() != 200 || !body.has(requiredMember)) {
       throw createResponseException(response);
@@ -159,7 +128,7 @@ public final class AdminClient {
     return body;
   }
 
-  private static JsonNode parseBody(HttpResponse<String> response) {
+  static JsonNode parseBody(HttpResponse<String> response) {
     try {
       return JsonMapper.shared().readTree(response.body());
     } catch (JacksonException _) {

@@ -12,7 +12,11 @@ import io.cellfleet.core.backup.Backup;
 import io.cellfleet.core.backup.BackupRequestStore;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.BucketProbe;
+import io.cellfleet.core.bucket.Priority;
+import io.cellfleet.core.bucket.Versioned;
+import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.recovery.BucketReader;
+import io.cellfleet.core.schema.SchemaStore;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.StoreRequest;
@@ -27,6 +31,7 @@ import java.net.URI;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -115,6 +120,12 @@ final class BucketConnection implements AutoCloseable {
 
   void checkCopyComplete() {
     callOnLoop(() -> new BackupRequestStore(scope, createBucket()).checkCopyComplete());
+  }
+
+  Optional<RecordedSchema> findSchema() {
+    return callOnLoop(
+            () -> createBucket().find(SchemaStore.KEY, RecordedSchema.parser(), Priority.OWNERSHIP))
+        .map(Versioned::value);
   }
 
   <T> T callReader(Function<BucketReader, CompletableFuture<T>> operation) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Model.CommandSpec;
@@ -43,6 +44,15 @@ final class CellSelection {
 
   boolean isUnrestricted() {
     return names.isEmpty() && type.isEmpty() && idPrefix.isEmpty();
+  }
+
+  /** Returns whether a chosen cell may have a given type. */
+  Predicate<String> createTypeFilter() {
+    Set<String> namedTypes =
+        names.stream().map(name -> parseCellName(command, name).type()).collect(Collectors.toSet());
+    return cellType ->
+        (namedTypes.isEmpty() || namedTypes.contains(cellType))
+            && (type.isEmpty() || type.equals(cellType));
   }
 
   /** Passes the chosen cells to {@code handler}, and then fails if a named cell does not exist. */

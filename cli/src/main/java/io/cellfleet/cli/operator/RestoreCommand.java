@@ -1,18 +1,20 @@
 package io.cellfleet.cli.operator;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.converter.AdminUrlConverter;
+import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.state.ApplicationState;
 import io.cellfleet.core.state.CellId;
 import java.net.URI;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,9 +32,6 @@ import picocli.CommandLine.Spec;
 public final class RestoreCommand implements Runnable {
   private static final int MAX_CONCURRENT_CELLS = 128;
   private static final int MAX_BYTES_IN_FLIGHT = 16 << 20;
-
-  /** Below the time for which a cell remembers an idempotency key. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   /** One line of the output of {@code --json}. */
   record RestoredCell(String type, String id, int changedKeyCount, boolean dryRun) {}
@@ -66,6 +65,7 @@ public final class RestoreCommand implements Runnable {
 
   private final Semaphore bytesInFlight = new Semaphore(MAX_BYTES_IN_FLIGHT);
   private final AtomicReference<@Nullable RuntimeException> firstFailure = new AtomicReference<>();
+  private boolean earlierDeadlinesPassed;
   private long chosenCount;
   private long changedCount;
 
@@ -75,10 +75,13 @@ public final class RestoreCommand implements Runnable {
       throw new ParameterException(
           spec.commandLine(), "choose cells with TYPE/ID, --type or --id-prefix");
     }
-    AdminClient client = options.createClients(List.of(adminUrl), TIMEOUT).getFirst();
+    BucketOptions backup = BucketOptions.of(source, endpoint, options.getTrust());
+    Predicate<String> typeFilter = selection.createTypeFilter();
+    AdminClient admin = options.createClients(List.of(adminUrl), RestoreClient.TIMEOUT).getFirst();
+    var client = new RestoreClient(admin, readSchema(backup, typeFilter), dryRun);
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       selection.scanCells(
-          BucketOptions.of(source, endpoint, options.getTrust()),
+          backup,
           (_, _, cells) -> {
             cells.forEach((cell, state) ->
                 startRestore(executor, client, cell, ApplicationState.extractRun(state)));
@@ -95,15 +98,36 @@ public final class RestoreCommand implements Runnable {
                 dryRun ? "Would restore" : "Restored", changedCount, chosenCount - changedCount));
   }
 
+  /** Omits the members of cell types that are not restored, which the fleet need not have. */
+  private static RecordedSchema readSchema(BucketOptions backup, Predicate<String> typeFilter) {
+    try (BucketConnection connection = backup.openConnection()) {
+      RecordedSchema schema = connection.findSchema().orElse(RecordedSchema.getDefaultInstance());
+      return schema.toBuilder()
+          .clearMembers()
+          .addAllMembers(
+              Iterables.filter(
+                  schema.getMembersList(),
+                  entry -> typeFilter.test(entry.getMember().getPath().split("\\.", 2)[0])))
+          .build();
+    }
+  }
+
   /** Blocks while too many cells or bytes are in flight. */
-  private void startRestore(Executor executor, AdminClient client, CellId cell, ByteString run) {
+  private void startRestore(Executor executor, RestoreClient client, CellId cell, ByteString run) {
+    if (!dryRun && !earlierDeadlinesPassed) {
+      output.printProgress(
+          "Waiting up to %d s, until the requests of any earlier restore have expired."
+              .formatted(RestoreClient.START_DELAY.toSeconds()));
+      client.awaitEarlierDeadlines();
+      earlierDeadlinesPassed = true;
+    }
     int permits =
         Math.clamp(run.size(), MAX_BYTES_IN_FLIGHT / MAX_CONCURRENT_CELLS, MAX_BYTES_IN_FLIGHT);
     checkNoFailure();
     bytesInFlight.acquireUninterruptibly(permits);
     executor.execute(() -> {
       try {
-        printCell(cell, client.restoreCell(cell, run.toByteArray(), dryRun));
+        printCell(cell, client.restoreCell(cell, run.toByteArray()));
       } catch (RuntimeException failure) {
         firstFailure.compareAndSet(null, failure);
       } finally {

@@ -141,7 +141,7 @@ public final class CellRunner {
     CompletableFuture<ExecutionResult> execution =
         request.getRestore()
             ? scope.compute(
-                () -> ApplicationState.computeReplacement(state.data(), request.getArgument()))
+                () -> ApplicationState.countDifferences(state.data(), request.getArgument()))
             : scope.bind(() -> executor.execute(invocation.stampRequest(clock), state.data()));
     return execution.thenAccept(result -> {
       if (dateCheck.tryDefer(invocation, result, this::restartInvocation)) {
@@ -173,6 +173,13 @@ public final class CellRunner {
   private CompletableFuture<Void> runCommand(CommandQueue queue, Shard shard, ResidentCell cell) {
     shard.getRequestRate().countRequest();
     Invocation invocation = queue.getFirst();
+    if (invocation.request().getRestore()) {
+      // The sender has waited until the deadlines of earlier restores passed. This node's date may
+      // lag behind the one that it saw, and must not admit them after this one.
+      clock.advanceTo(
+          invocation.attempt().getDeadlineDateSeconds()
+              - RequestDeadline.STORE_DATE_TIMEOUT.toSeconds());
+    }
     CellState state = cell.getAppliedState();
     long observedSequence = cell.getAppliedSequence();
     return queue

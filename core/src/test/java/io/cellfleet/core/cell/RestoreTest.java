@@ -6,11 +6,18 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.FleetNode;
 import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.ForwardRequest;
+import io.cellfleet.core.proto.PeerRequest;
+import io.cellfleet.core.proto.PeerResponse;
 import io.cellfleet.core.routing.ClientRequest;
 import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.state.ApplicationState;
+import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.testing.TestEnvironment;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -47,6 +54,19 @@ class RestoreTest {
   }
 
   @Test
+  void ownerWithLaggingDateRefusesExpiredRestoreAfterLaterOne() throws IOException {
+    long generation = sendRequest(buildCommand().setMethod("first")).getGeneration();
+    long oldDeadlineSeconds = node.getDateSeconds() + 12;
+    long newDeadlineSeconds =
+        oldDeadlineSeconds + 1 + RequestDeadline.STORE_DATE_TIMEOUT.toSeconds();
+    assertThat(forwardRestore("new", generation, newDeadlineSeconds).hasReply()).isTrue();
+
+    CellResponse delayed = forwardRestore("old", generation, oldDeadlineSeconds);
+
+    assertThat(delayed.getError().getCode()).isEqualTo("request_expired");
+  }
+
+  @Test
   void keepsIdempotencyRecordsOfEarlierCommands() {
     CellRequest.Builder command = buildCommand().setMethod("earlier").setIdempotencyKey("earlier");
     sendRequest(command);
@@ -66,6 +86,26 @@ class RestoreTest {
     environment.loop.runFor(Duration.ofSeconds(5));
     assertThat(response.resultNow().hasReply()).as("%s", response.resultNow().getError()).isTrue();
     return response.resultNow().getReply();
+  }
+
+  private CellResponse forwardRestore(String key, long generation, long deadlineDateSeconds)
+      throws IOException {
+    PeerAddress address = node.getPeerAddress().orElseThrow();
+    var response =
+        node.handlePeerRequest(
+            PeerRequest.newBuilder()
+                .setReceiver(address.incarnation())
+                .setSender(address.incarnation())
+                .setForward(
+                    ForwardRequest.newBuilder()
+                        .setRequest(buildRestore(10).setIdempotencyKey(key))
+                        .setCellHash(CellId.computeHash("cart", "alice"))
+                        .setGeneration(generation)
+                        .setDeadlineDateSeconds(deadlineDateSeconds))
+                .build()
+                .toByteString());
+    environment.loop.runFor(Duration.ofSeconds(1));
+    return PeerResponse.parseFrom(response.resultNow()).getForward().getResponse();
   }
 
   private static CellRequest.Builder buildRestore(int valueBytes) {

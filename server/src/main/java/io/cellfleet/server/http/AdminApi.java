@@ -90,7 +90,8 @@ public final class AdminApi implements HttpApi {
       case "/v1/node" -> createEndpoint(this::describeNode);
       case "/v1/node/drain" ->
           createEndpoint(node -> node.drain().thenCompose(_ -> describeNode(node)));
-      case RestoreEndpoint.PATH -> RestoreEndpoint.findRoute(nodeFuture, request);
+      case RestoreEndpoint.PATH, RestoreEndpoint.SCHEMA_PATH, RestoreEndpoint.DATE_PATH ->
+          RestoreEndpoint.findRoute(nodeFuture, path, request);
       case "/v1/fleet" ->
           createEndpoint(node -> node.describeFleet().thenCompose(this::encodeFleet));
       case "/v1/fleet/rollout-gate" -> routeRolloutGate(target.query());
@@ -109,9 +110,11 @@ public final class AdminApi implements HttpApi {
 
   private static Route checkMethod(HttpRequest request, String path, Route route) {
     HttpMethod allowed =
-        path.equals("/v1/node/drain") || path.equals(RestoreEndpoint.PATH)
-            ? HttpMethod.POST
-            : HttpMethod.GET;
+        switch (path) {
+          case "/v1/node/drain", RestoreEndpoint.PATH -> HttpMethod.POST;
+          case RestoreEndpoint.SCHEMA_PATH -> HttpMethod.PUT;
+          default -> HttpMethod.GET;
+        };
     HttpMethod method =
         request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
     return route instanceof Problem || method.equals(allowed)

@@ -17,6 +17,7 @@ import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.NodeDescription;
+import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.rollout.GateDecision;
 import io.cellfleet.core.rollout.GateQuery;
 import io.cellfleet.core.routing.ClientRequest;
@@ -149,6 +150,11 @@ public final class FakeNode implements Node {
   @Override
   public boolean hasOlderRevision() {
     return false;
+  }
+
+  @Override
+  public CompletableFuture<Void> importSchema(RecordedSchema backupSchema, boolean dryRun) {
+    return completedFuture(null);
   }
 
   @Override

@@ -1,0 +1,121 @@
+package io.cellfleet.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ObjectArrays;
+import com.sun.net.httpserver.HttpExchange;
+import io.cellfleet.core.bucket.Frames;
+import io.cellfleet.core.proto.RecordedSchema;
+import io.cellfleet.core.proto.SchemaMember;
+import io.cellfleet.core.schema.SchemaStore;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs {@code restore} where it must not change a cell. */
+@Timeout(300)
+class RestoreCommandIT {
+  private static final String COPY_URL = "s3://cellfleet/copy";
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path directory;
+
+  @AutoClose private NotebookFleet fleet;
+  @AutoClose private final HttpClient http = HttpClient.newHttpClient();
+
+  @BeforeEach
+  void backUpAndChangeCell() throws IOException {
+    fleet = new NotebookFleet(directory, 1);
+    fleet.setBucketUrl("s3://cellfleet/live");
+    fleet.startNodes();
+    assertThat(fleet.addNote("a", "original")).isEqualTo(200);
+    assertThat(fleet.runCommand("backup", "--to", COPY_URL).exitCode()).isZero();
+    assertThat(fleet.addNote("a", "changed")).isEqualTo(200);
+  }
+
+  @Test
+  void delayedRequestOfFailedRunDoesNotUndoWriteAfterNextRun() throws IOException {
+    var delayedRequest = new CompletableFuture<HttpRequest>();
+    try (var proxy = new StubServer()) {
+      proxy.addRoute(
+          "/",
+          exchange -> {
+            HttpRequest request = copyRequest(exchange);
+            if (request.method().equals("POST")) {
+              delayedRequest.complete(request);
+              return new StubServer.Response(502, "");
+            }
+            return sendRequest(request);
+          });
+      assertThat(runRestore("--admin=" + proxy.getAddress()).stderr()).contains("returned 502");
+    }
+    assertThat(runRestore().exitCode()).isZero();
+    assertThat(readLatestNote()).isEqualTo("original");
+    assertThat(fleet.addNote("a", "later")).isEqualTo(200);
+
+    StubServer.Response response = sendRequest(delayedRequest.resultNow());
+
+    assertThat(readLatestNote()).isEqualTo("later");
+    assertThat(response.body()).contains("request_expired");
+  }
+
+  @Test
+  void refusesBackupWhoseSchemaApplicationWouldMisread() throws Exception {
+    RecordedSchema.Builder schema = RecordedSchema.newBuilder().addFingerprints(1);
+    schema
+        .addMembersBuilder()
+        .getMemberBuilder()
+        .setKind(SchemaMember.Kind.STATE)
+        .setPath("notebook.formerName");
+    fleet
+        .getBucket()
+        .writeObject("copy/schema", Frames.encode(SchemaStore.KEY, schema.build()).toByteArray());
+
+    CommandResult result = runRestore();
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.stderr()).contains("cannot read the backup", "notebook.formerName");
+    assertThat(runRestore("--dry-run").exitCode()).isEqualTo(1);
+    assertThat(readLatestNote()).isEqualTo("changed");
+  }
+
+  private CommandResult runRestore(String... flags) {
+    return fleet.runCommand(
+        ObjectArrays.concat(
+            new String[] {"restore", "--from", COPY_URL, "notebook/a"}, flags, String.class));
+  }
+
+  private String readLatestNote() {
+    return fleet.runCommand("export").parseJson().requiredAt("/values/latest/text").asString();
+  }
+
+  private HttpRequest copyRequest(HttpExchange exchange) throws IOException {
+    var request =
+        HttpRequest.newBuilder(
+                URI.create(
+                    fleet.getEnvironment().get("CELLFLEET_ADMIN") + exchange.getRequestURI()))
+            .version(HttpClient.Version.HTTP_1_1)
+            .method(
+                exchange.getRequestMethod(),
+                BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes()));
+    String key = exchange.getRequestHeaders().getFirst("Idempotency-Key");
+    return (key == null ? request : request.header("Idempotency-Key", key)).build();
+  }
+
+  private StubServer.Response sendRequest(HttpRequest request) {
+    HttpResponse<String> response = http.sendAsync(request, BodyHandlers.ofString()).join();
+    return new StubServer.Response(response.statusCode(), response.body());
+  }
+}
