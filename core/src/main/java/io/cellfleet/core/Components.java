@@ -213,6 +213,7 @@ final class Components {
 
     // Loading and checkpointing cells.
     var horizon = new ExpiryHorizon(scope, clock, this::endIncarnation);
+    membership.addStatusListener(status -> horizon.observePeerTime(status.getCellDateSeconds()));
     var memory = new MemoryBudget(config.memoryLimitBytes(), shards);
     var loader = new CellLoader(scope, layers, shards, horizon, memory, counters);
     var checkpointer =
@@ -293,6 +294,7 @@ final class Components {
     var router =
         new Router(
             scope,
+            config.nodeId(),
             clock,
             routes,
             membership,

@@ -26,6 +26,12 @@ public final class CellErrors {
           "outcome_unknown",
           "A node had no memory for the command's result; retry it with the same Idempotency-Key");
 
+  static final CellResponse KEY_REUSED =
+      buildResponse(
+          ErrorKind.KEY_REUSED,
+          "idempotency_key_reused",
+          "The Idempotency-Key was already used on this cell with another method or body");
+
   private CellErrors() {}
 
   public static CellResponse buildResponse(ErrorKind kind, String code, String detail) {

@@ -22,7 +22,7 @@ import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.state.ApplicationState;
 import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
-import io.cellfleet.core.state.IdempotencyRecords;
+import io.cellfleet.core.state.IdempotencyRecords.IdempotencyRecord;
 import io.cellfleet.core.time.ExpiryHorizon;
 import io.cellfleet.core.time.StoreClock;
 import io.cellfleet.core.trace.OwnerTimer;
@@ -191,6 +191,7 @@ public final class CellRunner {
     return new CommandEvaluator(
         config,
         horizon.getDateSeconds(),
+        horizon.getRetentionStartSeconds(),
         horizon.getStampSeconds(),
         hasOlderRevision.getAsBoolean());
   }
@@ -198,21 +199,33 @@ public final class CellRunner {
   private CompletableFuture<Void> applyOutcome(
       Invocation invocation, CellState state, long observedSequence, CommandOutcome outcome) {
     // A record expires by its date, which therefore must not be older than its command's turn.
+    long stampSeconds = horizon.getStampSeconds();
     return applyCurrentOutcome(
         invocation,
         state,
         observedSequence,
-        outcome instanceof CommandOutcome.Write write
-                && write.stampSeconds() != horizon.getStampSeconds()
-            ? new CommandOutcome.Unevaluated(write.result())
-            : outcome);
+        switch (outcome) {
+          case CommandOutcome.Write write when write.stampSeconds() != stampSeconds ->
+              new CommandOutcome.Unevaluated(write.result());
+          case CommandOutcome.Renewal renewal when renewal.stampSeconds() != stampSeconds ->
+              createEvaluator().evaluateRepeat(invocation, state, renewal.record());
+          case CommandOutcome.Repeat repeat ->
+              createEvaluator().evaluateRepeat(invocation, state, repeat.record());
+          default -> outcome;
+        });
   }
 
   private CompletableFuture<Void> applyCurrentOutcome(
       Invocation invocation, CellState state, long observedSequence, CommandOutcome outcome) {
     switch (outcome) {
-      case CommandOutcome.Repeat(StoredReply reply) ->
-          answerRepeat(invocation, observedSequence, reply);
+      case CommandOutcome.Repeat(IdempotencyRecord record) ->
+          answerRepeat(invocation, observedSequence, record.reply());
+      case CommandOutcome.Renewal renewal -> {
+        StoredReply reply = renewal.record().reply();
+        if (tryRetainReplay(invocation, reply)) {
+          return logChange(invocation, renewal, invocation.buildReplay(config.nodeId(), reply));
+        }
+      }
       case CommandOutcome.Refusal(CellResponse response) -> invocation.refuse(response);
       case CommandOutcome.Observation(ExecutionResult result, CellResponse response) -> {
         if (!dateCheck.tryDefer(invocation, result, this::restartInvocation)) {
@@ -227,12 +240,8 @@ public final class CellRunner {
       }
       case CommandOutcome.Write write -> {
         executor.retainResult(write.result(), invocation.response());
-        return admission.admitChange(
-            invocation,
-            write.change().getSerializedSize(),
-            () ->
-                prepareRecord(invocation, write.change())
-                    .thenCompose(record -> appendIfOwned(invocation, write, record)));
+        return logChange(
+            invocation, write, ForwardResponse.newBuilder().setResponse(write.response()));
       }
     }
     return completedFuture(null);
@@ -251,36 +260,44 @@ public final class CellRunner {
   }
 
   private void answerRepeat(Invocation invocation, long observedSequence, StoredReply reply) {
-    if (!executor.tryRetainReplay(reply.getBody().size(), invocation.response())) {
-      invocation.refuse(CellErrors.COMMAND_RESULT_DISCARDED);
-      return;
+    if (!invocation.isRepeatOf(reply)) {
+      // The other command's record may expire before an earlier attempt of this one arrives.
+      gate.releaseObservation(invocation, observedSequence, CellErrors.KEY_REUSED);
+    } else if (tryRetainReplay(invocation, reply)) {
+      gate.releaseRepeat(
+          invocation, observedSequence, invocation.buildReplay(config.nodeId(), reply));
     }
-    CellResponse response =
-        reply.getFingerprint() == IdempotencyRecords.computeFingerprint(invocation.request())
-            ? CellResponse.newBuilder()
-                .setReply(
-                    invocation
-                        .buildReply(
-                            config.nodeId(),
-                            reply.getRejected(),
-                            reply.getBody(),
-                            reply.getVersion())
-                        .setRecorded(true)
-                        .setReplayed(true))
-                .build()
-            : CellErrors.buildResponse(
-                ErrorKind.KEY_REUSED,
-                "idempotency_key_reused",
-                "The Idempotency-Key was already used on this cell with another method or body");
-    gate.releaseRepeat(invocation, observedSequence, response);
+  }
+
+  /** Refuses {@code invocation} and returns false if the node has no memory for {@code reply}. */
+  private boolean tryRetainReplay(Invocation invocation, StoredReply reply) {
+    boolean retained = executor.tryRetainReplay(reply.getBody().size(), invocation.response());
+    if (!retained) {
+      invocation.refuse(CellErrors.COMMAND_RESULT_DISCARDED);
+    }
+    return retained;
+  }
+
+  private CompletableFuture<Void> logChange(
+      Invocation invocation, CommandOutcome.Logged write, ForwardResponse.Builder answer) {
+    return admission.admitChange(
+        invocation,
+        write.change().getSerializedSize(),
+        () ->
+            prepareRecord(invocation, write.change())
+                .thenCompose(record -> appendIfOwned(invocation, write, answer, record)));
   }
 
   /** The shard may have been frozen while the cell code ran, so access is checked again. */
   private CompletableFuture<Void> appendIfOwned(
-      Invocation invocation, CommandOutcome.Write write, LogRecord.Builder record) {
+      Invocation invocation,
+      CommandOutcome.Logged write,
+      ForwardResponse.Builder answer,
+      LogRecord.Builder record) {
     return access
         .accessCell(
-            invocation, (shard, cell) -> appendWrite(invocation, write, record, shard, cell))
+            invocation,
+            (shard, cell) -> appendWrite(invocation, write, answer, record, shard, cell))
         .thenRun(() -> {
           if (record.hasReference() && record.getSequence() == 0) {
             rollUps.discardLargeChange(record.getReference());
@@ -290,7 +307,8 @@ public final class CellRunner {
 
   private CompletableFuture<Void> appendWrite(
       Invocation invocation,
-      CommandOutcome.Write write,
+      CommandOutcome.Logged write,
+      ForwardResponse.Builder answer,
       LogRecord.Builder record,
       Shard shard,
       ResidentCell cell) {
@@ -308,7 +326,7 @@ public final class CellRunner {
     }
     long sequence = commitLog.appendRecord(record.setGeneration(shard.getGeneration()));
     shard.applyChange(cell, write.newState(), write.change(), sequence);
-    gate.releaseWrite(invocation, sequence, cell, write.response());
+    gate.releaseWrite(invocation, sequence, cell, answer);
     return completedFuture(null);
   }
 

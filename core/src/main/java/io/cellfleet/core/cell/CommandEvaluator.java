@@ -5,11 +5,11 @@ import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellResponse;
-import io.cellfleet.core.proto.StoredReply;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.state.CellLimits;
 import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.state.IdempotencyRecords;
+import io.cellfleet.core.state.IdempotencyRecords.IdempotencyRecord;
 import java.util.Optional;
 
 /**
@@ -20,10 +20,15 @@ import java.util.Optional;
  * its idempotency record stops a delayed attempt from running on a later state.
  *
  * @param horizonDateSeconds idempotency records from before this date have expired
+ * @param retentionStartSeconds records from before this date are old by the store's date alone
  * @param stampSeconds the date of new idempotency records
  */
 record CommandEvaluator(
-    NodeConfig config, long horizonDateSeconds, long stampSeconds, boolean hasOlderRevision) {
+    NodeConfig config,
+    long horizonDateSeconds,
+    long retentionStartSeconds,
+    long stampSeconds,
+    boolean hasOlderRevision) {
   private static final CommandOutcome TOO_MANY_RECORDS =
       new CommandOutcome.Refusal(
           CellErrors.buildOverloadResponse("idempotency records for this cell"));
@@ -32,15 +37,37 @@ record CommandEvaluator(
   Optional<CommandOutcome> findEarlyOutcome(Invocation invocation, CellState appliedState) {
     CellState state = appliedState.expireReplies(horizonDateSeconds);
     if (!SystemCommands.isSystemCommand(invocation.request())) {
-      Optional<StoredReply> earlierReply =
-          IdempotencyRecords.findReply(state, invocation.request());
-      if (earlierReply.isPresent()) {
-        return Optional.of(new CommandOutcome.Repeat(earlierReply.get()));
+      Optional<IdempotencyRecord> record =
+          IdempotencyRecords.findRecord(state, invocation.request());
+      if (record.isPresent()) {
+        return Optional.of(evaluateRepeat(invocation, state, record.get()));
       }
     }
-    return state.replies().getEncodedBytes() >= config.getMaxReplyBytes()
-        ? Optional.of(TOO_MANY_RECORDS)
-        : Optional.empty();
+    return hasRoomForRecord(state) ? Optional.empty() : Optional.of(TOO_MANY_RECORDS);
+  }
+
+  /**
+   * A client may repeat a key for 2 minutes after any answer, a replay included. So a replay renews
+   * a record that would expire before a new one.
+   */
+  CommandOutcome evaluateRepeat(Invocation invocation, CellState state, IdempotencyRecord record) {
+    if (!record.expiresBefore(stampSeconds) || !invocation.isRepeatOf(record.reply())) {
+      return new CommandOutcome.Repeat(record);
+    }
+    CellChange change = state.createRenewal(invocation.cellId(), record, stampSeconds);
+    return new CommandOutcome.Renewal(record, change, state.applyChange(change), stampSeconds);
+  }
+
+  /**
+   * A new incarnation expires no record for as long as the retention lasts. Meanwhile it has room
+   * for the previous owner's records beside its own.
+   */
+  private boolean hasRoomForRecord(CellState state) {
+    long limitBytes = config.getMaxReplyBytes();
+    long totalBytes = state.replies().getEncodedBytes();
+    return totalBytes < limitBytes
+        || (totalBytes < 2 * limitBytes
+            && IdempotencyRecords.countBytesSince(state, retentionStartSeconds) < limitBytes);
   }
 
   /**

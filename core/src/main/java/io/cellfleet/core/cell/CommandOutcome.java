@@ -2,16 +2,29 @@ package io.cellfleet.core.cell;
 
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellResponse;
-import io.cellfleet.core.proto.StoredReply;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.state.CellState;
+import io.cellfleet.core.state.IdempotencyRecords.IdempotencyRecord;
 
 /**
  * What a command does to one state of its cell. It has no effect until the event loop applies it.
  */
 sealed interface CommandOutcome {
-  /** The command has an idempotency record. */
-  record Repeat(StoredReply reply) implements CommandOutcome {}
+  /** The command's key has an idempotency record, which the command leaves unchanged. */
+  record Repeat(IdempotencyRecord record) implements CommandOutcome {}
+
+  /**
+   * The command repeats {@code record}, which {@code change} gives the date {@code stampSeconds}.
+   */
+  record Renewal(IdempotencyRecord record, CellChange change, CellState newState, long stampSeconds)
+      implements Logged {}
+
+  /** An outcome whose response waits for the commit of its change. */
+  sealed interface Logged extends CommandOutcome {
+    CellChange change();
+
+    CellState newState();
+  }
 
   /** The command has not run. */
   record Refusal(CellResponse response) implements CommandOutcome {}
@@ -29,5 +42,5 @@ sealed interface CommandOutcome {
       CellChange change,
       CellState newState,
       long stampSeconds)
-      implements CommandOutcome {}
+      implements Logged {}
 }

@@ -7,8 +7,10 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ForwardRequest;
 import io.cellfleet.core.proto.ForwardResponse;
+import io.cellfleet.core.proto.StoredReply;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.state.CellId;
+import io.cellfleet.core.state.IdempotencyRecords;
 import io.cellfleet.core.time.StoreClock;
 import io.cellfleet.core.trace.OwnerTimer;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +50,11 @@ record Invocation(
     return attempt.getRequest();
   }
 
+  /** Returns whether {@code reply} answered the same method and argument. */
+  boolean isRepeatOf(StoredReply reply) {
+    return reply.getFingerprint() == IdempotencyRecords.computeFingerprint(request());
+  }
+
   /** Answers that this attempt has not run and never will. */
   void refuse(CellResponse error) {
     response.complete(
@@ -64,12 +71,23 @@ record Invocation(
     };
   }
 
+  /** Returns the answer that repeats {@code reply}. */
+  ForwardResponse.Builder buildReplay(String ownerNodeId, StoredReply reply) {
+    CellReply.Builder replay =
+        buildReply(ownerNodeId, reply.getRejected(), reply.getBody(), reply.getVersion())
+            .setRecorded(true)
+            .setReplayed(true);
+    return ForwardResponse.newBuilder()
+        .setResponse(CellResponse.newBuilder().setReply(replay))
+        .setOriginalAttemptId(reply.getAttemptId());
+  }
+
   CellReply.Builder buildReply(String ownerNodeId, ExecutionResult.Answered result, long version) {
     return buildReply(
         ownerNodeId, result instanceof ExecutionResult.Rejected, result.body(), version);
   }
 
-  CellReply.Builder buildReply(
+  private CellReply.Builder buildReply(
       String ownerNodeId, boolean rejected, ByteString body, long version) {
     return CellReply.newBuilder()
         .setRejected(rejected)

@@ -35,31 +35,31 @@ public final class ResponseGate {
 
   /** Acknowledges the write that was logged at {@code sequence}. */
   void releaseWrite(
-      Invocation invocation, long sequence, ResidentCell cell, CellResponse response) {
+      Invocation invocation, long sequence, ResidentCell cell, ForwardResponse.Builder answer) {
     commits.runAfter(
         commitLog.awaitCommit(sequence),
         () -> {
           cell.advanceCommittedState(sequence);
           sendResponse(
               invocation,
-              response,
-              true,
+              answer.setRecorded(true),
               invocation.timer().finishWrite(commitLog.getLatestTiming()));
         });
   }
 
   /** Repeats the reply of an earlier write, found in the state at {@code observedSequence}. */
-  void releaseRepeat(Invocation invocation, long observedSequence, CellResponse response) {
-    sendAfterConfirmation(invocation, observedSequence, response, /* recorded= */ true);
+  void releaseRepeat(Invocation invocation, long observedSequence, ForwardResponse.Builder answer) {
+    sendAfterConfirmation(invocation, observedSequence, answer.setRecorded(true));
   }
 
   /** Answers a request that wrote nothing and saw the state at {@code observedSequence}. */
   void releaseObservation(Invocation invocation, long observedSequence, CellResponse response) {
-    sendAfterConfirmation(invocation, observedSequence, response, /* recorded= */ false);
+    sendAfterConfirmation(
+        invocation, observedSequence, ForwardResponse.newBuilder().setResponse(response));
   }
 
   private void sendAfterConfirmation(
-      Invocation invocation, long observedSequence, CellResponse response, boolean recorded) {
+      Invocation invocation, long observedSequence, ForwardResponse.Builder answer) {
     invocation.timer().startStage(Stage.READ_CHECK);
     // A date check is also an ownership check that started after the request arrived.
     confirmations.runAfter(
@@ -67,21 +67,14 @@ public final class ResponseGate {
         () ->
             commits.runAfter(
                 commitLog.awaitCommit(observedSequence),
-                () ->
-                    sendResponse(
-                        invocation, response, recorded, invocation.timer().finishAttempt())));
+                () -> sendResponse(invocation, answer, invocation.timer().finishAttempt())));
   }
 
   private static void sendResponse(
-      Invocation invocation, CellResponse response, boolean recorded, RequestStages stages) {
+      Invocation invocation, ForwardResponse.Builder answer, RequestStages stages) {
     invocation
         .response()
         .complete(
-            ForwardResponse.newBuilder()
-                .setResponse(response)
-                .setGeneration(invocation.attempt().getGeneration())
-                .setRecorded(recorded)
-                .setStages(stages)
-                .build());
+            answer.setGeneration(invocation.attempt().getGeneration()).setStages(stages).build());
   }
 }

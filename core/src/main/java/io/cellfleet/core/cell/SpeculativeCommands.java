@@ -78,8 +78,8 @@ final class SpeculativeCommands implements CommandSequence {
     int index = finishedCount;
     outcomes[index] = new SpeculativeOutcome(state, outcome);
     finishedCount = index + 1;
-    if (outcome instanceof CommandOutcome.Write write) {
-      state = write.newState();
+    if (outcome instanceof CommandOutcome.Logged logged) {
+      state = logged.newState();
     }
   }
 }

@@ -49,7 +49,7 @@ public final class PurgeSchedule {
     NavigableSet<Long> dates = new TreeSet<>(record.getPurgeDatesSecondsList());
     long stampSeconds = horizon.getStampSeconds();
     for (CellChange change : changes) {
-      if (CellChanges.deletesCell(change)) {
+      if (CellChanges.requiresPurge(change)) {
         // Any of these dates may be far ahead, and must not postpone what the others can erase.
         dates.add(getPeriodEnd(stampSeconds));
         IdempotencyRecords.streamDatesSeconds(change)

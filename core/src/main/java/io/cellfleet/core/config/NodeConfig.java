@@ -35,8 +35,11 @@ public record NodeConfig(
     return Math.clamp(memoryLimitBytes / 4, 16L << 20, 96L << 20);
   }
 
-  /** Returns the size of one cell's idempotency records at which its commands are refused. */
+  /**
+   * Returns the size of one cell's recent idempotency records at which its commands are refused. A
+   * new owner permits twice as much in all, and a merge holds that up to three more times.
+   */
   public long getMaxReplyBytes() {
-    return Math.clamp(memoryLimitBytes / 2, 16L << 20, 192L << 20);
+    return Math.clamp(memoryLimitBytes / 8, 16L << 20, 192L << 20);
   }
 }

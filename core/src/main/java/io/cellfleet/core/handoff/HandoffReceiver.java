@@ -9,10 +9,12 @@ import io.cellfleet.core.bucket.Versioned;
 import io.cellfleet.core.memory.MemoryBudget;
 import io.cellfleet.core.ownership.CellCache;
 import io.cellfleet.core.ownership.OwnedShards;
+import io.cellfleet.core.ownership.Shard;
 import io.cellfleet.core.ownership.ShardId;
 import io.cellfleet.core.proto.HandoffChunk;
 import io.cellfleet.core.proto.HandoffCompletion;
 import io.cellfleet.core.proto.HandoffOffer;
+import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.time.StoreClock;
@@ -133,7 +135,7 @@ public final class HandoffReceiver {
     }
     // An attempt must expire here no later than the idempotency record that the source dropped.
     // The date of an outdated notice is not needed, and the store may have corrected it since.
-    if (!shards.hasActivated(completion.getRecord())) {
+    if (!isOutdated(completion.getRecord())) {
       clock.advanceTo(completion.getDateSeconds());
     }
     var record = new Versioned<>(completion.getRecord(), completion.getEtag());
@@ -149,6 +151,15 @@ public final class HandoffReceiver {
                 interval -> Range.closedOpen(interval.getStart(), interval.getEnd())));
     reservation.states.forEach(cache::addCell);
     shards.activateShard(record, cache);
+  }
+
+  /**
+   * This node may have read {@code record} from the bucket already, and still serve its generation.
+   */
+  private boolean isOutdated(OwnershipRecord record) {
+    Shard served = shards.findShard(ShardId.of(record).getStartHash());
+    return shards.hasActivated(record)
+        && (served == null || served.getGeneration() != record.getGeneration());
   }
 
   private boolean meetsTerms(HandoffOffer offer) {

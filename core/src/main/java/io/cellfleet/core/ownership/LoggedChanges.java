@@ -41,7 +41,7 @@ final class LoggedChanges {
     changes.add(change);
     sequences[index] = sequence;
     cumulativeBytes[index] = addedBytes;
-    if (CellChanges.deletesCell(change)) {
+    if (CellChanges.requiresPurge(change)) {
       deletionsBySequence.put(sequence, change);
     }
   }

@@ -88,10 +88,10 @@ public final class Shard {
     return changes;
   }
 
-  /** Returns those of the changes that no layer holds that delete their cell. */
+  /** Returns those of the changes that no layer holds that require a purge. */
   public List<CellChange> listUncheckpointedDeletions() {
     return Stream.concat(
-            record.value().getInlineChangesList().stream().filter(CellChanges::deletesCell),
+            record.value().getInlineChangesList().stream().filter(CellChanges::requiresPurge),
             loggedChanges.getDeletions().stream())
         .toList();
   }

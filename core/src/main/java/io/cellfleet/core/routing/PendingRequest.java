@@ -11,8 +11,11 @@ import io.cellfleet.core.proto.ForwardResponse;
 import io.cellfleet.core.proto.RequestStages;
 import io.cellfleet.core.proto.Route;
 import io.cellfleet.core.trace.RoutingTimer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,9 @@ final class PendingRequest {
       ForwardMessages.encodeAnswer(CellErrors.QUERY_RESULT_DISCARDED);
   private static final ByteString COMMAND_OVERLOAD_RESPONSE =
       ForwardMessages.encodeAnswer(CellErrors.COMMAND_RESULT_DISCARDED);
+
+  /** An attempt of a command, and the owner that it was sent to. */
+  private record SentCommand(int attemptId, long generation, String ownerNodeId) {}
 
   final CompletableFuture<ClientResponse> response = new CompletableFuture<>();
   final long arrivalNanos;
@@ -47,6 +53,8 @@ final class PendingRequest {
 
   /** The route of the attempt in flight, or null while the request waits for a usable one. */
   private @Nullable Route attemptRoute;
+
+  private final List<SentCommand> sentCommands = new ArrayList<>();
 
   private int attemptCount;
 
@@ -91,7 +99,7 @@ final class PendingRequest {
     return attemptCount;
   }
 
-  ForwardRequest.Builder startAttempt(Route route) {
+  ForwardRequest.Builder startAttempt(Route route, String ownerNodeId, RandomGenerator random) {
     if (attemptRoute != null) {
       timer.recordFailure();
     }
@@ -99,8 +107,14 @@ final class PendingRequest {
     attemptRoute = route;
     attemptCount++;
     timer.recordAttemptStart();
+    CellRequest attempt = request;
+    if (request.getCommand()) {
+      int attemptId = random.nextInt(Integer.MAX_VALUE) + 1;
+      sentCommands.add(new SentCommand(attemptId, route.getGeneration(), ownerNodeId));
+      attempt = request.toBuilder().setAttemptId(attemptId).build();
+    }
     return ForwardRequest.newBuilder()
-        .setRequest(request)
+        .setRequest(attempt)
         .setCellHash(cellHash)
         .setDeadlineDateSeconds(deadlineDateSeconds)
         .setGeneration(route.getGeneration())
@@ -136,7 +150,25 @@ final class PendingRequest {
             && answer.getResponse().getError().getKind() != ErrorKind.DATA_CORRUPT)) {
       uncertainGeneration = 0;
     }
-    completeWithStages(answer.getResponse(), timer.finishAnswered(answer.getStages()));
+    completeWithStages(restoreOriginalReply(answer), timer.finishAnswered(answer.getStages()));
+  }
+
+  /**
+   * A replay of one of this request's own attempts is no replay to the client, which sent it once.
+   */
+  private CellResponse restoreOriginalReply(ForwardResponse answer) {
+    for (SentCommand sent : sentCommands) {
+      if (sent.attemptId() == answer.getOriginalAttemptId()) {
+        CellResponse.Builder original = answer.getResponse().toBuilder();
+        original
+            .getReplyBuilder()
+            .setReplayed(false)
+            .setGeneration(sent.generation())
+            .setOwnerNodeId(sent.ownerNodeId());
+        return original.build();
+      }
+    }
+    return answer.getResponse();
   }
 
   /** Responds with {@code definiteResponse}, or with 504 if any attempt's outcome is unknown. */

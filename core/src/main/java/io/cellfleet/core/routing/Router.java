@@ -38,6 +38,7 @@ public final class Router {
           ErrorKind.UNAVAILABLE, "owner_unavailable", "Every node of the fleet is draining");
 
   private final TaskScope scope;
+  private final String nodeId;
   private final StoreClock clock;
   private final RouteTable routes;
   private final Membership membership;
@@ -53,6 +54,7 @@ public final class Router {
 
   public Router(
       TaskScope scope,
+      String nodeId,
       StoreClock clock,
       RouteTable routes,
       Membership membership,
@@ -61,6 +63,7 @@ public final class Router {
       RouteRepair repair,
       BooleanSupplier fleetDrained) {
     this.scope = scope;
+    this.nodeId = nodeId;
     this.clock = clock;
     this.routes = routes;
     this.membership = membership;
@@ -156,14 +159,20 @@ public final class Router {
     if (route.getOwner().equals(membership.getOwnIncarnation())) {
       scope.spawn(
           localRunner
-              .handleAttempt(pending.startAttempt(route).build(), /* waitedNanos= */ 0)
+              .handleAttempt(
+                  pending.startAttempt(route, nodeId, scope.getRandom()).build(),
+                  /* waitedNanos= */ 0)
               .thenAccept(answer -> handleAnswer(pending, attemptNumber, route, answer)));
     } else if (owner != null && owner.isReachable()) {
       scope.spawn(
           peers
               .sendRequest(
                   owner,
-                  PeerRequest.newBuilder().setForward(addEntryDate(pending.startAttempt(route))),
+                  PeerRequest.newBuilder()
+                      .setForward(
+                          addEntryDate(
+                              pending.startAttempt(
+                                  route, owner.getLease().getNodeId(), scope.getRandom()))),
                   RequestDeadline.ROUTING_TIMEOUT,
                   pending.getOverloadResponse())
               .thenAccept(reply -> {

@@ -38,6 +38,11 @@ public final class CellChanges {
     return SortedRun.containsRangeTombstone(change.getData());
   }
 
+  /** Returns whether {@code change} leaves bytes of a deleted cell in the bucket until a purge. */
+  public static boolean requiresPurge(CellChange change) {
+    return change.getRenewsDeletedRecord() || deletesCell(change);
+  }
+
   /** Fails unless {@code change} continues at {@code version}, so a gap never becomes a state. */
   static void checkSuccessor(long version, CellChange change) {
     if (change.getPreviousVersion() != version) {

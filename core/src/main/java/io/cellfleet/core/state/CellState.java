@@ -74,6 +74,18 @@ public record CellState(long version, Table data, Table replies, long wakeupDate
         .build();
   }
 
+  /** Returns the change after which {@code record} lasts as if written at {@code dateSeconds}. */
+  public CellChange createRenewal(
+      CellId cellId, IdempotencyRecords.IdempotencyRecord record, long dateSeconds) {
+    return newChangeBuilder(cellId)
+        .setWakeupDateSeconds(wakeupDateSeconds)
+        .setPreviousVersion(version)
+        .setVersion(version)
+        .setReplies(IdempotencyRecords.encodeRenewal(record, dateSeconds))
+        .setRenewsDeletedRecord(data.get(SystemKeys.RANGE_TOMBSTONE) != null)
+        .build();
+  }
+
   /** Returns the change that leads from the empty state to this one. */
   public CellChange toChange(CellId cellId) {
     return newChangeBuilder(cellId)

@@ -28,15 +28,28 @@ public final class IdempotencyRecords {
   static final int KEY_HASH_BYTES = 16;
   private static final ByteString REJECTION_SUFFIX = ByteString.copyFrom(new byte[] {1});
 
+  /** A reply, and the key under which a cell stores it. */
+  public record IdempotencyRecord(ByteString key, StoredReply reply) {
+    /** Returns whether this record expires before one that is written at {@code dateSeconds}. */
+    public boolean expiresBefore(long dateSeconds) {
+      return decodeEpoch(key) < dateSeconds / EPOCH_SECONDS;
+    }
+  }
+
   private IdempotencyRecords() {}
 
-  /**
-   * Returns the recorded reply for the idempotency key of {@code command}. If an owner of protocol
-   * revision 0 has missed one record and run the command again, the latest one counts.
-   */
+  /** Returns the recorded reply for the idempotency key of {@code command}. */
   public static Optional<StoredReply> findReply(CellState state, CellRequest command) {
+    return findRecord(state, command).map(IdempotencyRecord::reply);
+  }
+
+  /**
+   * Returns the record for the idempotency key of {@code command}. If an owner of protocol revision
+   * 0 has missed one record and run the command again, the latest one counts.
+   */
+  public static Optional<IdempotencyRecord> findRecord(CellState state, CellRequest command) {
     byte[] keyHash = hashKey(command.getIdempotencyKey());
-    Optional<StoredReply> latest = Optional.empty();
+    Optional<IdempotencyRecord> latest = Optional.empty();
     int epoch = 0;
     while (true) {
       ByteString key = encodeKey(epoch, keyHash);
@@ -45,7 +58,10 @@ public final class IdempotencyRecords {
         return latest;
       }
       if (entry.getKey().startsWith(key)) {
-        latest = Optional.of(SystemKeys.parseValue(entry.getValue(), StoredReply.parser()));
+        latest =
+            Optional.of(
+                new IdempotencyRecord(
+                    entry.getKey(), SystemKeys.parseValue(entry.getValue(), StoredReply.parser())));
       }
       epoch = Math.max(epoch + 1, decodeEpoch(entry.getKey()));
     }
@@ -68,6 +84,7 @@ public final class IdempotencyRecords {
         StoredReply.newBuilder()
             .setFingerprint(computeFingerprint(command))
             .setVersion(version)
+            .setAttemptId(command.getAttemptId())
             .setBody(result.body())
             .setRejected(result instanceof ExecutionResult.Rejected)
             .build();
@@ -76,6 +93,27 @@ public final class IdempotencyRecords {
             .concat(reply.getRejected() ? REJECTION_SUFFIX : ByteString.EMPTY);
     return UnsafeByteOperations.unsafeWrap(
         SortedRun.encode(Map.of(key, Optional.of(reply.toByteString()))));
+  }
+
+  /** Returns the run that moves {@code record} to the epoch of {@code dateSeconds}, a later one. */
+  static ByteString encodeRenewal(IdempotencyRecord record, long dateSeconds) {
+    ByteString newKey =
+        getLowestKey(dateSeconds)
+            .substring(0, Integer.BYTES)
+            .concat(record.key().substring(Integer.BYTES));
+    return UnsafeByteOperations.unsafeWrap(
+        SortedRun.encode(
+            Map.of(
+                record.key(),
+                Optional.empty(),
+                newKey,
+                Optional.of(record.reply().toByteString()))));
+  }
+
+  /** Returns the size of the records of {@code state} from the epoch of {@code dateSeconds} on. */
+  public static long countBytesSince(CellState state, long dateSeconds) {
+    return state.replies().getEncodedBytes()
+        - state.replies().countBytes(ByteString.EMPTY, getLowestKey(dateSeconds));
   }
 
   /** Returns the start of the epoch of each record of {@code change}. */

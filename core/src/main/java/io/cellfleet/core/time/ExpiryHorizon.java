@@ -12,7 +12,9 @@ import java.util.function.Consumer;
  *
  * <p>It samples both clocks every {@code SAMPLE_INTERVAL}, and keeps the samples for {@code
  * RETENTION}. The horizon is the lowest earliest time in that window, and at most the current one
- * minus {@code RETENTION}. A new record is stamped with at least the highest date in the window.
+ * minus {@code RETENTION}. A new record is stamped with at least the highest date in the window,
+ * and with the highest time that a peer has reported in it, because that peer may be the one that
+ * expires the record.
  *
  * <p>Not thread-safe. The node's event loop owns each instance.
  */
@@ -31,7 +33,7 @@ public final class ExpiryHorizon {
   /** After a smaller step back of the date, fresh deadlines are still valid. */
   private static final long MAX_DATE_DECREASE_SECONDS = 10;
 
-  private record Sample(long nanos, long dateSeconds, long earliestSeconds) {}
+  private record Sample(long nanos, long dateSeconds, long earliestSeconds, long peerSeconds) {}
 
   private final TaskScope scope;
   private final StoreClock clock;
@@ -46,6 +48,12 @@ public final class ExpiryHorizon {
 
   /** The maximum of {@code horizonDateSeconds} so far. Older records may already be deleted. */
   private long highestHorizonSeconds;
+
+  /** The highest time that a peer has reported since the latest sample. */
+  private long unsampledPeerSeconds;
+
+  /** The maximum of {@code unsampledPeerSeconds} and the peers' times in {@code samples}. */
+  private long peerSeconds;
 
   public ExpiryHorizon(TaskScope scope, StoreClock clock, Consumer<String> endIncarnation) {
     this.scope = scope;
@@ -63,11 +71,24 @@ public final class ExpiryHorizon {
   }
 
   /**
+   * Returns the date before which records are old by the store's date, which alone expires none.
+   */
+  public long getRetentionStartSeconds() {
+    return Math.max(0, clock.getDateSeconds() - RETENTION.toSeconds());
+  }
+
+  /** Notes the earliest time of a peer, whose store endpoint may be ahead of this node's. */
+  public void observePeerTime(long earliestSeconds) {
+    unsampledPeerSeconds = Math.max(unsampledPeerSeconds, earliestSeconds);
+    peerSeconds = Math.max(peerSeconds, earliestSeconds);
+  }
+
+  /**
    * Returns the date for a new record. No horizon passes it early, even if the store's date has
    * moved back.
    */
   public long getStampSeconds() {
-    return Math.max(minStampSeconds, clock.getDateSeconds());
+    return Math.max(Math.max(minStampSeconds, peerSeconds), clock.getDateSeconds());
   }
 
   /**
@@ -88,7 +109,13 @@ public final class ExpiryHorizon {
             < MIN_SAMPLE_SECONDS) {
       return;
     }
-    samples.add(new Sample(scope.readNanos(), clock.getDateSeconds(), clock.getEarliestSeconds()));
+    samples.add(
+        new Sample(
+            scope.readNanos(),
+            clock.getDateSeconds(),
+            clock.getEarliestSeconds(),
+            unsampledPeerSeconds));
+    unsampledPeerSeconds = 0;
     // The size check limits the effect of a pause or a monotonic clock jump to one SAMPLE_INTERVAL.
     while (samples.size() > RETENTION.dividedBy(SAMPLE_INTERVAL)
         && scope.hasElapsed(samples.element().nanos(), RETENTION)) {
@@ -97,6 +124,7 @@ public final class ExpiryHorizon {
     }
     minStampSeconds =
         samples.stream().mapToLong(Sample::dateSeconds).reduce(horizonDateSeconds, Math::max);
+    peerSeconds = samples.stream().mapToLong(Sample::peerSeconds).reduce(0, Math::max);
     highestHorizonSeconds = Math.max(highestHorizonSeconds, horizonDateSeconds);
     // Every deadline would stay invalid until the date caught up. Lowering the bound would admit
     // delayed attempts, whereas none of them can run under a successor's generation.

@@ -68,7 +68,7 @@ public final class TestEnvironment {
   public FleetNode startNode(long memoryLimitBytes, CellExecutor executor) {
     var node =
         new FleetNode(
-            createConfig(memoryLimitBytes),
+            createConfig("node", memoryLimitBytes),
             new NodeEnvironment(
                 services.clock(),
                 services.scheduler(),
@@ -83,14 +83,14 @@ public final class TestEnvironment {
   }
 
   public static NodeConfig createConfig(String... cellTypes) {
-    return createConfig(1L << 30, cellTypes);
+    return createConfig("node", 1L << 30, cellTypes);
   }
 
-  private static NodeConfig createConfig(long memoryLimitBytes, String... cellTypes) {
+  static NodeConfig createConfig(String nodeId, long memoryLimitBytes, String... cellTypes) {
     ApplicationSchema.Builder schema = ApplicationSchema.newBuilder();
     List.of(cellTypes).forEach(name -> schema.addMembersBuilder().setPath(name));
     return new NodeConfig(
-        "node",
+        nodeId,
         "localhost",
         1,
         "",

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -29,5 +30,23 @@ class ExpiryHorizonTest {
     }
 
     assertThat(Math.min(seconds, seconds * clockRateRatio)).isBetween(120.0, 200.0);
+  }
+
+  @Test
+  void stampsRecordsWithTimeOfPeerThatIsAheadUntilItsReportsEnd() {
+    var environment = new TestEnvironment(1);
+    StoreClock clock = environment.storeClock;
+    clock.observeHeader(START_DATE_SECONDS, clock.readLocalClocks());
+    var horizon = new ExpiryHorizon(environment.scope, clock, _ -> {});
+    horizon.startTimers();
+
+    horizon.observePeerTime(START_DATE_SECONDS + 86_400);
+    assertThat(horizon.getStampSeconds()).isEqualTo(START_DATE_SECONDS + 86_400);
+
+    for (int seconds = 1; seconds <= 240; seconds++) {
+      clock.observeHeader(START_DATE_SECONDS + seconds, clock.readLocalClocks());
+      environment.loop.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(horizon.getStampSeconds()).isEqualTo(START_DATE_SECONDS + 240);
   }
 }

@@ -1,0 +1,168 @@
+package io.cellfleet.core.testing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.FleetNode;
+import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.bucket.Frames;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.PeerRequest;
+import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.spi.NodeEnvironment;
+import io.cellfleet.core.spi.ObjectStore;
+import io.cellfleet.core.spi.PeerAddress;
+import io.cellfleet.core.spi.PeerResult;
+import io.cellfleet.core.spi.Scheduler;
+import io.cellfleet.core.spi.StateSnapshot;
+import io.cellfleet.core.spi.StoreResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Nodes that share the event loop and the bucket of a {@link TestEnvironment}, in virtual time. */
+public final class TestFleet {
+  /** A node with replaceable connections. */
+  public final class TestNode {
+    public final FleetNode node;
+
+    /** The error of the {@code Date} that this node's store endpoint sends. */
+    public long dateOffsetSeconds;
+
+    public ObjectStore store = environment.store;
+
+    /** Sends a call of this node. A test replaces it to delay or lose calls. */
+    public BiFunction<PeerAddress, PeerRequest, CompletableFuture<PeerResult>> transport =
+        TestFleet.this::deliverCall;
+
+    private final TaskScope process =
+        new TaskScope(environment.services, environment.invariantViolations::add);
+
+    private TestNode(String nodeId, long memoryLimitBytes) {
+      var scheduler =
+          new Scheduler() {
+            @Override
+            public Timer schedule(Duration delay, Runnable task) {
+              return process.schedule(delay, task);
+            }
+
+            @Override
+            public <T> CompletableFuture<T> compute(Supplier<T> work) {
+              return process.compute(work);
+            }
+          };
+      node =
+          new FleetNode(
+              TestEnvironment.createConfig(nodeId, memoryLimitBytes),
+              new NodeEnvironment(
+                  environment.loop,
+                  scheduler,
+                  environment.random,
+                  (request, pool, timeout) ->
+                      process
+                          .bind(() -> store.send(request, pool, timeout))
+                          .thenApply(response ->
+                              new StoreResponse(
+                                  response.result(), response.dateSeconds() + dateOffsetSeconds)),
+                  (target, _, request, timeout) ->
+                      process.bind(() ->
+                          environment.scope.limitWait(
+                              transport.apply(
+                                  target,
+                                  Frames.parsePayload("request", request, PeerRequest.parser())),
+                              timeout,
+                              new PeerResult.Indeterminate("timeout"))),
+                  (request, state) -> process.compute(() -> cellMethod.apply(request, state)),
+                  environment.invariantViolations::add));
+    }
+
+    public TestNode start() {
+      nodes.add(this);
+      environment.scope.spawn(node.start());
+      environment.loop.runFor(Duration.ofSeconds(5));
+      return this;
+    }
+
+    public void stop() {
+      environment.loop.awaitResult(node.stop());
+      kill();
+    }
+
+    public void kill() {
+      process.close();
+      nodes.remove(this);
+    }
+
+    public String getIncarnation() {
+      return node.getPeerAddress().orElseThrow().incarnation();
+    }
+
+    public CellResponse sendRequest(CellRequest.Builder request) {
+      return environment.loop.awaitResult(node.handleClientRequest(request.build()));
+    }
+  }
+
+  public final TestEnvironment environment = new TestEnvironment(1);
+
+  public BiFunction<CellRequest, StateSnapshot, ExecutionResult> cellMethod =
+      (request, _) ->
+          request.getCommand()
+              ? TestEnvironment.storeArgument(request)
+              : new ExecutionResult.Returned(ByteString.EMPTY, Map.of());
+
+  private final List<TestNode> nodes = new ArrayList<>();
+
+  public static CellRequest.Builder buildCommand(String id) {
+    return buildQuery(id).setCommand(true);
+  }
+
+  public static CellRequest.Builder buildQuery(String id) {
+    return CellRequest.newBuilder().setType("type").setId(id).setMethod("method");
+  }
+
+  public TestNode createNode(String nodeId, long memoryLimitBytes) {
+    return new TestNode(nodeId, memoryLimitBytes);
+  }
+
+  public TestNode startNode(String nodeId) {
+    return createNode(nodeId, 1L << 30).start();
+  }
+
+  public void runSeconds(long seconds) {
+    environment.loop.runFor(Duration.ofSeconds(seconds));
+  }
+
+  /** Returns the id of a cell that the node {@code nodeId} owns, as {@code entry} finds it. */
+  public String findCellOwnedBy(String nodeId, TestNode entry) {
+    return IntStream.range(0, 1_000)
+        .mapToObj(index -> "cell" + index)
+        .filter(id -> entry.sendRequest(buildQuery(id)).getReply().getOwnerNodeId().equals(nodeId))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** The default {@link TestNode#transport}. */
+  public CompletableFuture<PeerResult> deliverCall(PeerAddress target, PeerRequest request) {
+    return environment
+        .scope
+        .sleep(Duration.ofMillis(1))
+        .thenCompose(_ ->
+            nodes.stream()
+                .filter(peer -> peer.node.getPeerAddress().equals(Optional.of(target)))
+                .findFirst()
+                .map(peer ->
+                    peer.node
+                        .handlePeerRequest(request.toByteString(), 0)
+                        .thenCompose(response ->
+                            environment.loop.<PeerResult>compute(
+                                () -> new PeerResult.Answered(response))))
+                .orElse(completedFuture(new PeerResult.Gone())));
+  }
+}
