@@ -194,13 +194,9 @@ abstract class FleetScenario {
         .orElseThrow();
   }
 
-  /** Returns the witness of {@code owner}, or any other node if the read check has none. */
+  /** Returns a node other than {@code owner}. No node has a witness, whatever its flags are. */
   NodeMonitor findWitnessOrPeer(NodeMonitor owner) throws Exception {
-    if (!settings.usesWitness) {
-      return listOtherNodes(List.of(owner)).getLast();
-    }
-    String witness = bucket.readLease(owner.getStatus().incarnation()).getWitnesses(0);
-    return findNode(status -> status.incarnation().equals(witness));
+    return listOtherNodes(List.of(owner)).getLast();
   }
 
   /** Returns the final response to a request that does not enter the history. */

@@ -33,7 +33,6 @@ import io.cellfleet.core.layer.LayerStore;
 import io.cellfleet.core.lease.BucketBarrier;
 import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.lease.LeaseStore;
-import io.cellfleet.core.lease.OwnershipCheck;
 import io.cellfleet.core.log.BatchSender;
 import io.cellfleet.core.log.CommitLog;
 import io.cellfleet.core.log.LogBarrier;
@@ -88,9 +87,6 @@ import io.cellfleet.core.wakeup.WakeupRunner;
 import io.cellfleet.core.wakeup.WakeupScanner;
 import io.cellfleet.core.wakeup.WakeupScheduler;
 import io.cellfleet.core.witness.ReadRevocation;
-import io.cellfleet.core.witness.WitnessCheck;
-import io.cellfleet.core.witness.WitnessSelector;
-import io.cellfleet.core.witness.WitnessService;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,7 +99,7 @@ import org.slf4j.LoggerFactory;
  * may call.
  *
  * <p>No constructor starts a timer. The join starts them all in its last step, except those that
- * continue one of its own steps: lease renewal, the status exchange, and log and witness selection.
+ * continue one of its own steps: lease renewal, the status exchange, and log selection.
  */
 final class Components {
   private static final Logger logger = LoggerFactory.getLogger(Components.class);
@@ -260,14 +256,9 @@ final class Components {
     var coldStart = new ColdStart(scope, membership, statuses, routes, loader);
 
     // The request path, from the response back to the router.
-    var witnessService = new WitnessService(scope, membership);
-    var witnessSelector = new WitnessSelector(scope, clock, lease, membership, peers);
     var barrier =
         new BucketBarrier(scope, leases, lease, () -> membership.getMembers().size(), counters);
-    OwnershipCheck ownershipCheck =
-        config.witnessReads()
-            ? new WitnessCheck(scope, lease, witnessSelector, barrier, counters)
-            : new LogBarrier(scope, commitLog, barrier);
+    var ownershipCheck = new LogBarrier(scope, commitLog, barrier);
     var responseGate = new ResponseGate(scope, commitLog, ownershipCheck);
     var access =
         new CellAccess(
@@ -418,7 +409,6 @@ final class Components {
             detector,
             claimer,
             coldStart,
-            witnessSelector,
             clock,
             bucket,
             environment.heap(),
@@ -434,7 +424,6 @@ final class Components {
             shards,
             logHost,
             recovery,
-            witnessService,
             admission,
             router,
             drainer,
@@ -475,7 +464,6 @@ final class Components {
             observer,
             prefetcher,
             sealedLogs,
-            witnessService,
             runner,
             receiver,
             reporter);
@@ -541,7 +529,6 @@ final class Components {
         .setSecret(ByteString.copyFrom(secret))
         .setAppVersion(config.appVersion())
         .addAllCellTypes(SchemaHistory.listCellTypes(config.schema().getMembersList()))
-        .setMachineId(config.machineId())
         .setZone(config.zone())
         .setCellUrl(config.cellUrl())
         .setStartDateSeconds(clock.getDateSeconds())

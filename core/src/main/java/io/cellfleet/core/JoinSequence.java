@@ -20,7 +20,6 @@ import io.cellfleet.core.recovery.ShardClaimer;
 import io.cellfleet.core.routing.RouteTable;
 import io.cellfleet.core.spi.Heap;
 import io.cellfleet.core.time.StoreClock;
-import io.cellfleet.core.witness.WitnessSelector;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -45,7 +44,6 @@ final class JoinSequence {
   private final FailureDetector detector;
   private final ShardClaimer claimer;
   private final ColdStart coldStart;
-  private final WitnessSelector witnessSelector;
   private final StoreClock clock;
   private final Bucket bucket;
   private final Heap heap;
@@ -67,7 +65,6 @@ final class JoinSequence {
       FailureDetector detector,
       ShardClaimer claimer,
       ColdStart coldStart,
-      WitnessSelector witnessSelector,
       StoreClock clock,
       Bucket bucket,
       Heap heap,
@@ -87,7 +84,6 @@ final class JoinSequence {
     this.detector = detector;
     this.claimer = claimer;
     this.coldStart = coldStart;
-    this.witnessSelector = witnessSelector;
     this.clock = clock;
     this.bucket = bucket;
     this.heap = heap;
@@ -115,10 +111,7 @@ final class JoinSequence {
             _ -> rejoining ? rejoinCheck.awaitReachability(state::isDraining) : prepareHeap())
         .thenCompose(
             _ -> routes.getUnownedShare() > 0 ? claimer.discoverShards() : completedFuture(null))
-        .thenCompose(_ ->
-            CompletableFuture.allOf(
-                logSelector.startSelecting(),
-                config.witnessReads() ? witnessSelector.startSelecting() : completedFuture(null)))
+        .thenCompose(_ -> logSelector.startSelecting())
         .thenCompose(_ -> scope.waitUntil(lease::isLive))
         .thenRun(() -> {
           logger.info(

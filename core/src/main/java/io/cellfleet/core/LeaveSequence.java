@@ -12,7 +12,6 @@ import io.cellfleet.core.placement.Drainer;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.recovery.LogRecovery;
 import io.cellfleet.core.routing.Router;
-import io.cellfleet.core.witness.WitnessService;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -35,7 +34,6 @@ final class LeaveSequence {
   private final OwnedShards shards;
   private final LogHost logHost;
   private final LogRecovery recovery;
-  private final WitnessService witnessService;
   private final AdmissionControl admission;
   private final Router router;
   private final Drainer drainer;
@@ -51,7 +49,6 @@ final class LeaveSequence {
       OwnedShards shards,
       LogHost logHost,
       LogRecovery recovery,
-      WitnessService witnessService,
       AdmissionControl admission,
       Router router,
       Drainer drainer,
@@ -65,7 +62,6 @@ final class LeaveSequence {
     this.shards = shards;
     this.logHost = logHost;
     this.recovery = recovery;
-    this.witnessService = witnessService;
     this.admission = admission;
     this.router = router;
     this.drainer = drainer;
@@ -115,8 +111,7 @@ final class LeaveSequence {
   private CompletableFuture<Void> awaitRoleHandover() {
     long startNanos = scope.readNanos();
     return scope.waitUntil(() ->
-        (logHost.isIdleFor(ROLE_IDLE_PERIOD) && witnessService.isIdleFor(ROLE_IDLE_PERIOD))
-            || scope.hasElapsed(startNanos, ROLE_HANDOVER_TIMEOUT));
+        logHost.isIdleFor(ROLE_IDLE_PERIOD) || scope.hasElapsed(startNanos, ROLE_HANDOVER_TIMEOUT));
   }
 
   private boolean isIdle() {

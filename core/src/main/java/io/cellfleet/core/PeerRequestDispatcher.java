@@ -24,7 +24,6 @@ import io.cellfleet.core.proto.SealedLogQuery;
 import io.cellfleet.core.recovery.ClaimPrefetcher;
 import io.cellfleet.core.recovery.PeerProber;
 import io.cellfleet.core.routing.RouteTable;
-import io.cellfleet.core.witness.WitnessService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -49,7 +48,6 @@ final class PeerRequestDispatcher {
   private final PeerObserver observer;
   private final ClaimPrefetcher prefetcher;
   private final SealedLogs sealedLogs;
-  private final WitnessService witnessService;
   private final CellRunner runner;
   private final HandoffReceiver receiver;
   private final Reporter reporter;
@@ -70,7 +68,6 @@ final class PeerRequestDispatcher {
       PeerObserver observer,
       ClaimPrefetcher prefetcher,
       SealedLogs sealedLogs,
-      WitnessService witnessService,
       CellRunner runner,
       HandoffReceiver receiver,
       Reporter reporter) {
@@ -87,7 +84,6 @@ final class PeerRequestDispatcher {
     this.observer = observer;
     this.prefetcher = prefetcher;
     this.sealedLogs = sealedLogs;
-    this.witnessService = witnessService;
     this.runner = runner;
     this.receiver = receiver;
     this.reporter = reporter;
@@ -181,8 +177,8 @@ final class PeerRequestDispatcher {
               response.setRetainedRecords(
                   RecordBlock.newBuilder()
                       .addAllRecords(logHost.fenceClient(request.getFenceLogClient()))));
-      case CONFIRM_OWNER ->
-          completedFuture(response.setConfirmed(witnessService.confirmOwner(request.getSender())));
+      // The caller then confirms its reads through the bucket.
+      case CONFIRM_OWNER -> completedFuture(response.setConfirmed(false));
       case LEASE_QUERY ->
           completedFuture(response.setLeases(discovery.findLeases(request.getLeaseQuery())));
       case DESCRIBE_NODE -> completedFuture(response.setDescription(reporter.describeNode()));

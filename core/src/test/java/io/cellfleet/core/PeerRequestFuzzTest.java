@@ -53,13 +53,11 @@ public class PeerRequestFuzzTest {
           "localhost",
           1,
           /* cellUrl= */ "",
-          "",
           "v1",
           ApplicationSchema.getDefaultInstance(),
           "",
           64 << 20,
           Duration.ofMillis(4),
-          true,
           Tuning.DEFAULT);
   private static final long SEED = 1;
   private static final String INCARNATION =

@@ -41,7 +41,6 @@ final class FleetRun {
             Tuning.DEFAULT,
             256 << 20,
             Duration.ofMillis(2),
-            false,
             1_000,
             150 * Nanos.MILLISECOND,
             load,

@@ -216,7 +216,6 @@ public final class LaunchPlan {
     }
     if (options.usesRelay()) {
       command.add("--advertise-host=" + RelayNetwork.HOST_NAME);
-      command.add("--machine-id=" + node.nodeId());
     }
     command.addAll(options.nodeArguments());
     // Each JVM would otherwise size its compiler, collector and I/O threads for the whole machine.

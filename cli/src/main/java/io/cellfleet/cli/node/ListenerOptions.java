@@ -114,10 +114,6 @@ final class ListenerOptions extends OptionGroup {
             : List.of(address.getHostString(), advertiseHost));
   }
 
-  boolean hasOnlyLocalPeers() {
-    return advertiseHost == null && peerAddress.getAddress().isLoopbackAddress();
-  }
-
   String resolvePeerHost() throws SocketException {
     return advertiseHost == null ? findAdvertiseHost() : advertiseHost;
   }

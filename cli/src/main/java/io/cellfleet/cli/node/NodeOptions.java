@@ -13,7 +13,6 @@ import io.cellfleet.server.s3.BucketLocation;
 import io.cellfleet.server.s3.S3ObjectStore;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,8 +28,6 @@ final class NodeOptions extends OptionGroup {
   private static final int DEFAULT_HEAP_PERCENT = 40;
 
   private static final int MAX_HEAP_PERCENT = 70;
-
-  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
   enum ReadCheck {
     WITNESS,
@@ -94,23 +91,11 @@ final class NodeOptions extends OptionGroup {
           "The least time between the PUTs of a shared log. Longer is cheaper and slower.")
   Duration commitInterval;
 
-  // WITNESS answers a read in one network round trip instead of one commit. It is off because a
-  // read
-  // can then be stale if the owner and its witness are suspended with their clocks stopped. Turn it
-  // on where machines are never suspended together; see journal/read-barrier.md.
-  @Option(
-      names = "--read-check",
-      paramLabel = "bucket|witness",
-      defaultValue = "bucket",
-      description =
-          "What confirms that a read's node is still the owner. witness is faster, and assumes that two machines are not suspended together.")
-  ReadCheck readCheck;
+  // These two have no effect. They are accepted so that a node starts with its existing flags.
+  @Option(names = "--read-check", hidden = true)
+  @Nullable ReadCheck readCheck;
 
-  @Option(
-      names = "--machine-id",
-      paramLabel = "ID",
-      description =
-          "Equal for nodes that share a clock, which are never each other's witness. Default: the kernel's boot id.")
+  @Option(names = "--machine-id", hidden = true)
   @Nullable String machineId;
 
   @Option(names = "--shards-per-node", hidden = true)
@@ -126,7 +111,6 @@ final class NodeOptions extends OptionGroup {
         nodeId);
     String host = listeners.resolvePeerHost();
     String cellHost = listeners.resolveCellHost();
-    String machine = machineId == null ? findMachineId(listeners) : machineId;
     long memoryLimit = resolveMemoryLimit();
     Tuning tuning = createTuning();
     checkOption(
@@ -150,7 +134,6 @@ final class NodeOptions extends OptionGroup {
                 host,
                 ports.peerPort(),
                 ports.formatCellUrl(cellHost),
-                machine,
                 version,
                 applicationJars.isEmpty()
                     ? ApplicationSchema.getDefaultInstance()
@@ -158,7 +141,6 @@ final class NodeOptions extends OptionGroup {
                 zone,
                 memoryLimit,
                 commitInterval,
-                readCheck == ReadCheck.WITNESS,
                 tuning));
   }
 
@@ -173,14 +155,6 @@ final class NodeOptions extends OptionGroup {
     ByteSource content =
         ByteSource.concat(applicationJars.stream().map(MoreFiles::asByteSource).toList());
     return content.hash(Hashing.sha256()).toString().substring(0, 12);
-  }
-
-  /** Containers on one machine have different addresses and the same boot id. */
-  private static String findMachineId(ListenerOptions listeners) throws IOException {
-    if (listeners.hasOnlyLocalPeers()) {
-      return "";
-    }
-    return Files.exists(BOOT_ID) ? Files.readString(BOOT_ID).strip() : listeners.resolvePeerHost();
   }
 
   private long resolveMemoryLimit() {

@@ -35,7 +35,6 @@ public final class Counters {
     RECORDS_APPENDED,
     BATCHES_RESENT,
     SEGMENTS_STARTED,
-    WITNESS_CHECKS,
     BARRIER_READS,
     STORE_READS,
     STORE_WRITES,

@@ -8,9 +8,7 @@ import java.time.Duration;
  *
  * @param peerHost the host that peers connect to
  * @param cellUrl the base URL at which clients reach this node
- * @param machineId equal for nodes that share a clock; empty if no other machine can join the fleet
  * @param schema the application's stored schema; empty for the default, the examples
- * @param witnessReads whether a peer may confirm reads; otherwise only the bucket does
  * @param memoryLimitBytes the bound on resident cell state
  * @param commitInterval the minimum time between the PUTs of a shared log; a longer one costs less
  *     and commits later
@@ -20,13 +18,11 @@ public record NodeConfig(
     String peerHost,
     int peerPort,
     String cellUrl,
-    String machineId,
     String appVersion,
     ApplicationSchema schema,
     String zone,
     long memoryLimitBytes,
     Duration commitInterval,
-    boolean witnessReads,
     Tuning tuning) {
   /**
    * Returns the backlog at which commands are refused. It bounds the work of a drain or a recovery.

@@ -12,7 +12,7 @@ import java.util.function.ToDoubleFunction;
  * the node. Every release publishes both inputs, so all nodes compute the same weight for a peer.
  */
 public final class CapacityWeight {
-  /** From this age on, a healthy node qualifies as a log writer or witness. */
+  /** From this age on, a healthy node qualifies as a log writer. */
   static final long ROLE_AGE_SECONDS = 20;
 
   private static final double SLOW_START_SECONDS = 80;
@@ -31,14 +31,14 @@ public final class CapacityWeight {
     return Math.clamp(slowStartFactor, INITIAL_WEIGHT, 1) * (slow ? SLOW_FACTOR : 1);
   }
 
-  /** Returns whether a node of {@code weight} is as good a log writer or witness as any. */
+  /** Returns whether a node of {@code weight} is as good a log writer as any. */
   public static boolean qualifiesForRoles(double weight) {
     return weight >= ROLE_WEIGHT;
   }
 
   /**
-   * Orders candidates for log writer or witness by descending weight. All that qualify are equal,
-   * so the rest of a slow start does not move a role.
+   * Orders candidates for log writer by descending weight. All that qualify are equal, so the rest
+   * of a slow start does not move a role.
    */
   public static <T> Comparator<T> compareForRoles(ToDoubleFunction<T> weight) {
     return Comparator.comparingDouble(node -> -Math.min(weight.applyAsDouble(node), ROLE_WEIGHT));

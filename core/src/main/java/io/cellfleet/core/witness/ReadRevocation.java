@@ -15,8 +15,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Stops a fenced incarnation from confirming reads. Every recovery does so before it publishes. */
 public final class ReadRevocation {
-  /** Twice the grant period, so that the two clocks may differ in rate. */
-  private static final Duration GRANT_WAIT = WitnessService.GRANT_PERIOD.multipliedBy(2);
+  /** Twice a witness's grant period of 1,450 ms, so that the two clocks may differ in rate. */
+  private static final Duration GRANT_WAIT = Duration.ofMillis(2_900);
 
   private final TaskScope scope;
   private final StoreClock clock;

@@ -94,13 +94,11 @@ public final class TestEnvironment {
         "localhost",
         1,
         "",
-        "",
         "v1",
         schema.build(),
         "",
         memoryLimitBytes,
         Duration.ofMillis(2),
-        false,
         Tuning.DEFAULT);
   }
 

@@ -30,7 +30,7 @@ import java.util.concurrent.CompletableFuture;
  * <p>Not thread-safe. The warm-up's thread owns each instance.
  */
 final class TemporaryFleet implements AutoCloseable {
-  /** Most requests are then forwarded, and each owner has a remote witness. */
+  /** Most requests are then forwarded. */
   private static final int FLEET_SIZE = 3;
 
   private static final Duration REPLACEMENT_INTERVAL = Duration.ofMillis(400);
@@ -116,13 +116,11 @@ final class TemporaryFleet implements AutoCloseable {
                     host,
                     ports.peerPort(),
                     ports.formatCellUrl(host),
-                    /* machineId= */ nodeId,
                     /* appVersion= */ nodeId,
                     ApplicationSchema.getDefaultInstance(),
                     /* zone= */ "warm-up",
                     /* memoryLimitBytes= */ 32 << 20,
                     /* commitInterval= */ Duration.ofMillis(4),
-                    /* witnessReads= */ false,
                     TUNING));
     NodeServer server = NodeServer.bind(serverConfig, factory);
     servers.add(server);

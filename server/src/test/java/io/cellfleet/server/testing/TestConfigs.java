@@ -42,13 +42,11 @@ public final class TestConfigs {
         "127.0.0.1",
         ports.peerPort(),
         ports.formatCellUrl("127.0.0.1"),
-        /* machineId= */ "",
         appVersion,
         schema,
         /* zone= */ "a",
         /* memoryLimitBytes= */ 64 << 20,
         /* commitInterval= */ Duration.ofMillis(4),
-        /* witnessReads= */ false,
         tuning);
   }
 

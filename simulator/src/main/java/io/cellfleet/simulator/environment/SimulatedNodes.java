@@ -17,24 +17,18 @@ import java.util.concurrent.CompletableFuture;
 public final class SimulatedNodes {
   /** What all nodes of a fleet have in common. */
   public record Settings(
-      String zone,
-      long memoryLimitBytes,
-      Duration commitInterval,
-      boolean witnessReads,
-      Tuning tuning) {
+      String zone, long memoryLimitBytes, Duration commitInterval, Tuning tuning) {
     public NodeConfig createConfig(String nodeId, String hostName, int port, String appVersion) {
       return new NodeConfig(
           nodeId,
           hostName,
           port,
           /* cellUrl= */ "",
-          hostName,
           appVersion,
           ApplicationSchema.getDefaultInstance(),
           zone,
           memoryLimitBytes,
           commitInterval,
-          witnessReads,
           tuning);
     }
   }

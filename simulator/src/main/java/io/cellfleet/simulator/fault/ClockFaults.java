@@ -11,7 +11,7 @@ import io.cellfleet.simulator.environment.World;
 /**
  * Makes a host's clocks or the store's {@code Date} wrong.
  *
- * <p>Invariant: the clocks of one machine are wrong at a time, which is what witness reads assume.
+ * <p>Invariant: the clocks of one machine are wrong at a time.
  */
 final class ClockFaults {
   /** The time between two clock faults, so that no lease period sees two wrong clocks. */

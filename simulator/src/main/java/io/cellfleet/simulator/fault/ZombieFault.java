@@ -6,10 +6,8 @@ import static io.cellfleet.simulator.environment.Choice.DELAYED_CONFIRMATIONS;
 import static io.cellfleet.simulator.environment.Choice.DELAYED_SEALING;
 import static io.cellfleet.simulator.environment.Choice.DISRUPTED_COMMITS;
 import static io.cellfleet.simulator.environment.Choice.IMMEDIATE_FENCE;
-import static io.cellfleet.simulator.environment.Choice.PAUSED_POLL;
 import static io.cellfleet.simulator.environment.Choice.RACING_RECOVERER_CLOCK;
-import static io.cellfleet.simulator.environment.Choice.STOPPED_WITNESS_CLOCK;
-import static io.cellfleet.simulator.environment.Choice.WITNESS_CHANGE;
+import static io.cellfleet.simulator.environment.Choice.STOPPED_WRITER_CLOCK;
 import static io.cellfleet.simulator.environment.Choice.WRITER_CHANGE;
 
 import io.cellfleet.core.bucket.Frames;
@@ -96,26 +94,18 @@ public final class ZombieFault {
     if (lease == null || lease.getState() != LeaseState.LIVE || !zombie.isReady()) {
       return;
     }
-    Optional<NodeProcess> witness = findPeer(lease.getWitnessesList());
     Optional<NodeProcess> writer =
         findPeer(lease.getLogsList().stream().map(LogDescriptor::getWriter).toList());
-    // The log's writer has the role of the witness in the default read check.
-    Optional<NodeProcess> readConfirmer = zombie.getConfig().witnessReads() ? witness : writer;
     switch (random.pickChoice(
-        WITNESS_CHANGE,
-        WITNESS_CHANGE,
         WRITER_CHANGE,
-        PAUSED_POLL,
         DISRUPTED_COMMITS,
         DELAYED_CONFIRMATIONS,
         DELAYED_SEALING,
         DELAYED_SEALING,
         IMMEDIATE_FENCE)) {
-      case WITNESS_CHANGE -> witness.ifPresent(peer -> interruptRoleChange(peer, lease));
       case WRITER_CHANGE -> writer.ifPresent(peer -> interruptRoleChange(peer, lease));
-      case PAUSED_POLL -> witness.ifPresent(this::pauseDuringPoll);
       case DISRUPTED_COMMITS -> disruptCommits(writer.orElse(zombie));
-      case DELAYED_CONFIRMATIONS -> delayConfirmations(readConfirmer);
+      case DELAYED_CONFIRMATIONS -> delayConfirmations(writer);
       case DELAYED_SEALING -> writer.ifPresent(this::delaySealing);
       default -> {}
     }
@@ -134,13 +124,13 @@ public final class ZombieFault {
             (_, request) -> notifications.accessesEndedLease(request, leaseKey),
             FENCE_TIMEOUT_NANOS)
         .ifPresent(recoverer -> {
-          disruptRecovery(recoverer, readConfirmer);
+          disruptRecovery(recoverer, writer);
           sendRequestsAfterFence();
         });
     clients.startTraffic();
   }
 
-  /** Makes the zombie replace its witness or log writer, and leaves that lease write unresolved. */
+  /** Makes the zombie replace its log writer, and leaves that lease write unresolved. */
   private void interruptRoleChange(NodeProcess peer, Lease oldLease) {
     Predicate<StoreRequest> changesRole =
         request -> {
@@ -148,8 +138,7 @@ public final class ZombieFault {
             return false;
           }
           Lease lease = Frames.decode(leaseKey, write.body(), Lease.parser());
-          return !lease.getWitnessesList().equals(oldLease.getWitnessesList())
-              || !oldLease.getLogsList().containsAll(lease.getLogsList());
+          return !oldLease.getLogsList().containsAll(lease.getLogsList());
         };
     messages.failStoreRequests(zombie, drawStoreLoss(), "role change", changesRole);
     new MessageFaults(schedule, random.nextLong(Nanos.SECOND / 2), 1)
@@ -162,16 +151,6 @@ public final class ZombieFault {
     fleet
         .getStepFaults()
         .waitForStoreRequest((_, request) -> changesRole.test(request), Nanos.SECOND / 2);
-  }
-
-  /** The witness receives an unfenced lease only after the recovery has stopped waiting for it. */
-  private void pauseDuringPoll(NodeProcess witness) {
-    var poll = new StoreRequest.Get(leaseKey);
-    fleet
-        .getStepFaults()
-        .waitForStoreRequest(
-            (process, request) -> process.equals(witness) && request.equals(poll), Nanos.SECOND);
-    pauseProcess(witness, random.nextLong(4 * Nanos.SECOND, 8 * Nanos.SECOND));
   }
 
   /** Creates gaps in the zombie's sequence, and exhausts the window of its logs. */
@@ -193,19 +172,16 @@ public final class ZombieFault {
   }
 
   /** An ownership check from before the fence completes after a successor's write. */
-  private void delayConfirmations(Optional<NodeProcess> witness) {
+  private void delayConfirmations(Optional<NodeProcess> writer) {
     // With a stopped clock the check has no timeout. With a slow one, later checks start too.
     slowClock(zombie, random.drawChoice(Choice.SLOW_ZOMBIE_CLOCK, 0.3) ? 0.1 : 0);
     MessageFaults delays = messages.withProbability(0.5);
     delays.failStoreRequests(
         zombie, FaultKind.STORE_DELAY, "bucket barriers", new StoreRequest.Get(leaseKey)::equals);
     FaultKind kind = random.nextBoolean() ? FaultKind.PEER_DELAY : FaultKind.CONNECTION_REFUSAL;
-    witness.ifPresent(peer ->
+    writer.ifPresent(peer ->
         delays.failPeerCalls(
-            peer,
-            kind,
-            "ownership checks",
-            request -> request.hasConfirmOwner() || request.getAppend().getBarrier()));
+            peer, kind, "ownership checks", request -> request.getAppend().getBarrier()));
     clients.sendOperations(zombie, Operation.Kind.QUERY, Nanos.SECOND / 4);
   }
 
@@ -247,12 +223,12 @@ public final class ZombieFault {
   }
 
   /** Leaves some peers uninformed, and may pause the recoverer and make one clock wrong. */
-  private void disruptRecovery(NodeProcess recoverer, Optional<NodeProcess> witness) {
+  private void disruptRecovery(NodeProcess recoverer, Optional<NodeProcess> writer) {
     var informedPeers = new ArrayList<NodeProcess>();
     for (NodeProcess peer :
         fleet.findProcesses(process -> !process.equals(recoverer) && !process.equals(zombie))) {
-      if (witness.equals(Optional.of(peer))
-          ? random.drawChoice(Choice.UNINFORMED_WITNESS, 0.7)
+      if (writer.equals(Optional.of(peer))
+          ? random.drawChoice(Choice.UNINFORMED_WRITER, 0.7)
           : random.nextBoolean(0.2)) {
         notifications.withholdFence(peer);
       } else {
@@ -267,13 +243,13 @@ public final class ZombieFault {
     Host recoveringHost =
         (replaceRecoverer ? random.pickElement(informedPeers) : recoverer).getHost();
     switch (random.pickChoice(
-        STOPPED_WITNESS_CLOCK,
+        STOPPED_WRITER_CLOCK,
         RACING_RECOVERER_CLOCK,
         RACING_RECOVERER_CLOCK,
         RACING_RECOVERER_CLOCK,
         DATE_AHEAD,
         CORRECT_RECOVERY_CLOCKS)) {
-      case STOPPED_WITNESS_CLOCK -> witness.ifPresent(peer -> slowClock(peer, 0));
+      case STOPPED_WRITER_CLOCK -> writer.ifPresent(peer -> slowClock(peer, 0));
       case RACING_RECOVERER_CLOCK ->
           clockFaults.startClockFault(
               FaultKind.CLOCK_RATE, recoveringHost, 0, 10, 2 * Nanos.SECOND);

@@ -76,7 +76,6 @@ public final class Fleet {
             "zone" + fleetIndex,
             scenario.memoryLimitBytes(),
             scenario.commitInterval(),
-            scenario.witnessReads(),
             scenario.tuning());
     addressCount = fleetIndex * ADDRESSES_PER_FLEET;
   }

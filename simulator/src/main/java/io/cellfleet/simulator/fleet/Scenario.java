@@ -28,7 +28,6 @@ public record Scenario(
     Tuning tuning,
     long memoryLimitBytes,
     Duration commitInterval,
-    boolean witnessReads,
     int listPageSize,
     long maxStoreLatencyNanos,
     Load load,
@@ -118,7 +117,6 @@ public record Scenario(
             ? (maxCellBytes + 4_096) * random.nextLogUniform(2, 16)
             : 256 << 20,
         Duration.ofMillis(random.nextLogUniform(1, 50)),
-        random.pickChoice(Choice.BUCKET_READS, Choice.WITNESS_READS) == Choice.WITNESS_READS,
         random.pickElement(List.of(2, 5, 20, 1_000, 1_000)),
         random.nextLogUniform(4 * Nanos.MILLISECOND, 150 * Nanos.MILLISECOND),
         load,

@@ -48,11 +48,7 @@ final class MeteredFleet {
     this.options = options;
     this.settings =
         new SimulatedNodes.Settings(
-            "zone",
-            /* memoryLimitBytes= */ 1L << 30,
-            Duration.ofMillis(2),
-            /* witnessReads= */ false,
-            options.buildTuning());
+            "zone", /* memoryLimitBytes= */ 1L << 30, Duration.ofMillis(2), options.buildTuning());
     this.system = system;
     this.random = random;
     this.store = store;
