@@ -2,6 +2,7 @@ package io.cellfleet.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -75,11 +76,12 @@ class OperatorCommandsIT {
   }
 
   @Test
-  void gateIsClosedForOnlyNodeButRolloutRestartsIt() throws Exception {
+  void gateIsClosedForOnlyNodeButRolloutWithDowntimeRestartsIt() throws Exception {
     startFleet(1);
     assertThat(fleet.runCommand("status").stdout()).contains("n0 is the last ready node");
 
-    CommandResult result = runRollout("v2", nodeId -> fleet.restartNode(nodeId, "v2"));
+    CommandResult result =
+        runRollout("v2", nodeId -> fleet.restartNode(nodeId, "v2"), "--allow-downtime");
 
     assertThat(result.exitCode()).as(result.stderr()).isZero();
     assertThat(fleet.addNote("c0", "text")).isEqualTo(200);
@@ -199,13 +201,14 @@ class OperatorCommandsIT {
     return objects;
   }
 
-  private CommandResult runRollout(String version, Consumer<String> restartHandler) {
+  private CommandResult runRollout(
+      String version, Consumer<String> restartHandler, String... flags) {
     try (var server = new StubServer()) {
       return CommandResult.runRollout(
           fleet.getEnvironment(),
           server.createRestartCommand(restartHandler),
-          "--to-version=" + version,
-          "--observe=1s");
+          ObjectArrays.concat(
+              new String[] {"--to-version=" + version, "--observe=1s"}, flags, String.class));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

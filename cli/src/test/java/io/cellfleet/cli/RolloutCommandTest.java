@@ -17,6 +17,9 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Runs {@code rollout} against a stub of a fleet of five nodes. */
@@ -26,6 +29,7 @@ class RolloutCommandTest {
   private final Set<String> gateQueries = ConcurrentHashMap.newKeySet();
   private volatile boolean gateOpen = true;
   private volatile boolean previousRelease;
+  private volatile Runnable gateListener = () -> {};
   private final List<String> actions = new CopyOnWriteArrayList<>();
   @AutoClose private StubServer server;
 
@@ -34,12 +38,17 @@ class RolloutCommandTest {
     IntStream.range(0, 5).forEach(index -> startNode("n" + index, "v1"));
     server = new StubServer();
     server.addRoute(
-        "/v1/fleet", _ -> new StubServer.Response(200, NodeJson.encodeFleet("n0", nodes.values())));
+        "/v1/fleet",
+        _ ->
+            nodes.isEmpty()
+                ? new StubServer.Response(503, "{}")
+                : new StubServer.Response(200, NodeJson.encodeFleet("n0", nodes.values())));
     server.addRoute(
         "/v1/fleet/rollout-gate",
         exchange -> {
           String query = exchange.getRequestURI().getQuery();
           gateQueries.add(query);
+          gateListener.run();
           if (previousRelease && query.contains("&")) {
             return new StubServer.Response(400, "{}");
           }
@@ -134,7 +143,8 @@ class RolloutCommandTest {
             server.createRestartCommand(nodeId -> {
               nodes.remove("n1");
               startNode(nodeId, "v2");
-            }));
+            }),
+            "--ready-timeout=5s");
 
     assertThat(result.stderr()).contains("n1 was ready after its restart, but no longer runs v2");
     assertThat(result.parseJson().get("remaining")).hasSize(3);
@@ -236,17 +246,199 @@ class RolloutCommandTest {
     nodes.keySet().retainAll(Set.of("n0"));
     previousRelease = true;
 
-    assertThat(runRollout(createCommand()).exitCode()).isZero();
+    assertThat(runRollout(createCommand(), "--allow-downtime").exitCode()).isZero();
     assertThat(gateQueries)
         .contains("maxUnavailable=1")
         .anyMatch(query -> query.endsWith("allowDowntime=true"));
   }
 
+  @Test
+  void keepsLastReadyNodeAlthoughGateIsOpen() {
+    nodes.keySet().retainAll(Set.of("n0"));
+
+    CommandResult result = runRollout(createCommand(), "--gate-timeout=1s");
+
+    assertThat(actions).isEmpty();
+    assertThat(result.stderr()).contains("No node other than n0 is ready", "--allow-downtime");
+  }
+
+  @Test
+  void startsNoCommandAfterCanaryHasCrashed() {
+    gateListener =
+        () -> {
+          // The gate stays closed until a view without the canary can be read.
+          gateOpen = !listVersions().contains("v2");
+          nodes.values().removeIf(node -> node.get("appVersion").asString().equals("v2"));
+        };
+
+    CommandResult result = runRollout(createCommand(), "--max-unavailable=3", "--ready-timeout=5s");
+
+    assertThat(actions).containsExactly("restart n1 v2");
+    assertThat(result.stderr()).contains("n1 was ready after its restart, but no longer runs v2");
+  }
+
+  @ParameterizedTest(name = "incarnations_started={0}")
+  @CsvSource({"1, 1", "2, 0"})
+  void stopsIfUpgradedNodeIsRestartedButNotIfItRejoins(int incarnationCount, int expectedExitCode) {
+    List<String> command =
+        createCommand(
+            "restart n0 v2",
+            () -> {
+              ObjectNode node = createNode("n1", "ready", "v2");
+              node.putObject("counters").put("incarnations_started", incarnationCount);
+              nodes.put("n1", node);
+              startNode("n0", "v2");
+            });
+
+    CommandResult result = runRollout(command);
+
+    assertThat(result.exitCode()).as(result.stderr()).isEqualTo(expectedExitCode);
+    assertThat(result.stderr().contains("n1 exited after it had started with v2"))
+        .isEqualTo(expectedExitCode == 1);
+  }
+
+  @Test
+  void failsIfSkippedNodeNeverBecomesReady() {
+    nodes.put("n1", createNode("n1", "starting", "v2"));
+
+    assertThat(runRollout(createCommand(), "--node-ids=n1", "--ready-timeout=1s").stderr())
+        .contains("is still starting with version 'v2'");
+  }
+
+  @Test
+  void rollbackRestartsNodeWhoseCommandHasFailedAfterAllOthers() {
+    List<String> command = createCommand("restart n2 v2", RolloutCommandTest::failCommand);
+
+    CommandResult result = runRollout(command, "--rollback");
+
+    assertThat(actions)
+        .containsExactly("restart n1 v2", "restart n2 v2", "restart n1 v1", "restart n2 v1");
+    assertThat(result.stderr()).contains("Rolled back to v1");
+  }
+
+  @Test
+  void restartsDrainingNodeThatReportsTargetVersion() {
+    nodes.put("n1", createNode("n1", "draining", "v1"));
+
+    assertThat(runRollout(createCommand(), "--to-version=v1").exitCode()).isZero();
+    assertThat(actions).containsExactly("restart n1 v1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"starting", "isolated"})
+  void rollsBackUnreadyCanaryThatClosesGate(String state) {
+    List<String> command =
+        createCommand(
+            "restart n1 v2",
+            () -> {
+              gateOpen = false;
+              nodes.put("n1", createNode("n1", state, "v2"));
+              failCommand();
+            });
+
+    assertThat(runRollout(command, "--rollback", "--gate-timeout=1s").stderr())
+        .contains("Rolled back to v1");
+    assertThat(listVersions()).containsOnly("v1");
+  }
+
+  @Test
+  void restartsNoNodeWhileStoreIsUnavailableToAll() {
+    gateOpen = false;
+    nodes.replaceAll((nodeId, _) -> createNode(nodeId, "lease_lapsed", "v1"));
+
+    assertThat(runRollout(createCommand(), "--gate-timeout=1s").exitCode()).isEqualTo(1);
+    assertThat(actions).isEmpty();
+  }
+
+  @Test
+  void rollsBackOnlyNodeAlthoughNoNodeAnswers() {
+    nodes.keySet().retainAll(Set.of("n0"));
+    List<String> command =
+        createCommand(
+            "restart n0 v2",
+            () -> {
+              nodes.clear();
+              failCommand();
+            });
+
+    assertThat(runRollout(command, "--rollback", "--allow-downtime").stderr())
+        .contains("Rolled back to v1");
+    assertThat(listVersions()).containsExactly("v1");
+  }
+
+  @Test
+  void surgeRollbackStopsSuccessorThatHasNotJoined() {
+    List<String> command = createCommand("start n1-v2 v2", RolloutCommandTest::failCommand);
+
+    assertThat(runRollout(command, "--rollback", "--surge=1").stderr())
+        .contains("Rolled back to v1");
+    assertThat(actions).containsExactly("start n1-v2 v2", "stop n1-v2 v2");
+  }
+
+  @Test
+  void surgeRollbackReplacesNodeThatDrainsAfterFailedStop() {
+    List<String> command =
+        createCommand(
+            "stop n1 v2",
+            () -> {
+              nodes.put("n1", createNode("n1", "draining", "v1"));
+              failCommand();
+            });
+
+    assertThat(runRollout(command, "--rollback", "--surge=1").stderr())
+        .contains("Rolled back to v1");
+    assertThat(actions).endsWith("start n1-v1 v1", "stop n1-v2 v1");
+  }
+
+  @Test
+  void resumedSurgeSkipsListedNodeThatItHasReplaced() {
+    startNode("web-1-v2", "v2");
+    startNode("web-2-2027-01-08", "2027-01-08");
+
+    CommandResult result =
+        runRollout(createCommand(), "--surge=1", "--node-ids=web-1-2027-01-08,web-2-2027-01-08");
+
+    assertThat(result.exitCode()).as(result.stderr()).isZero();
+    assertThat(actions).containsExactly("start web-2-v2 v2", "stop web-2-2027-01-08 v2");
+  }
+
+  @Test
+  void resumedSurgeWaitsForSuccessorThatIsStarting() {
+    nodes.put("n1-v2", createNode("n1-v2", "starting", "v2"));
+
+    CommandResult result = runRollout(createCommand(), "--surge=1", "--ready-timeout=1s");
+
+    assertThat(actions).isEmpty();
+    assertThat(result.stderr()).contains("n1-v2 runs v2, but has not been ready");
+  }
+
+  @Test
+  void surgeStopsIfSecondSuccessorWithSameIdJoins() {
+    List<String> command =
+        createCommand(
+            "stop n1 v2",
+            () -> {
+              nodes.put("duplicate", createNode("n1-v2", "ready", "v2"));
+              nodes.remove("n1");
+            });
+
+    assertThat(runRollout(command, "--surge=1").stderr())
+        .contains("2 ready nodes have the id n1-v2");
+  }
+
   /** Returns a command that follows {@code ROLLOUT_ACTION} and {@code ROLLOUT_VERSION}. */
   private List<String> createCommand() {
+    return createCommand("", () -> {});
+  }
+
+  /** The command runs {@code handler} instead of the action that equals {@code replacedAction}. */
+  private List<String> createCommand(String replacedAction, Runnable handler) {
     return server.createActionCommand((action, nodeId, version) -> {
-      actions.add(action + " " + nodeId + " " + version);
-      if (action.equals("stop")) {
+      String description = action + " " + nodeId + " " + version;
+      actions.add(description);
+      if (description.equals(replacedAction)) {
+        handler.run();
+      } else if (action.equals("stop")) {
         nodes.remove(nodeId);
       } else {
         startNode(nodeId, version);
@@ -254,12 +446,19 @@ class RolloutCommandTest {
     });
   }
 
+  /** The server closes the connection, so that the command exits with an error. */
+  private static void failCommand() {
+    throw new IllegalStateException("The command fails");
+  }
+
   private List<String> listVersions() {
     return nodes.values().stream().map(node -> node.get("appVersion").asString()).toList();
   }
 
   private void startNode(String nodeId, String version) {
-    nodes.put(nodeId, createNode(nodeId, "ready", version));
+    ObjectNode node = createNode(nodeId, "ready", version);
+    node.putObject("counters").put("incarnations_started", 1);
+    nodes.put(nodeId, node);
   }
 
   private CommandResult runRollout(List<String> command, String... flags) {

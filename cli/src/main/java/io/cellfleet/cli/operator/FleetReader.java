@@ -24,7 +24,7 @@ final class FleetReader {
       try {
         view = client.getFleet();
         Collections.rotate(clients, -clients.indexOf(client));
-        if (view.findNode(view.servedBy()).filter(FleetView.Node::isReady).isPresent()) {
+        if (view.isServedByReadyNode()) {
           break;
         }
       } catch (CommandException failure) {

@@ -37,6 +37,11 @@ record FleetView(String servedBy, List<Node> nodes, List<Failure> failures, List
       return !state.equals("unreachable");
     }
 
+    /** Returns whether the node is draining or drained, which only a restart reverses. */
+    boolean isLeaving() {
+      return state.equals("draining") || state.equals("drained");
+    }
+
     long getGauge(String name) {
       return gauges.getOrDefault(name, 0L);
     }
@@ -75,6 +80,19 @@ record FleetView(String servedBy, List<Node> nodes, List<Failure> failures, List
   /** Returns the latest incarnation of {@code nodeId}. */
   Optional<Node> findNode(String nodeId) {
     return nodes.reversed().stream().filter(node -> node.nodeId().equals(nodeId)).findFirst();
+  }
+
+  Optional<Node> findIncarnation(String incarnation) {
+    return nodes.stream().filter(node -> node.incarnation().equals(incarnation)).findFirst();
+  }
+
+  boolean isReady(String nodeId) {
+    return findNode(nodeId).filter(Node::isReady).isPresent();
+  }
+
+  /** A node that is not ready may know only a part of the fleet, or reach only a part. */
+  boolean isServedByReadyNode() {
+    return isReady(servedBy);
   }
 
   /** Returns whether {@code nodeId} is neither stopped nor drained. */

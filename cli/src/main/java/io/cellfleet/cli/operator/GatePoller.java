@@ -6,6 +6,7 @@ import com.google.common.base.Stopwatch;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.operator.AdminClient.RolloutGate;
 import java.net.URLEncoder;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Polls the rollout gate for one rollout, and decides when to stop waiting. Not thread-safe. */
@@ -17,11 +18,7 @@ final class GatePoller {
   private final Stopwatch closedTime = Stopwatch.createUnstarted();
   private final Stopwatch regressionTime = Stopwatch.createUnstarted();
 
-  GatePoller(
-      Rollout.Settings settings,
-      FleetReader client,
-      boolean allowDowntime,
-      Consumer<String> progressHandler) {
+  GatePoller(Rollout.Settings settings, FleetReader client, Consumer<String> progressHandler) {
     this.settings = settings;
     this.client = client;
     this.progressHandler = progressHandler;
@@ -30,7 +27,7 @@ final class GatePoller {
             .formatted(
                 URLEncoder.encode(settings.version(), UTF_8),
                 settings.allowRegressions(),
-                allowDowntime);
+                settings.allowDowntime());
   }
 
   /**
@@ -38,7 +35,15 @@ final class GatePoller {
    * for the observation period, or the gate has been closed for its timeout.
    */
   boolean pollGate() {
-    RolloutGate gate = client.getRolloutGate(settings.maxUnavailable(), parameters);
+    return evaluateGate(client.getRolloutGate(settings.maxUnavailable(), parameters));
+  }
+
+  /** Like {@link #pollGate}, but for a gate that the caller knows to be closed. */
+  void waitForReason(String reason) {
+    evaluateGate(new RolloutGate(false, List.of(reason), List.of()));
+  }
+
+  private boolean evaluateGate(RolloutGate gate) {
     if (gate.open()) {
       closedTime.reset();
       regressionTime.reset();

@@ -4,6 +4,7 @@ import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.operator.RolloutAction.Kind;
 import io.cellfleet.cli.operator.RolloutAction.Outcome;
 import java.io.IOException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,22 +30,41 @@ final class NodeReplacement {
   private final Rollout.Settings settings;
   private Phase phase;
   private @Nullable RolloutAction action;
+  private @Nullable UpgradedNodeMonitor monitor;
+  private boolean drainStarted;
 
   NodeReplacement(String nodeId, Rollout.Settings settings, FleetView fleet) {
     this.nodeId = nodeId;
     this.settings = settings;
     successorId =
         settings.surgeCount() > 0 ? buildSuccessorId(nodeId, settings.version(), fleet) : nodeId;
-    // An interrupted rollout may have left a successor.
+    if (settings.surgeCount() > 0) {
+      // An interrupted rollout may have left a successor, which may still be starting.
+      monitor =
+          findRunningSuccessor(successorId, fleet)
+              .map(node -> new UpgradedNodeMonitor(node, settings))
+              .orElse(null);
+    }
     phase =
-        settings.surgeCount() == 0
-                || fleet.findNode(successorId).filter(FleetView.Node::isReady).isPresent()
-            ? Phase.AWAITING_DRAIN
-            : Phase.NEEDS_SUCCESSOR;
+        settings.surgeCount() > 0 && monitor == null ? Phase.NEEDS_SUCCESSOR : Phase.AWAITING_DRAIN;
   }
 
   Phase getPhase() {
     return phase;
+  }
+
+  /** Is present once the node with the target version has joined the fleet. */
+  Optional<UpgradedNodeMonitor> findMonitor() {
+    return Optional.ofNullable(monitor);
+  }
+
+  /**
+   * Returns whether the node with the target version has replaced the previous one, or may do so. A
+   * command that has failed may still take effect.
+   */
+  boolean hasReplacedNode(FleetView fleet) {
+    return drainStarted
+        || (monitor != null && fleet.findNode(nodeId).filter(node -> !node.isLeaving()).isEmpty());
   }
 
   void startSuccessor(FleetView fleet) throws IOException {
@@ -61,6 +81,7 @@ final class NodeReplacement {
         new RolloutAction(
             settings.surgeCount() > 0 ? Kind.STOP : Kind.RESTART, nodeId, nodeId, settings, fleet);
     phase = Phase.REPLACING;
+    drainStarted = true;
   }
 
   /** Returns the outcome of the current action. One that has ended is returned only once. */
@@ -71,6 +92,9 @@ final class NodeReplacement {
       action = null;
       Phase nextPhase = phase == Phase.REPLACING ? Phase.DONE : Phase.AWAITING_DRAIN;
       phase = outcome instanceof Outcome.Failed ? Phase.FAILED : nextPhase;
+      if (monitor == null && phase != Phase.FAILED) {
+        monitor = new UpgradedNodeMonitor(fleet.findNode(successorId).orElseThrow(), settings);
+      }
     }
     return outcome;
   }
@@ -78,6 +102,33 @@ final class NodeReplacement {
   /** A node that has drained into its successor takes nothing from the fleet while it exits. */
   boolean isUnavailable(FleetView fleet) {
     return phase == Phase.REPLACING && (settings.surgeCount() == 0 || fleet.isInService(nodeId));
+  }
+
+  /**
+   * Returns the id of the node into which an earlier surge has drained {@code nodeId}. A stopped
+   * node reports no version, so any suffix of its id may be the one that the surge replaced.
+   */
+  static Optional<String> findCompletedSuccessor(
+      String nodeId, Rollout.Settings settings, FleetView fleet) {
+    if (settings.surgeCount() == 0 || fleet.findNode(nodeId).isPresent()) {
+      return Optional.empty();
+    }
+    for (int end = nodeId.length(); end > 0; end = nodeId.lastIndexOf('-', end - 1)) {
+      String baseId = nodeId.substring(0, end);
+      String successorId = baseId + "-" + settings.version();
+      if ((baseId.equals(nodeId) || !settings.nodeIds().contains(baseId))
+          && findRunningSuccessor(successorId, fleet)
+              .filter(node -> node.appVersion().equals(settings.version()))
+              .isPresent()) {
+        return Optional.of(successorId);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<FleetView.Node> findRunningSuccessor(
+      String successorId, FleetView fleet) {
+    return fleet.findNode(successorId).filter(node -> node.isReachable() && !node.isLeaving());
   }
 
   /** Replaces the suffix that an earlier surge added, so ids do not grow with each deploy. */

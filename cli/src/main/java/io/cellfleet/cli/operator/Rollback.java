@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Returns the nodes that a stopped rollout has changed to the version that most nodes had. */
@@ -25,19 +26,27 @@ final class Rollback {
     try {
       String version = findPreviousVersion(stopped.getInitialFleet(), settings.version());
       progressHandler.accept("Rolling back to " + version);
-      List<String> nodeIds = new ArrayList<>(stopped.listChangedNodes());
-      for (NodeReplacement replacement : stopped.listUnusedSuccessors()) {
-        stopSuccessor(replacement, settings, client);
-        nodeIds.remove(replacement.successorId);
+      List<String> failures = new ArrayList<>();
+      for (String successorId : stopped.listUnusedSuccessors()) {
+        // The command may fail for a successor that never started, which must not end the rollback.
+        stopSuccessor(successorId, settings, client).ifPresent(failures::add);
       }
+      List<String> nodeIds = stopped.listChangedNodes();
       if (!nodeIds.isEmpty()) {
         String stopReason =
-            new Rollout(settings.forRollback(version, nodeIds), client, progressHandler)
+            new Rollout(
+                    settings.forRollback(version, nodeIds, stopped.listFailedNodes()),
+                    client,
+                    stopped.fetchFleetForRollback(),
+                    progressHandler)
                 .run()
                 .stopReason();
         if (stopReason != null) {
-          throw new CommandException(stopReason);
+          failures.add(stopReason);
         }
+      }
+      if (!failures.isEmpty()) {
+        throw new CommandException(String.join("; ", failures));
       }
       return "Rolled back to " + version;
     } catch (CommandException | IOException failure) {
@@ -54,23 +63,19 @@ final class Rollback {
         .orElseThrow(() -> new CommandException("no node ran another version than " + newVersion));
   }
 
-  private static void stopSuccessor(
-      NodeReplacement replacement, Rollout.Settings settings, FleetReader client)
-      throws IOException {
+  /** Returns the reason if the stop has failed. */
+  private static Optional<String> stopSuccessor(
+      String successorId, Rollout.Settings settings, FleetReader client) throws IOException {
     var action =
         new RolloutAction(
-            RolloutAction.Kind.STOP,
-            replacement.successorId,
-            replacement.successorId,
-            settings,
-            client.getFleet());
+            RolloutAction.Kind.STOP, successorId, successorId, settings, client.getFleet());
     Outcome outcome;
     do {
       Uninterruptibles.sleepUninterruptibly(Rollout.POLL_INTERVAL);
       outcome = action.pollOutcome(client.getFleet(), null);
     } while (outcome instanceof Outcome.InProgress);
-    if (outcome instanceof Outcome.Failed(String reason)) {
-      throw new CommandException(reason);
-    }
+    return outcome instanceof Outcome.Failed(String reason)
+        ? Optional.of(reason)
+        : Optional.empty();
   }
 }

@@ -21,14 +21,20 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariants: at most {@code maxUnavailable} nodes are unavailable, which the gate cannot ensure
  * because it does not count stopped nodes; at most {@code surgeCount} successors run beside a node
- * that has not drained; a running node is drained only through an open gate; the first node is
- * replaced alone, as the canary; no command starts after a failure; and it succeeds only if every
- * selected node runs the target version. Confined to the calling thread.
+ * that has not drained; a ready node is drained only through an open gate; the first node is
+ * replaced alone, as the canary; no command starts after a failure, or while an upgraded node is
+ * not ready; and it succeeds only if every selected node runs the target version. Confined to the
+ * calling thread.
  */
 final class Rollout {
   static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
-  /** The flags of {@link RolloutCommand}. */
+  /**
+   * The flags of {@link RolloutCommand}.
+   *
+   * @param failedNodeIds the nodes whose restart may be in progress although its command has
+   *     failed, and which are therefore restarted whatever version they report
+   */
   record Settings(
       String version,
       List<String> nodeIds,
@@ -38,8 +44,11 @@ final class Rollout {
       Duration gateTimeout,
       Duration observationPeriod,
       int surgeCount,
-      boolean allowRegressions) {
-    Settings forRollback(String previousVersion, List<String> changedNodeIds) {
+      boolean allowRegressions,
+      boolean allowDowntime,
+      List<String> failedNodeIds) {
+    Settings forRollback(
+        String previousVersion, List<String> changedNodeIds, List<String> failedNodeIds) {
       return new Settings(
           previousVersion,
           changedNodeIds,
@@ -49,7 +58,9 @@ final class Rollout {
           gateTimeout,
           observationPeriod,
           surgeCount,
-          /* allowRegressions= */ true);
+          /* allowRegressions= */ true,
+          allowDowntime,
+          failedNodeIds);
     }
   }
 
@@ -83,18 +94,17 @@ final class Rollout {
   /** Why {@link #fleet} is outdated, or null if it is current. */
   private @Nullable String fleetError;
 
-  Rollout(Settings settings, FleetReader client, Consumer<String> progressHandler) {
+  Rollout(
+      Settings settings,
+      FleetReader client,
+      FleetView initialFleet,
+      Consumer<String> progressHandler) {
     this.settings = settings;
     this.client = client;
     this.progressHandler = progressHandler;
-    this.initialFleet = client.getFleet();
+    this.initialFleet = initialFleet;
     this.fleet = initialFleet;
-    this.gate =
-        new GatePoller(
-            settings,
-            client,
-            /* allowDowntime= */ initialFleet.nodes().size() == 1,
-            this::printProgress);
+    this.gate = new GatePoller(settings, client, this::printProgress);
   }
 
   Result run() {
@@ -102,14 +112,12 @@ final class Rollout {
     while (hasRunningCommand()
         || (stopReasons.isEmpty()
             && !listReplacements(Phase.NEEDS_SUCCESSOR, Phase.AWAITING_DRAIN).isEmpty())) {
-      if (stopReasons.isEmpty()) {
+      if (stopReasons.isEmpty() && areUpgradedNodesReady()) {
         startCommands();
       }
-      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-      refreshFleet();
-      replacements.forEach(this::advanceReplacement);
+      pollFleet();
     }
-    waitUntilNoNodeIsOutdated();
+    waitUntilFleetIsUpgraded();
     Stream<String> unfinished =
         replacements.stream()
             .filter(replacement -> replacement.getPhase() != Phase.DONE)
@@ -127,37 +135,69 @@ final class Rollout {
     return initialFleet;
   }
 
-  /** Returns the selected nodes that run the target version, or whose restart has failed. */
+  /**
+   * Returns a current view. If no node answers, it returns the latest view without the nodes whose
+   * restart has failed, so that a rollback starts those first.
+   */
+  FleetView fetchFleetForRollback() {
+    try {
+      return client.getFleet();
+    } catch (CommandException _) {
+      List<String> failedIds = listFailedNodes();
+      return new FleetView(
+          fleet.servedBy(),
+          fleet.nodes().stream().filter(node -> !failedIds.contains(node.nodeId())).toList());
+    }
+  }
+
+  /** Returns the selected nodes that run the target version, or may do so after their command. */
   List<String> listChangedNodes() {
-    List<NodeReplacement> changed =
-        settings.surgeCount() == 0
-            ? listReplacements(Phase.DONE, Phase.FAILED)
-            : listReplacements(Phase.DONE);
+    List<String> unusedIds = listUnusedSuccessors();
     return Stream.concat(
-            skipped.stream(), changed.stream().map(replacement -> replacement.successorId))
+            skipped.stream(),
+            replacements.stream()
+                .filter(replacement -> replacement.hasReplacedNode(fleet))
+                .map(replacement -> replacement.successorId))
+        .filter(nodeId -> !unusedIds.contains(nodeId))
         .distinct()
         .toList();
   }
 
-  /** Returns the replacements whose successor runs beside a node that is still in service. */
-  List<NodeReplacement> listUnusedSuccessors() {
-    return replacements.stream()
-        .filter(replacement -> settings.surgeCount() > 0 && fleet.isInService(replacement.nodeId))
-        .filter(replacement -> fleet.findNode(replacement.successorId).isPresent())
+  /** Returns the nodes whose restart has failed. A surge restarts none. */
+  List<String> listFailedNodes() {
+    return listReplacements(Phase.FAILED).stream()
+        .filter(_ -> settings.surgeCount() == 0)
+        .map(replacement -> replacement.nodeId)
         .toList();
   }
 
-  /** Stopped nodes come first, and the node through which the fleet is observed comes last. */
+  /** Returns the successors that have replaced no node, including those that have not joined. */
+  List<String> listUnusedSuccessors() {
+    return listReplacements(Phase.AWAITING_DRAIN, Phase.FAILED).stream()
+        .filter(replacement -> settings.surgeCount() > 0 && !replacement.hasReplacedNode(fleet))
+        .map(replacement -> replacement.successorId)
+        .toList();
+  }
+
+  /**
+   * Nodes that are not ready come first, since they close the gate. The node through which the
+   * fleet is observed comes last, except for a ready node whose command is likely to fail again.
+   */
   private void planReplacements() {
     List<String> nodeIds =
         settings.nodeIds().isEmpty()
             ? fleet.nodes().stream().map(FleetView.Node::nodeId).toList()
             : settings.nodeIds();
     nodeIds.stream()
+        .map(nodeId ->
+            NodeReplacement.findCompletedSuccessor(nodeId, settings, fleet).orElse(nodeId))
         .distinct()
-        .sorted(Comparator.comparing(this::isInService).thenComparing(fleet.servedBy()::equals))
+        .sorted(
+            Comparator.comparing(this::needsGate)
+                .thenComparing(settings.failedNodeIds()::contains)
+                .thenComparing(fleet.servedBy()::equals))
         .forEachOrdered(nodeId -> {
-          if (runsTargetVersion(nodeId)) {
+          if (canSkipNode(nodeId)) {
             skipped.add(nodeId);
           } else {
             replacements.add(new NodeReplacement(nodeId, settings, fleet));
@@ -184,11 +224,11 @@ final class Rollout {
 
   /**
    * The plan covers one incarnation per id, and none that joined later. One that is not ready may
-   * be leaving, so it has until the ready timeout.
+   * be leaving or starting, so it has until the ready timeout.
    */
-  private void waitUntilNoNodeIsOutdated() {
+  private void waitUntilFleetIsUpgraded() {
     Stopwatch waitTime = Stopwatch.createStarted();
-    while (stopReasons.isEmpty() && !listOutdatedNodes().isEmpty()) {
+    while (stopReasons.isEmpty() && !(listOutdatedNodes().isEmpty() && areUpgradedNodesReady())) {
       boolean timedOut = waitTime.elapsed().compareTo(settings.readyTimeout()) >= 0;
       for (FleetView.Node node : listOutdatedNodes()) {
         if (node.isReady() || timedOut) {
@@ -200,32 +240,50 @@ final class Rollout {
           checkIdIsUnique(node.nodeId());
         }
       }
-      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-      refreshFleet();
+      pollFleet();
+    }
+    if (stopReasons.isEmpty()) {
+      skipped.forEach(this::checkIdIsUnique);
     }
   }
 
+  /** Returns the selected nodes that run another version, or are still starting. */
   private List<FleetView.Node> listOutdatedNodes() {
     return fleet.nodes().stream()
-        .filter(node -> settings.nodeIds().isEmpty() || settings.nodeIds().contains(node.nodeId()))
-        .filter(node -> !node.appVersion().equals(settings.version()))
+        .filter(node -> isSelected(node.nodeId()))
+        .filter(node ->
+            !node.appVersion().equals(settings.version())
+                || (fleetError == null && node.state().equals("starting")))
         .filter(node -> fleetError == null || !listReplacedNodes().contains(node.nodeId()))
         .toList();
   }
 
-  private boolean runsTargetVersion(String nodeId) {
-    return fleet
-        .findNode(nodeId)
-        .filter(node -> node.appVersion().equals(settings.version()))
-        .isPresent();
+  private boolean isSelected(String nodeId) {
+    return settings.nodeIds().isEmpty()
+        || settings.nodeIds().contains(nodeId)
+        || skipped.contains(nodeId)
+        || replacements.stream().anyMatch(replacement -> replacement.successorId.equals(nodeId));
+  }
+
+  /** A node that is leaving may be in an earlier rollout's restart, and return with its version. */
+  private boolean canSkipNode(String nodeId) {
+    return !settings.failedNodeIds().contains(nodeId)
+        && fleet
+            .findNode(nodeId)
+            .filter(node -> node.appVersion().equals(settings.version()))
+            .filter(node -> settings.surgeCount() > 0 || !node.isLeaving())
+            .isPresent();
   }
 
   /**
-   * Restarting a node that is stopped or drained takes nothing from the fleet. One that was in
-   * service at the start may only be rejoining.
+   * Restarting a node that is not ready takes nothing from the fleet, and the node itself may close
+   * the gate. One that was ready at the start may only be rejoining, and if the node that answers
+   * is not ready either, the store may be unavailable to all.
    */
-  private boolean isInService(String nodeId) {
-    return initialFleet.isInService(nodeId) || fleet.isInService(nodeId);
+  private boolean needsGate(String nodeId) {
+    return Stream.of(initialFleet, fleet)
+        .anyMatch(
+            view -> view.isServedByReadyNode() ? view.isReady(nodeId) : view.isInService(nodeId));
   }
 
   private List<NodeReplacement> listReplacements(Phase... phases) {
@@ -242,13 +300,55 @@ final class Rollout {
     return !listReplacements(Phase.STARTING_SUCCESSOR, Phase.REPLACING).isEmpty();
   }
 
-  private void refreshFleet() {
+  private void pollFleet() {
+    Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
     try {
       fleet = client.getFleet();
       fleetError = null;
     } catch (CommandException failure) {
       fleetError = failure.getMessage();
     }
+    replacements.forEach(this::advanceReplacement);
+    replacements.forEach(this::checkUpgradedNode);
+  }
+
+  private void checkUpgradedNode(NodeReplacement replacement) {
+    UpgradedNodeMonitor monitor = replacement.findMonitor().orElse(null);
+    if (monitor != null && stopReasons.isEmpty()) {
+      if (fleetError == null && fleet.isServedByReadyNode()) {
+        monitor.observeFleet(fleet).ifPresent(this::stopRollout);
+        checkIdIsUnique(replacement.successorId);
+      }
+      monitor.checkTimeouts().ifPresent(this::stopRollout);
+    }
+  }
+
+  private boolean areUpgradedNodesReady() {
+    return replacements.stream()
+        .flatMap(replacement -> replacement.findMonitor().stream())
+        .allMatch(UpgradedNodeMonitor::isReady);
+  }
+
+  /**
+   * The gate has the last condition too, but not in the first release, and it counts a node as
+   * ready until the signal of its command arrives.
+   */
+  private boolean pollDrainPermission(String nodeId) {
+    if (!needsGate(nodeId)) {
+      return true;
+    }
+    List<String> replacingIds =
+        listReplacements(Phase.REPLACING).stream().map(replacement -> replacement.nodeId).toList();
+    if (settings.allowDowntime()
+        || fleet.nodes().stream()
+            .filter(node -> !node.nodeId().equals(nodeId) && !replacingIds.contains(node.nodeId()))
+            .anyMatch(FleetView.Node::isReady)) {
+      return gate.pollGate();
+    }
+    gate.waitForReason(
+        "No node other than %s is ready. List stopped nodes in --node-ids, or add --allow-downtime"
+            .formatted(nodeId));
+    return false;
   }
 
   private void startCommands() {
@@ -269,8 +369,7 @@ final class Rollout {
     try {
       if (!waiting.isEmpty() && unavailableCount < settings.maxUnavailable()) {
         NodeReplacement next = waiting.getFirst();
-        if (next.getPhase() == Phase.AWAITING_DRAIN
-            && (!isInService(next.nodeId) || gate.pollGate())) {
+        if (next.getPhase() == Phase.AWAITING_DRAIN && pollDrainPermission(next.nodeId)) {
           next.startDrain(fleet);
           printProgress(next.nodeId + (settings.surgeCount() > 0 ? ": stopping" : ": restarting"));
           return;
@@ -306,13 +405,6 @@ final class Rollout {
                     duration.toMillis(),
                     listReplacedNodes().size(),
                     replacements.size()));
-        for (NodeReplacement done : listReplacements(Phase.DONE)) {
-          if (stopReasons.isEmpty() && !runsTargetVersion(done.successorId)) {
-            stopRollout(
-                "%s was ready after its restart, but no longer runs %s"
-                    .formatted(done.successorId, settings.version()));
-          }
-        }
       }
     }
   }

@@ -75,6 +75,11 @@ public final class RolloutCommand implements Runnable {
   private boolean allowRegressions;
 
   @Option(
+      names = "--allow-downtime",
+      description = "Restart the last ready node too, as a fleet of one node requires.")
+  private boolean allowDowntime;
+
+  @Option(
       names = "--rollback",
       description =
           "If the rollout stops, return to the previous version. COMMAND must start ROLLOUT_VERSION.")
@@ -129,9 +134,11 @@ public final class RolloutCommand implements Runnable {
             gateTimeout,
             observationPeriod,
             surgeCount,
-            allowRegressions);
+            allowRegressions,
+            allowDowntime,
+            /* failedNodeIds= */ List.of());
     FleetReader client = options.createClient();
-    var rollout = new Rollout(settings, client, output::printProgress);
+    var rollout = new Rollout(settings, client, client.getFleet(), output::printProgress);
     Rollout.Result result = rollout.run();
     if (rollback && result.stopReason() != null) {
       output.printProgress("Stopped: " + result.stopReason());

@@ -1,0 +1,85 @@
+package io.cellfleet.cli.operator;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * Checks that the process which a rollout has started for one node id stays in the fleet.
+ *
+ * <p>A process that is fenced, as after a pause, rejoins with a higher incarnation count. Any other
+ * new incarnation belongs to a new process, so the monitored one has exited. Not thread-safe.
+ */
+final class UpgradedNodeMonitor {
+  private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(15);
+  private static final String INCARNATION_COUNTER = "incarnations_started";
+
+  private final Rollout.Settings settings;
+  private final Stopwatch unreadyTime = Stopwatch.createUnstarted();
+  private final Stopwatch absentTime = Stopwatch.createUnstarted();
+  private FleetView.Node monitored;
+
+  UpgradedNodeMonitor(FleetView.Node monitored, Rollout.Settings settings) {
+    this.monitored = monitored;
+    this.settings = settings;
+    setRunning(unreadyTime, !monitored.isReady());
+  }
+
+  boolean isReady() {
+    return !unreadyTime.isRunning();
+  }
+
+  /** Evaluates a current view, and returns why the rollout must stop if the process has exited. */
+  Optional<String> observeFleet(FleetView fleet) {
+    Optional<FleetView.Node> current =
+        fleet.findIncarnation(monitored.incarnation()).or(() -> findLaterIncarnation(fleet));
+    setRunning(absentTime, current.isEmpty());
+    setRunning(unreadyTime, current.filter(FleetView.Node::isReady).isEmpty());
+    // An unreachable node reports no counters.
+    FleetView.Node node = current.filter(FleetView.Node::isReachable).orElse(monitored);
+    if (!node.incarnation().equals(monitored.incarnation())
+        && (!node.appVersion().equals(monitored.appVersion())
+            || node.getCounter(INCARNATION_COUNTER) <= monitored.getCounter(INCARNATION_COUNTER))) {
+      return Optional.of(
+          "%s exited after it had started with %s, and was started again"
+              .formatted(monitored.nodeId(), settings.version()));
+    }
+    monitored = node;
+    return Optional.empty();
+  }
+
+  /** Returns why the rollout must stop if the node has been absent or unready for too long. */
+  Optional<String> checkTimeouts() {
+    if (hasElapsed(absentTime, Comparators.min(REJOIN_TIMEOUT, settings.readyTimeout()))) {
+      return Optional.of(
+          "%s was ready after its restart, but no longer runs %s"
+              .formatted(monitored.nodeId(), settings.version()));
+    }
+    return !absentTime.isRunning() && hasElapsed(unreadyTime, settings.readyTimeout())
+        ? Optional.of(
+            "%s runs %s, but has not been ready for --ready-timeout=%ds"
+                .formatted(
+                    monitored.nodeId(), settings.version(), settings.readyTimeout().toSeconds()))
+        : Optional.empty();
+  }
+
+  /** The view of another node may be old enough to show the incarnation before the restart. */
+  private Optional<FleetView.Node> findLaterIncarnation(FleetView fleet) {
+    return fleet
+        .findNode(monitored.nodeId())
+        .filter(node -> node.startDateSeconds() >= monitored.startDateSeconds());
+  }
+
+  private static boolean hasElapsed(Stopwatch stopwatch, Duration timeout) {
+    return stopwatch.isRunning() && stopwatch.elapsed().compareTo(timeout) >= 0;
+  }
+
+  private static void setRunning(Stopwatch stopwatch, boolean running) {
+    if (!running) {
+      stopwatch.reset();
+    } else if (!stopwatch.isRunning()) {
+      stopwatch.start();
+    }
+  }
+}
