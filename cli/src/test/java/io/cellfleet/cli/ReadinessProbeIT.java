@@ -27,6 +27,7 @@ class ReadinessProbeIT {
   private volatile boolean gateOpen;
   private volatile boolean fleetAvailable = true;
   private volatile long peerStartSeconds = 1;
+  private volatile String peerVersion = "v2";
 
   @BeforeEach
   void startServer() throws IOException {
@@ -38,11 +39,12 @@ class ReadinessProbeIT {
         () -> fleetAvailable,
         () ->
             """
-            {"nodes": [{"nodeId": "self", "state": "ready", "startDateSeconds": 1000},
-                       {"nodeId": "peer", "state": "ready", "startDateSeconds": %d},
+            {"nodes": [{"nodeId": "self", "state": "ready", "startDateSeconds": 1000, "appVersion": "v2"},
+                       {"nodeId": "peer", "state": "ready", "startDateSeconds": %d,
+                        "appVersion": "%s", "versionStartDateSeconds": 1},
                        {"nodeId": "crashed", "state": "unreachable", "startDateSeconds": 1}]}
             """
-                .formatted(peerStartSeconds));
+                .formatted(peerStartSeconds, peerVersion));
     server.start();
   }
 
@@ -79,6 +81,15 @@ class ReadinessProbeIT {
     expireColdStartTimeout();
 
     assertThat(runProbe().exitCode()).isZero();
+  }
+
+  @Test
+  void doesNotAssumeColdStartWhenNodeOfOlderVersionHasRejoined() throws Exception {
+    peerStartSeconds = 2_000;
+    peerVersion = "v1";
+    expireColdStartTimeout();
+
+    assertThat(runProbe().exitCode()).isNotZero();
   }
 
   @Test

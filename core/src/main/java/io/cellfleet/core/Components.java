@@ -2,8 +2,8 @@ package io.cellfleet.core;
 
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.activity.ActivityMonitor;
-import io.cellfleet.core.activity.FailureHistory;
 import io.cellfleet.core.activity.MoveHistory;
+import io.cellfleet.core.activity.ProcessHistory;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.EventLoopMonitor;
 import io.cellfleet.core.async.TaskScope;
@@ -124,8 +124,10 @@ final class Components {
       StoreClock clock,
       Counters counters,
       FleetIdentity identity,
+      ProcessHistory history,
       Runnable endHandler) {
-    return new Components(config, environment, clock, counters, identity, endHandler).entryPoints;
+    return new Components(config, environment, clock, counters, identity, history, endHandler)
+        .entryPoints;
   }
 
   private Components(
@@ -134,6 +136,7 @@ final class Components {
       StoreClock clock,
       Counters counters,
       FleetIdentity identity,
+      ProcessHistory history,
       Runnable endHandler) {
     this.endHandler = endHandler;
     scope =
@@ -181,10 +184,10 @@ final class Components {
         statuses.announceChange();
       }
     });
-    var failures = new FailureHistory(clock::getDateSeconds);
-    membership.addDepartureListener(failures::recordDeparture);
+    history.startDates().recordOwnLease(initialLease);
+    membership.addDepartureListener(history.failures()::recordDeparture);
     var moves = new MoveHistory(config.nodeId(), clock, counters);
-    var activity = new ActivityMonitor(scope, counters);
+    var activity = new ActivityMonitor(scope, counters, history.methods());
 
     // The commit path.
     var rollUps =
@@ -312,7 +315,7 @@ final class Components {
     var drainer =
         new Drainer(scope, bucket, routes, membership, shards, mover, this::isReleasingShards);
     var backlogCheck = new BacklogCheck(scope, config, shards, loader, commitLog);
-    var versions = new VersionCheck(initialLease, clock, membership, peers, activity.getMethods());
+    var versions = new VersionCheck(initialLease, clock, membership, peers, activity, history);
     var gate = new RolloutGate(config.nodeId(), membership, statuses, orphans, versions);
 
     // Periodic work that no other component calls.
@@ -351,6 +354,7 @@ final class Components {
           isolation.startTimers();
           eventLoop.startTimers();
           activity.startTimers();
+          history.startDates().inheritVersionDate(config.appVersion(), membership.getMembers());
           rollUps.startTimers();
           logHost.startTimers();
 
@@ -391,6 +395,7 @@ final class Components {
             detector,
             coldStart,
             backlogCheck,
+            history.startDates(),
             clock);
     var join =
         new JoinSequence(
@@ -440,7 +445,7 @@ final class Components {
             peers,
             routes,
             moves,
-            failures,
+            history,
             activity,
             commitLog,
             memory,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.activity.ProcessHistory;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.backup.BackupRequestStore;
@@ -57,6 +58,7 @@ public final class FleetNode implements Node {
   private final StoreClock clock;
   private final Counters counters = new Counters();
   private final FleetIdentity identity;
+  private final ProcessHistory history;
   private final RejoinBackoff rejoinBackoff;
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -78,6 +80,7 @@ public final class FleetNode implements Node {
     this.environment = environment;
     this.scope = new TaskScope(environment, environment.invariantViolationHandler());
     this.clock = new StoreClock(scope);
+    this.history = ProcessHistory.createEmpty(scope, clock);
     this.rejoinBackoff = new RejoinBackoff(scope);
   }
 
@@ -256,7 +259,7 @@ public final class FleetNode implements Node {
   private void startIncarnation(Optional<String> predecessor) {
     Incarnation next =
         Components.createIncarnation(
-            config, environment, clock, counters, identity, this::handleIncarnationEnd);
+            config, environment, clock, counters, identity, history, this::handleIncarnationEnd);
     incarnation = next;
     counters.increment(Counters.Event.INCARNATIONS_STARTED);
     if (drainRequested) {

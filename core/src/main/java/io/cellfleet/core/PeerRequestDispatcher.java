@@ -185,9 +185,7 @@ final class PeerRequestDispatcher {
       case SAMPLE_WINDOW_MILLIS ->
           completedFuture(
               response.setMethodSamples(
-                  activity
-                      .getMethods()
-                      .buildSamples(Duration.ofMillis(request.getSampleWindowMillis()))));
+                  activity.buildSamples(Duration.ofMillis(request.getSampleWindowMillis()))));
       case BODY_NOT_SET -> completedFuture(response);
     };
   }

@@ -3,8 +3,8 @@ package io.cellfleet.core;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.activity.ActivityMonitor;
-import io.cellfleet.core.activity.FailureHistory;
 import io.cellfleet.core.activity.MoveHistory;
+import io.cellfleet.core.activity.ProcessHistory;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
@@ -51,7 +51,7 @@ final class Reporter {
   private final PeerClient peers;
   private final RouteTable routes;
   private final MoveHistory moves;
-  private final FailureHistory failures;
+  private final ProcessHistory history;
   private final ActivityMonitor activity;
   private final CommitLog commitLog;
   private final MemoryBudget memory;
@@ -74,7 +74,7 @@ final class Reporter {
       PeerClient peers,
       RouteTable routes,
       MoveHistory moves,
-      FailureHistory failures,
+      ProcessHistory history,
       ActivityMonitor activity,
       CommitLog commitLog,
       MemoryBudget memory,
@@ -93,7 +93,7 @@ final class Reporter {
     this.peers = peers;
     this.routes = routes;
     this.moves = moves;
-    this.failures = failures;
+    this.history = history;
     this.activity = activity;
     this.commitLog = commitLog;
     this.memory = memory;
@@ -143,7 +143,8 @@ final class Reporter {
         .setMemoryLimitBytes(report.memoryLimitBytes())
         .putAllGauges(report.gauges())
         .putAllCounters(report.counters())
-        .addAllRecentFailures(failures.listRecentFailures())
+        .setVersionStartDateSeconds(history.startDates().getVersionDateSeconds())
+        .addAllRecentFailures(history.failures().listRecentFailures())
         .addAllHotCells(activity.getHotCells())
         .addAllRecentMoves(moves.listRecentMoves())
         .build();

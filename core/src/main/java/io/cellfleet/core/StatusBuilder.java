@@ -1,6 +1,7 @@
 package io.cellfleet.core;
 
 import com.google.common.collect.Iterables;
+import io.cellfleet.core.activity.StartDates;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.log.LogSelector;
@@ -32,6 +33,7 @@ final class StatusBuilder {
   private final FailureDetector detector;
   private final ColdStart coldStart;
   private final BacklogCheck backlogCheck;
+  private final StartDates startDates;
   private final StoreClock clock;
 
   StatusBuilder(
@@ -48,6 +50,7 @@ final class StatusBuilder {
       FailureDetector detector,
       ColdStart coldStart,
       BacklogCheck backlogCheck,
+      StartDates startDates,
       StoreClock clock) {
     this.config = config;
     this.identity = identity;
@@ -62,6 +65,7 @@ final class StatusBuilder {
     this.detector = detector;
     this.coldStart = coldStart;
     this.backlogCheck = backlogCheck;
+    this.startDates = startDates;
     this.clock = clock;
   }
 
@@ -85,6 +89,8 @@ final class StatusBuilder {
                 shards.sumOverShards(shard -> shard.getRequestRate().getLatestRate()))
             .setResidentBytes(memory.getResidentBytes())
             .setMemoryLimitBytes(config.memoryLimitBytes())
+            .setProcessStartDateSeconds(startDates.getProcessDateSeconds())
+            .setVersionStartDateSeconds(startDates.getVersionDateSeconds())
             .setWorkingSetBytes(evictor.getWorkingSetBytes());
     return switch (current) {
       case READY -> status.addAllGateViolations(backlogCheck.listViolations());

@@ -3,13 +3,16 @@ package io.cellfleet.core.activity;
 import com.google.common.collect.Comparators;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.HotCell;
+import io.cellfleet.core.proto.MethodSamples;
 import io.cellfleet.core.state.CellId;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
@@ -32,17 +35,20 @@ public final class ActivityMonitor {
   private final Map<CellId, Integer> sampleCounts = new LinkedHashMap<>();
   private final Map<String, Long> gauges = new TreeMap<>();
   private List<HotCell> hotCells = List.of();
+  private OptionalLong joinNanos = OptionalLong.empty();
 
   /** A fixed stride would always sample the same cells of a periodic workload. */
   private final SplittableRandom sampler = new SplittableRandom(0);
 
-  public ActivityMonitor(TaskScope scope, Counters counters) {
+  public ActivityMonitor(TaskScope scope, Counters counters, MethodStatistics methods) {
     this.counters = counters;
     this.scope = scope;
-    this.methods = new MethodStatistics(scope::readNanos);
+    this.methods = methods;
   }
 
+  /** Is called when the incarnation has joined. */
   public void startTimers() {
+    joinNanos = OptionalLong.of(scope.readNanos());
     closeWindow();
   }
 
@@ -52,6 +58,13 @@ public final class ActivityMonitor {
     if (sampler.nextInt(SAMPLE_PERIOD) == 0) {
       sampleCounts.merge(cell, 1, Integer::sum);
     }
+  }
+
+  /** The statistics outlive the incarnation, and so use a clock with another origin. */
+  public void recordResponse(
+      CellRequest request, long cellHash, CellResponse response, long arrivalNanos) {
+    methods.recordResponse(
+        request, cellHash, response, Math.max(0, scope.readNanos() - arrivalNanos));
   }
 
   public void countResponse(CellResponse response) {
@@ -69,6 +82,13 @@ public final class ActivityMonitor {
 
   public MethodStatistics getMethods() {
     return methods;
+  }
+
+  public MethodSamples buildSamples(Duration window) {
+    long nowNanos = scope.readNanos();
+    return methods.buildSamples(window).toBuilder()
+        .setJoinedMillis(Duration.ofNanos(nowNanos - joinNanos.orElse(nowNanos)).toMillis())
+        .build();
   }
 
   public List<HotCell> getHotCells() {

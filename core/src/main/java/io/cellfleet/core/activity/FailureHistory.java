@@ -20,9 +20,11 @@ public final class FailureHistory {
     this.dateSeconds = dateSeconds;
   }
 
-  /** Records a failure, unless the peer has ended {@code lease} itself. */
+  /** Records a failure, unless the peer has ended {@code lease} itself, and so had rejoined. */
   public void recordDeparture(Lease lease) {
     if (lease.getState() == LeaseState.RETIRED && lease.getFencedBy().isEmpty()) {
+      failuresByNodeId.computeIfPresent(
+          lease.getNodeId(), (_, failure) -> failure.toBuilder().setRejoined(true).build());
       return;
     }
     failuresByNodeId.putLast(

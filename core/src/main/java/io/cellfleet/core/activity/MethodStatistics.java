@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,10 @@ public final class MethodStatistics {
 
   /** For this long after its first response, a node's latency reflects the JIT compiler. */
   private static final Duration WARM_UP_PERIOD = Duration.ofSeconds(20);
+
+  /** The owner's version lacks the method, or the method's earlier calls block its workers. */
+  private static final Set<String> METHOD_FAILURE_CODES =
+      Set.of("method_unavailable", "method_blocked");
 
   private enum Outcome {
     SUCCESS,
@@ -64,7 +69,7 @@ public final class MethodStatistics {
 
   /** Ignores a response that the application did not cause. Allocates only for a new method. */
   public void recordResponse(
-      CellRequest request, long cellHash, CellResponse response, long arrivalNanos) {
+      CellRequest request, long cellHash, CellResponse response, long durationNanos) {
     Outcome outcome = classifyResponse(response);
     if (outcome == null
         || request.getRestore()
@@ -78,7 +83,6 @@ public final class MethodStatistics {
     }
     MethodRecord record = findOrCreateRecord(request);
     if (record != null) {
-      long durationNanos = Math.max(0, nowNanos - arrivalNanos);
       record.countsByOutcome[outcome.ordinal()]++;
       record.durationNanos += durationNanos;
       long servingMillis = NANOSECONDS.toMillis(nowNanos - firstResponseNanos);
@@ -151,6 +155,8 @@ public final class MethodStatistics {
     return switch (response.getError().getKind()) {
       case CELL_FAILED -> Outcome.FAILURE;
       case INVALID_ARGUMENT, TOO_LARGE -> Outcome.REJECTION;
+      case UNAVAILABLE ->
+          METHOD_FAILURE_CODES.contains(response.getError().getCode()) ? Outcome.FAILURE : null;
       default -> null;
     };
   }

@@ -1,6 +1,6 @@
 package io.cellfleet.core.activity;
 
-/** The responses that one incarnation has given for one method as the cells' owner. */
+/** The responses that one process has given for one method as the cells' owner. */
 public record MethodTotals(
     String type,
     String method,

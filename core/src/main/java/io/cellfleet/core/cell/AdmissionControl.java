@@ -55,13 +55,11 @@ public final class AdmissionControl {
                   invocation.request().getCommand(),
                   invocation.arrivalNanos());
               argumentBytes -= bytes;
-              activity
-                  .getMethods()
-                  .recordResponse(
-                      invocation.request(),
-                      invocation.attempt().getCellHash(),
-                      answer.getResponse(),
-                      invocation.arrivalNanos());
+              activity.recordResponse(
+                  invocation.request(),
+                  invocation.attempt().getCellHash(),
+                  answer.getResponse(),
+                  invocation.arrivalNanos());
             });
     return true;
   }

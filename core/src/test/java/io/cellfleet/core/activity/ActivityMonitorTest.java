@@ -14,7 +14,9 @@ class ActivityMonitorTest {
   @ValueSource(ints = {4, 7, 8, 14})
   void findsBusiestCellOfPeriodicWorkload(int period) {
     var environment = new TestEnvironment(1);
-    var monitor = new ActivityMonitor(environment.scope, new Counters());
+    var monitor =
+        new ActivityMonitor(
+            environment.scope, new Counters(), new MethodStatistics(environment.scope::readNanos));
     monitor.startTimers();
 
     for (int index = 0; index < 2_000 * period; index++) {

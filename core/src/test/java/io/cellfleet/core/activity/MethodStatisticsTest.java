@@ -68,7 +68,7 @@ class MethodStatisticsTest {
         CellRequest.newBuilder().setType("cart").setMethod("addItem").build(),
         cellHash,
         response,
-        nowNanos - LATENCY_NANOS);
+        LATENCY_NANOS);
   }
 
   private static CellResponse buildReply(boolean rejected) {

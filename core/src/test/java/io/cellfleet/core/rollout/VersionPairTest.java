@@ -2,7 +2,6 @@ package io.cellfleet.core.rollout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.MethodSample;
 import io.cellfleet.core.proto.MethodSamples;
 import java.time.Duration;
@@ -27,14 +26,14 @@ class VersionPairTest {
   })
   void selectsVersions(
       String description, String versionsOldestFirst, @Nullable String toVersion, String expected) {
-    List<Lease> leases = new ArrayList<>();
+    List<NodeVersion> nodes = new ArrayList<>();
     for (String version : versionsOldestFirst.split(" ", -1)) {
-      leases.addFirst(
-          Lease.newBuilder().setAppVersion(version).setStartDateSeconds(leases.size()).build());
+      nodes.addFirst(new NodeVersion("node", version, nodes.size(), nodes.size(), false));
     }
 
     assertThat(
-            VersionPair.selectVersions(leases, Optional.ofNullable(toVersion), 100)
+            VersionPair.selectVersions(nodes, Optional.ofNullable(toVersion), 100).stream()
+                .findFirst()
                 .map(pair -> pair.candidate() + " against " + pair.baseline())
                 .orElse("none"))
         .isEqualTo(expected);
@@ -48,6 +47,7 @@ class VersionPairTest {
     "canary has just got shards, 30, 1, 50, 0, 500, 1, 0",
     "healthy canary, 8, 5, 50, 0, 500, 0, 0",
     "failing canary, 3, 1, 50, 50, 500, 1, 1",
+    "failing canary and restarted baseline, 30, 25, 50, 50, 0, 1, 0",
     "late failures, 300, 290, 50, 50, 500, 1, 1"
   })
   void evaluatesCanary(
@@ -71,15 +71,27 @@ class VersionPairTest {
 
   @Test
   void opensForIdleCanaryWhoseStartDateIsHoursAhead() {
-    List<Lease> leases =
+    List<NodeVersion> nodes =
         List.of(
-            Lease.newBuilder().setAppVersion("v1").setStartDateSeconds(10).build(),
-            Lease.newBuilder().setAppVersion("v2").setStartDateSeconds(20_000).build());
+            new NodeVersion("n1", "v1", 10, 10, false),
+            new NodeVersion("n2", "v2", 20_000, 20_000, false));
 
-    VersionPair pair = VersionPair.selectVersions(leases, Optional.empty(), 100).orElseThrow();
+    VersionPair pair = VersionPair.selectVersions(nodes, Optional.empty(), 100).getFirst();
 
     assertThat(pair.evaluateSamples(buildSamples(0, 0, 0), buildSamples(900, 500, 0)).reasons())
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "9000, 1", "10000, 0"})
+  void countsFirstRequestTimeoutFromEndOfJoin(long joinedMillis, int expectedReasonCount) {
+    GateDecision decision =
+        new VersionPair("v2", "v1", Duration.ofSeconds(60))
+            .evaluateSamples(
+                List.of(MethodSamples.newBuilder().setJoinedMillis(joinedMillis).build()),
+                buildSamples(900, 500, 0));
+
+    assertThat(decision.reasons()).hasSize(expectedReasonCount);
   }
 
   private static List<MethodSamples> buildSamples(

@@ -51,6 +51,9 @@ final class FleetJson {
         .put("residentCellCount", node.getResidentCellCount())
         .put("residentBytes", node.getResidentBytes())
         .put("memoryLimitBytes", node.getMemoryLimitBytes());
+    if (node.hasVersionStartDateSeconds()) {
+      json.put("versionStartDateSeconds", node.getVersionStartDateSeconds());
+    }
     node.getGaugesMap().forEach(json.putObject("gauges")::put);
     node.getCountersMap().forEach(json.putObject("counters")::put);
     ArrayNode hotCells = json.putArray("hotCells");

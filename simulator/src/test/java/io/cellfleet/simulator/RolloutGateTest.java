@@ -1,0 +1,97 @@
+package io.cellfleet.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellfleet.core.Node;
+import io.cellfleet.core.proto.CellError;
+import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.rollout.GateDecision;
+import io.cellfleet.core.rollout.GateQuery;
+import io.cellfleet.simulator.environment.NodeProcess;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Asks the rollout gate of a simulated fleet about a canary. */
+class RolloutGateTest {
+  private static final CellError EXCEPTION =
+      CellError.newBuilder().setKind(ErrorKind.CELL_FAILED).setCode("cell_exception").build();
+
+  private final VersionedFleet fleet = new VersionedFleet();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"method_unavailable", "method_blocked"})
+  void reportsMethodThatCanaryCannotRun(String code) {
+    NodeProcess canary =
+        fleet.addNode(
+            "v2", CellError.newBuilder().setKind(ErrorKind.UNAVAILABLE).setCode(code).build());
+    fleet.runSeconds(20);
+
+    assertThat(checkGate(canary, "v2").regressions()).isNotEmpty();
+  }
+
+  @Test
+  void staysClosedAfterAllOldNodesHaveRejoinedButPassesRollback() {
+    NodeProcess canary = fleet.addNode("v2", EXCEPTION);
+    fleet.initialNodes.forEach(fleet::pauseAndRejoin);
+    fleet.runSeconds(10);
+
+    assertThat(checkGate(canary, "v2").regressions()).isNotEmpty();
+    assertThat(checkGate(canary, null).regressions()).isNotEmpty();
+    assertThat(checkGate(canary, "v1").reasons()).isEmpty();
+  }
+
+  @Test
+  void staysClosedAfterAllOldNodesWereRestartedButPassesRollback() {
+    NodeProcess canary = fleet.addNode("v2", EXCEPTION);
+    fleet.runSeconds(5);
+    fleet.initialNodes.forEach(process -> fleet.restartNode(process, "v1"));
+    fleet.runSeconds(10);
+
+    assertThat(checkGate(canary, "v2").reasons()).anyMatch(reason -> reason.contains("fails"));
+    assertThat(checkGate(canary, "v1").reasons()).isEmpty();
+  }
+
+  @Test
+  void staysClosedAfterCanaryHasCrashedUntilItsNodeIsBack() {
+    NodeProcess observer = fleet.initialNodes.getFirst();
+    NodeProcess canary = fleet.addNode("v2", null);
+    fleet.runSeconds(2);
+
+    fleet.run.fleet.endProcess(canary, /* silent= */ true);
+    for (int second = 0; second < 15; second++) {
+      assertThat(checkGate(observer, "v2").reasons()).isNotEmpty();
+      fleet.runSeconds(1);
+    }
+    assertThat(checkGate(observer, "v1").reasons()).isEmpty();
+    assertThat(checkGate(observer, "v3").reasons()).isEmpty();
+
+    fleet.restartNode(canary, "v1");
+    fleet.runSeconds(5);
+    assertThat(checkGate(observer, "v2").reasons()).isEmpty();
+  }
+
+  @Test
+  void comparesWithRunningVersionIfOldestOneIsDrained() {
+    NodeProcess observer = fleet.addNode("v2", null);
+    for (NodeProcess process : fleet.initialNodes) {
+      fleet.callNode(process, node -> node.drain().thenApply(_ -> true));
+    }
+    fleet.addNode("v2", null);
+    fleet.runSeconds(10);
+    fleet.addNode("v3", EXCEPTION);
+    fleet.runSeconds(20);
+
+    assertThat(checkGate(observer, "v3").regressions())
+        .isNotEmpty()
+        .allMatch(regression -> regression.endsWith("in version v2"));
+  }
+
+  /** Permits three unavailable nodes, so that the state of one node does not close the gate. */
+  private GateDecision checkGate(NodeProcess process, @Nullable String toVersion) {
+    var query = new GateQuery(3, Optional.ofNullable(toVersion), false, false);
+    return fleet.callNode(process, (Node node) -> node.checkRolloutGate(query));
+  }
+}
