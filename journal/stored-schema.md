@@ -4,6 +4,8 @@
 before it creates a lease. A rename is declared with `@StoredAs`, which keeps the old name in storage for good. State is found in
 the bytecode.
 
+**Since replaced in part.** [Every removal](bug-undeclared-removals.md) must now be declared.
+
 ## Problem
 
 Stored records are JSON, and a missing member reads as its zero value so that fields can be added. A version that renamed `cents`

@@ -70,8 +70,9 @@ public interface CellContext {
   /**
    * Calls {@code method} of the cell {@code cellId} after this command has committed. The message
    * takes effect exactly once, after this cell's earlier messages to the same cell. The method's
-   * result or rejection is discarded, so a receiver replies with a message of its own. A command
-   * that would leave this cell with over 16 MiB of pending messages is refused and rolled back.
+   * result or rejection is discarded, so a receiver replies with a message of its own. A client's
+   * command that would leave this cell with over 16 MiB of pending messages is refused and rolled
+   * back. A handler waits for room instead, and can take the cell to at most 48 MiB.
    *
    * @throws InvalidArgumentException unless {@code cellId} has 1 to 256 bytes of UTF-8, and {@code
    *     argument} satisfies its {@link Range} bounds and has at most 256 KiB of JSON

@@ -14,7 +14,8 @@ import java.lang.annotation.Target;
  * takes effect exactly once. If it throws {@link RejectionException}, its writes are rolled back
  * and the alarm or message is consumed. If it throws anything else, it is retried with backoff.
  *
- * <p>Pending alarms and messages store the method's name, so keep the method while any exist.
+ * <p>Pending alarms and messages store the method's name, and wait while the deployed version lacks
+ * it. Removing the method therefore needs {@link Replaces}.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

@@ -4,7 +4,8 @@ import java.util.Objects;
 
 /**
  * Refuses a request because of the cell's state. The command is rolled back, and the caller gets
- * status 409. A rejection is an expected outcome, so it has no stack trace and is not logged.
+ * status 409. A rejection is an expected outcome, so it has no stack trace, and is logged only if
+ * it consumes an alarm or message.
  */
 public class RejectionException extends RuntimeException {
   private static final long serialVersionUID = 1;

@@ -7,9 +7,11 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Declares, on a {@link Cell} class, that members of an earlier version were removed on purpose, so
- * that a member added beside them is not taken for a rename. The added member starts empty. The
- * data of the removed ones stays in the bucket, where a rollback finds it.
+ * Declares, on any {@link Cell} class, that members of an earlier version were removed on purpose,
+ * and not renamed or moved. Every later version needs the annotation too, until the member returns.
+ *
+ * <p>A member that takes their place starts empty. Their data stays in the bucket, where a rollback
+ * finds it.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

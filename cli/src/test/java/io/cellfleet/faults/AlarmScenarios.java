@@ -71,7 +71,7 @@ class AlarmScenarios extends FleetScenario {
     startFleet();
     long dueEpochMs = System.currentTimeMillis() + 30_000;
     setAlarms("rolled-back-", dueEpochMs);
-    Host.createJar(directory);
+    Host.createJar(directory, RecordingRemovalCell.class);
     runSteps("deploy");
     Thread.sleep(Math.max(0, dueEpochMs - System.currentTimeMillis()) + 5_000);
     assertThat(sendRequest("recording/rolled-back-0/listEvents", "").status()).isEqualTo(404);

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.cellfleet.api.Cell;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.schema.SchemaHistory;
 import io.cellfleet.executor.schema.ClassFiles;
 import io.cellfleet.executor.schema.SchemaBuilder;
+import io.cellfleet.executor.schema.TriggerTarget;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -16,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** The cell types that a node serves. Immutable and thread-safe. */
@@ -72,14 +75,39 @@ public final class Application {
    * @throws IllegalArgumentException if a {@code @Replaces} annotation is invalid
    */
   public ApplicationSchema describeSchema() {
+    // First what commit 83c3b02 finds, whose fingerprint is all that an upgraded bucket has.
     var builder = new SchemaBuilder();
     for (CellType type : types.values()) {
       builder.addCellType(type.name(), type.cellClass(), type.states());
-      type.storedMethods()
-          .forEach(
-              (name, method) -> builder.addMethod(type.name(), name, method.getArgumentType()));
+      addMethods(builder, type, method -> !type.isBridged(method));
     }
-    return builder.buildSchema();
+    builder.checkReplacedPaths();
+    ApplicationSchema partial = builder.buildSchema();
+    for (CellType type : types.values()) {
+      type.indirectStates().forEach(state -> builder.addState(type.name(), state));
+      addMethods(builder, type, type::isBridged);
+    }
+    ApplicationSchema schema = builder.buildSchema();
+    return schema.equals(partial)
+        ? schema
+        : schema.toBuilder()
+            .setPartialFingerprint(SchemaHistory.computeFingerprint(partial))
+            .build();
+  }
+
+  private void addMethods(SchemaBuilder builder, CellType type, Predicate<CellMethod> filter) {
+    for (CellMethod method : type.storedMethods().values()) {
+      if (filter.test(method)) {
+        var target = new TriggerTarget(type.cellClass().getName(), method.getName());
+        builder.addMethod(
+            type.name(),
+            method.getStoredName(),
+            method.getArgumentType(),
+            method.getKind() == MethodKind.HANDLER
+                || types.values().stream()
+                    .anyMatch(sender -> sender.triggerTargets().contains(target)));
+      }
+    }
   }
 
   /** Returns the commands and queries, ordered by type and then by name. */

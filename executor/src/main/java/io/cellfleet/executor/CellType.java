@@ -1,6 +1,7 @@
 package io.cellfleet.executor;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.stream.Collectors.toSet;
 
 import io.cellfleet.api.Cell;
 import io.cellfleet.api.CellContext;
@@ -9,6 +10,7 @@ import io.cellfleet.executor.codec.ValueCodec;
 import io.cellfleet.executor.schema.ClassFiles;
 import io.cellfleet.executor.schema.StateDeclaration;
 import io.cellfleet.executor.schema.StateScanner;
+import io.cellfleet.executor.schema.TriggerTarget;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -20,20 +22,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * A validated {@link Cell} class. Immutable.
  *
  * @param methods all methods by their Java names, in name order
  * @param storedMethods the commands and handlers by the names that alarms and messages store
- * @param states the state that the class's code can open
+ * @param states the state that calls from the class can open
+ * @param indirectStates the state that its decoded values and method references can open too
+ * @param triggerTargets the methods of any cell type that its alarms and messages can call
  */
 record CellType(
     String name,
     Class<?> cellClass,
     Map<String, CellMethod> methods,
     Map<String, CellMethod> storedMethods,
-    List<StateDeclaration> states) {
+    List<StateDeclaration> states,
+    List<StateDeclaration> indirectStates,
+    Set<TriggerTarget> triggerTargets) {
   /** Throws {@link ApplicationLoadException} if {@code cellClass} is not a valid cell class. */
   static CellType fromClass(Class<?> cellClass, ClassFiles classFiles) {
     try {
@@ -41,11 +48,27 @@ record CellType(
       String name = cellClass.getAnnotation(Cell.class).value();
       Names.checkName(name);
       MethodHandle constructor = findConstructor(cellClass);
-      List<StateDeclaration> states = new StateScanner(cellClass, classFiles).findStates();
+      var scanner = new StateScanner(cellClass, classFiles);
+      List<StateDeclaration> states = scanner.findStates();
       states.forEach(CellType::checkState);
       checkStaticFields(cellClass);
       Map<String, CellMethod> methods = findMethods(name, cellClass, constructor);
-      return new CellType(name, cellClass, methods, indexStoredMethods(methods), states);
+      // The methods of a decoded type need not be called, so an invalid state there is no error.
+      List<StateDeclaration> indirectStates =
+          scanner
+              .findIndirectStates(
+                  methods.values().stream().<Class<?>>map(CellMethod::getArgumentType).toList())
+              .stream()
+              .filter(CellType::isValidState)
+              .toList();
+      return new CellType(
+          name,
+          cellClass,
+          methods,
+          indexStoredMethods(methods),
+          states,
+          indirectStates,
+          scanner.getTriggerTargets());
     } catch (IllegalArgumentException e) {
       throw new ApplicationLoadException(
           "Invalid cell class %s: %s".formatted(cellClass.getName(), e.getMessage()), e);
@@ -91,6 +114,15 @@ record CellType(
     }
   }
 
+  private static boolean isValidState(StateDeclaration state) {
+    try {
+      checkState(state);
+      return true;
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+  }
+
   private static void checkStaticFields(Class<?> cellClass) {
     for (Field field : cellClass.getDeclaredFields()) {
       int modifiers = field.getModifiers();
@@ -101,12 +133,42 @@ record CellType(
     }
   }
 
+  /**
+   * Adds the annotated methods that {@link Class#getMethods} omits and no subclass overrides: those
+   * that are not public, and those of a non-public class, for which a public subclass has a bridge.
+   */
+  private static void addSuperclassMethods(
+      Class<?> cellClass, Set<String> bridgedNames, Set<Method> methods) {
+    for (Class<?> type = cellClass.getSuperclass(); type != null; type = type.getSuperclass()) {
+      Set<String> subclassNames = methods.stream().map(Method::getName).collect(toSet());
+      for (Method method : type.getDeclaredMethods()) {
+        if (CellMethod.isAnnotated(method)
+            && !subclassNames.contains(method.getName())
+            && (bridgedNames.contains(method.getName())
+                || !Modifier.isPublic(method.getModifiers()))) {
+          methods.add(method);
+        }
+      }
+    }
+  }
+
+  /** Returns whether the class has its {@code method} only through a bridge to a superclass. */
+  boolean isBridged(CellMethod method) {
+    return Stream.of(cellClass.getMethods())
+        .noneMatch(candidate ->
+            candidate.getName().equals(method.getName()) && CellMethod.isAnnotated(candidate));
+  }
+
   private static Map<String, CellMethod> findMethods(
       String typeName, Class<?> cellClass, MethodHandle constructor) {
     // Non-public methods are included so that an annotation on one is reported, not ignored.
     Set<Method> candidates = new HashSet<>(List.of(cellClass.getMethods()));
     candidates.addAll(List.of(cellClass.getDeclaredMethods()));
-    candidates.removeIf(method -> !CellMethod.isAnnotated(method));
+    candidates.removeIf(method -> MethodKind.listAnnotatedKinds(method).isEmpty());
+    Set<String> bridgedNames =
+        candidates.stream().filter(Method::isBridge).map(Method::getName).collect(toSet());
+    candidates.removeIf(Method::isBridge);
+    addSuperclassMethods(cellClass, bridgedNames, candidates);
     checkArgument(
         !candidates.isEmpty(), "expected at least one @Command, @Query or @Handler method");
     Map<String, CellMethod> methods = new TreeMap<>();

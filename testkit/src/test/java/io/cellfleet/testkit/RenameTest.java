@@ -133,7 +133,7 @@ class RenameTest {
     TestCell<OldAccount> account = deployAccount(OldAccount.class);
     account.callMethod(OldAccount::setHolds, createHolds(1));
     assertThatThrownBy(() -> fleet.deployVersion(Wallet.class))
-        .hasMessageContainingAll("account was removed and wallet added", "@Cell(\"account\")");
+        .hasMessageContainingAll("account was removed", "@Cell(\"account\")");
     assertThat(account.callMethod(OldAccount::getHolds)).isEqualTo(createHolds(1));
   }
 

@@ -1,6 +1,6 @@
 package io.cellfleet.testkit;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -12,9 +12,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import javax.tools.ToolProvider;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Compiles and deploys successive versions of a cell class. A row gives the part that differs, with
@@ -29,26 +32,31 @@ class SchemaCheckTest {
       textBlock =
           """
           long x => long x, String y, Optional<A> z |
-          long x, long y => long x |
+          long x, long y => long x // @Replaces("c.s.y") |
           long x, A y => A y, Long x |
           int x => long x => Optional<BigDecimal> x => int x |
-          long x => long x, long y => long y => long x |
+          long x => long x, long y => long y // @Replaces("c.s.x") => long x |
           long x => @StoredAs("x") long y => long x |
           long x => long y // @Replaces("c.s.x") => long x |
           long x => @StoredAs("x2") String x // @Replaces("c.s.x") |
-          long x, long y => long x => long x, long z |
-          long x => long y | c.s.x was removed and c.s.y added
+          long x, long y => long x // @Replaces("c.s.y") => long x, long z // @Replaces("c.s.y") |
+          long x, UUID y => long x, Optional<UUID> y => long x // @Replaces("c.s.y") |
+          long x, long y => long x | c.s.y was removed
+          long x, long y => long x // @Replaces("c.s.y") => long x, long z | c.s.y was removed
+          long x => long x, long y => long x => long y | c.s.x was removed
+          long x, UUID y => long x // @Replaces("c.s.y") | first deploy a version in which it is Optional
+          long x => long y | c.s.x was removed
           long x => String y | @StoredAs("x")
           long x => @StoredAs("x") long y => long y | @Replaces("c.s.x")
           long x, long y => long z // @Replaces("c.s.x") | c.s.y was removed
           Optional<Map<String, A>> x => Optional<Map<String, B>> x | c.s.x.a was removed
-          long a => Optional<A> x | c.s.a was removed and c.s.x, c.s.x.a added
+          long a => Optional<A> x | c.s.a was removed
           long x => long x, long y => long x => long x, long z | c.s.y was removed
           long x => double x | c.s.x is stored as long, but declared as double
           int x => long x => int x, int y | stored as long, but declared as int
           Optional<Long> x => long x | stored as Optional<long>, but declared as long
           A x => Map<String, Long> x | stored as record, but declared as Map<long>
-          long x, long y => long x => long x, String y | c.s.y is stored as long
+          long x, long y => long x // @Replaces("c.s.y") => long x, String y | c.s.y is stored as long
           long x => String x // @Replaces("c.s.x") | names a member that this version still has
           long x => long x, UUID y | Stored values lack c.s.y
           """)
@@ -63,9 +71,9 @@ class SchemaCheckTest {
       delimiter = '|',
       textBlock =
           """
-          X => X, Y => Y |
+          X => X, Y => Y // @Replaces("c.s[Long].X") |
           X => @StoredAs("X") Y |
-          X, Y => X, Z | c.s[Long].Y was removed and c.s[Long].Z added
+          X, Y => X, Z | c.s[Long].Y was removed
           """)
   void checksEnumConstants(String versions, String expectedError) throws Exception {
     checkDeploys(
@@ -82,7 +90,12 @@ class SchemaCheckTest {
           @Query public A x() { return null; } => @Query public B y() { return null; } |
           @Command public void x() {} => record U(UUID u) {} @Command public void x(U u) {} |
           @Handler public void x() {} => @Handler public void y() {} // @Replaces("c.x()") |
-          @Handler public void x() {} => @Handler public void y() {} | c.x() was removed and c.y() added
+          @Handler public void x() {} => | c.x() was removed
+          @Handler public void x() {} => @Handler public void x(U u) {} record U(UUID u) {} | Stored values lack c.x().u
+          @Handler public void x(U u) {} record U(UUID u) {} => @Handler public void x() {} // @Replaces("c.x().u") | it is Optional
+          @Command public void x(U u) {} record U(UUID u) {} => @Command public void x() {} // @Replaces("c.x().u") |
+          @Command public void x() { context.sendMessage("a", Version0::x); } => @Command public void x(U u) {} record U(UUID u) {} | Stored values lack c.x().u
+          @Handler public void x() {} => @Handler public void y() {} | c.x() was removed
           @Command public void x() {} => @Command public void y() {} | @StoredAs("x")
           @Handler public void x(A a) {} => @Handler public void x(B b) {} | c.x().a was removed
           @Handler @StoredAs("deleteCell") public void x() {} | are both stored as
@@ -100,16 +113,16 @@ class SchemaCheckTest {
       textBlock =
           """
           context.openMap("x", String.class, A.class) => openMap("x", A.class) |
-          openMap("x", A.class); openMap("y", B.class) => openMap("y", B.class) |
+          openMap("x", A.class); openMap("y", B.class) => openMap("y", B.class) // @Replaces("c.x[String]") |
           context.sendMessage(id, Other::run) => openMap("x", A.class) |
           openMap(id, Long.class) => openMap(id, String.class) // @Replaces("c.*[String]") |
           openMap("x y", A.class) | invalid name 'x y'
           openMap(id, Object.class) | unsupported type java.lang.Object
-          openMap("x", A.class) => openMap("y", A.class) | c.x[String] was removed and c.y[String] added
-          openMap("x", A.class) => context.openMap("x", Long.class, A.class) | c.x[Long] added
-          openMap("x", Long.class) => context.openValue("x", long.class, 0L) | c.x added
+          openMap("x", A.class) => openMap("y", A.class) | c.x[String] was removed
+          openMap("x", A.class) => context.openMap("x", Long.class, A.class) | c.x[String] was removed
+          openMap("x", Long.class) => context.openValue("x", long.class, 0L) | c.x[String] was removed
           openMap("x", Long.class) => openMap("x", String.class) | a new state name
-          openMap("x", A.class) => => openMap("x", B.class) | c.x[String].a was removed
+          openMap("x", A.class) => // @Replaces("c.x[String]") => openMap("x", B.class) | c.x[String].a was removed
           openMap("x-" + id, A.class) => openMap("y-" + id, A.class) | c.x-*[String] was removed
           openMap(id, A.class) => openMap(id, B.class) | c.*[String].a was removed
           openMap(id.isEmpty() ? "x" : "y", A.class) => openMap(id.isEmpty() ? "x" : "z", A.class) | c.y[String] was removed
@@ -129,6 +142,63 @@ class SchemaCheckTest {
         void openState(String id) { openMap("unchanged", Long.class); %s; }
         """,
         versions, expectedError);
+  }
+
+  @Test
+  void refusesComponentThatBecomesState() throws Exception {
+    checkDeploys(
+        "%s",
+        """
+        record S(long a, long x) {} void open(S s) { context.openValue("s", S.class, s); } =>
+        record S(long a) {}
+        void open(S s) { context.openValue("s", S.class, s); context.openMap("x", Long.class, A.class); }
+        """,
+        "c.s.x was removed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+        enum E { X { void open(CellContext c) { c.openMap("x", Long.class, %s.class); } };
+          abstract void open(CellContext c); }
+        record U(List<E> e) {} @Command public void run(U u) { u.e().getFirst().open(context); }
+        """,
+        """
+        record U() implements Opener { public void open(CellContext c) { c.openMap("x", Long.class, %s.class); } }
+        @Command public void run(U u) { ((Opener) u).open(context); }
+        """,
+        """
+        record S() implements Opener { public void open(CellContext c) { c.openMap("x", Long.class, %s.class); } }
+        Opener load() { return context.openMap("s", Long.class, S.class).get(1L).get(); }
+        void run() { load().open(context); }
+        """,
+        """
+        interface F { Object open(String name, Class<Long> key, Class<?> value); }
+        void run() { F f = context::openMap; f.open("x", Long.class, %s.class); }
+        """
+      })
+  void checksStateThatIsOpenedIndirectly(String body) throws Exception {
+    checkDeploys(
+        "interface Opener { void open(CellContext c); }" + body,
+        "A => A => B",
+        "[Long].a was removed");
+  }
+
+  @Test
+  @ExpectedToFail(value = "The schema does not change", withExceptions = AssertionError.class)
+  void refusesSwappedNames() throws Exception {
+    checkDeploys(
+        "record S(%s) {} void openState(S s) { context.openValue(\"s\", S.class, s); }",
+        "long net, long gross => long gross, long net", "c.s");
+  }
+
+  @Test
+  @ExpectedToFail(value = "The state is not in the schema", withExceptions = AssertionError.class)
+  void refusesRenameInStateThatIsOpenedByReflection() throws Exception {
+    checkDeploys(
+        "void open(java.lang.reflect.Method m) throws Exception { m.invoke(context, \"s\", %s.class, null); }",
+        "A => B", "c.s");
   }
 
   /** The text after {@code //} in a version is an annotation of its cell class. */
@@ -151,10 +221,9 @@ class SchemaCheckTest {
               .formatted(parts.get(1), index, bodyTemplate.replace("%s", parts.get(0))));
     }
     Path file = Files.writeString(directory.resolve("Versions.java"), source);
-    assertThat(
-            ToolProvider.getSystemJavaCompiler()
-                .run(null, null, null, "-proc:none", file.toString()))
-        .isZero();
+    int exitCode =
+        ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", file.toString());
+    checkState(exitCode == 0, "Cannot compile %s", source);
     try (var loader = new URLClassLoader(new URL[] {directory.toUri().toURL()})) {
       var fleet = new TestFleet();
       for (int index = 0; index < variants.size() - 1; index++) {

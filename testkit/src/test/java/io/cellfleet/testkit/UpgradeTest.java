@@ -90,7 +90,7 @@ class UpgradeTest {
     }
   }
 
-  private final TestFleet fleet = new TestFleet();
+  private final TestFleet fleet = new TestFleet(OldUser.class);
 
   @Test
   void oldVersionKeepsNestedFieldThatItDoesNotKnow() {

@@ -26,22 +26,20 @@ final class SchemaComparison {
 
   /** Describes each difference that would lose or misread data, and its remedy. */
   List<String> listProblems() {
-    List<SchemaMember> added = declared.values().stream().filter(this::isAdded).toList();
     List<String> problems = new ArrayList<>();
     for (RecordedMember entry : recorded.values()) {
       String path = entry.getMember().getPath();
-      if (replacedPaths.contains(path)) {
-        continue;
-      }
       SchemaMember current = declared.get(path);
-      if (current != null) {
+      if (current == null) {
+        findRemoval(entry).ifPresent(problems::add);
+      } else if (!replacedPaths.contains(path)) {
         findTypeChange(entry.getMember(), current).ifPresent(problems::add);
-      } else if (!entry.getRemoved() && hasDeclaredParent(path)) {
-        findRename(entry.getMember(), added).ifPresent(problems::add);
       }
     }
-    for (SchemaMember member : added) {
-      if (member.getRequired() && recorded.containsKey(getParentPath(member.getPath()))) {
+    for (SchemaMember member : declared.values()) {
+      if (isAdded(member)
+          && isRequired(member)
+          && recorded.containsKey(getParentPath(member.getPath()))) {
         problems.add(
             "Stored values lack %s, and its type %s has no empty value: make it Optional."
                 .formatted(member.getPath(), formatTypes(member)));
@@ -72,7 +70,11 @@ final class SchemaComparison {
         recorded.getOrDefault(member.getPath(), RecordedMember.getDefaultInstance()).getMember();
     List<String> types = SchemaTypes.mergeTypes(previous.getTypesList(), member.getTypesList());
     return RecordedMember.newBuilder()
-        .setMember(member.toBuilder().clearTypes().addAllTypes(types))
+        .setMember(
+            member.toBuilder()
+                .clearTypes()
+                .addAllTypes(types)
+                .setTriggerTarget(isTriggerTarget(member.getPath())))
         .build();
   }
 
@@ -102,39 +104,49 @@ final class SchemaComparison {
                 current.getPath()));
   }
 
-  private static Optional<String> findRename(SchemaMember removed, List<SchemaMember> added) {
-    List<String> successors =
-        added.stream()
-            .filter(member -> member.getKind() == removed.getKind())
-            .map(SchemaMember::getPath)
-            .filter(path -> isPossibleRename(removed.getPath(), path))
-            .toList();
-    if (successors.isEmpty()) {
+  /**
+   * A removal cannot be told from a rename or a move, whose other half may be in another version.
+   * So every version that lacks a recorded member has to name it.
+   */
+  private Optional<String> findRemoval(RecordedMember entry) {
+    SchemaMember removed = entry.getMember();
+    String path = removed.getPath();
+    if (!hasDeclaredParent(path)) {
       return Optional.empty();
     }
-    String name = getName(removed.getPath()).replace("()", "");
-    String remedy =
+    String name = getName(path).replace("()", "");
+    String renameRemedy =
         switch (removed.getKind()) {
           case CELL_TYPE -> "keep @Cell(\"%s\")".formatted(name);
           case STATE -> "open it with its previous name, method and key type";
           default -> "annotate the renamed member with @StoredAs(\"%s\")".formatted(name);
         };
+    if (!entry.getRemoved() && isRequired(removed)) {
+      return Optional.of(
+          "%s was removed, and the previous version cannot read a value without it: if it was renamed, %s; otherwise first deploy a version in which it is Optional."
+              .formatted(path, renameRemedy));
+    }
+    if (replacedPaths.contains(path)) {
+      return Optional.empty();
+    }
     return Optional.of(
-        "%s was removed and %s added, which looks like a rename: to keep the data, %s; otherwise annotate the cell class with @Replaces(\"%s\")."
-            .formatted(
-                removed.getPath(), String.join(", ", successors), remedy, removed.getPath()));
+        "%s was removed: to keep the data, %s; otherwise annotate a cell class with @Replaces(\"%s\")."
+            .formatted(path, renameRemedy, path));
   }
 
-  /** Matches siblings, and a name that has moved within one cell type's state or one argument. */
-  private static boolean isPossibleRename(String removedPath, String addedPath) {
-    return getParentPath(removedPath).equals(getParentPath(addedPath))
-        || (getName(removedPath).equals(getName(addedPath))
-            && getScopePath(removedPath).equals(getScopePath(addedPath)));
+  /** An argument is stored only if an alarm or message can call its method. */
+  private boolean isRequired(SchemaMember member) {
+    int methodEnd = member.getPath().indexOf("()");
+    return member.getRequired()
+        && (methodEnd < 0 || isTriggerTarget(member.getPath().substring(0, methodEnd + 2)));
   }
 
-  /** Returns the path of the enclosing method if there is one, or else of the cell type. */
-  private static String getScopePath(String path) {
-    return path.contains("()") ? path.substring(0, path.indexOf("()")) : path.split("\\.", 2)[0];
+  private boolean isTriggerTarget(String path) {
+    return declared.getOrDefault(path, SchemaMember.getDefaultInstance()).getTriggerTarget()
+        || recorded
+            .getOrDefault(path, RecordedMember.getDefaultInstance())
+            .getMember()
+            .getTriggerTarget();
   }
 
   private static String getParentPath(String path) {

@@ -1,5 +1,6 @@
 package io.cellfleet.core.schema;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.CodedOutputStream;
@@ -41,24 +42,33 @@ public final class SchemaHistory {
     }
     var comparison = new SchemaComparison(recorded, schema);
     long fingerprint = computeFingerprint(schema);
-    boolean newVersion = !recorded.getFingerprintsList().contains(fingerprint);
-    RecordedSchema.Builder result = recorded.toBuilder().clearMembers();
+    boolean fingerprintRecorded = recorded.getFingerprintsList().contains(fingerprint);
+    boolean newVersion = !fingerprintRecorded && !isPartiallyRecorded(recorded, schema);
     if (newVersion) {
       List<String> problems = comparison.listProblems();
       if (!problems.isEmpty()) {
         throw new IncompatibleSchemaException(problems);
       }
-      result
-          .clearFingerprints()
-          .addFingerprints(fingerprint)
-          .addAllFingerprints(
-              Iterables.limit(recorded.getFingerprintsList(), MAX_FINGERPRINT_COUNT - 1));
     }
     List<RecordedMember> members = comparison.mergeMembers(newVersion).toList();
-    if (!newVersion && new HashSet<>(recorded.getMembersList()).containsAll(members)) {
+    if (fingerprintRecorded && new HashSet<>(recorded.getMembersList()).containsAll(members)) {
       // Versions that start together would otherwise take turns at reordering the members.
       return recorded;
     }
+    // With its partial fingerprint, the version also starts on a node of commit 83c3b02.
+    List<Long> partial =
+        schema.hasPartialFingerprint() ? List.of(schema.getPartialFingerprint()) : List.of();
+    RecordedSchema.Builder result =
+        recorded.toBuilder()
+            .clearMembers()
+            .clearFingerprints()
+            .addAllFingerprints(
+                prependFingerprints(
+                    Iterables.concat(List.of(fingerprint), partial),
+                    recorded.getFingerprintsList()))
+            .clearPartialFingerprints()
+            .addAllPartialFingerprints(
+                prependFingerprints(partial, recorded.getPartialFingerprintsList()));
     int byteCount = result.build().getSerializedSize();
     for (RecordedMember member : members) {
       byteCount +=
@@ -69,6 +79,21 @@ public final class SchemaHistory {
       result.addMembers(member);
     }
     return result.build();
+  }
+
+  /**
+   * Returns whether commit 83c3b02 has accepted the version. A partial fingerprint counts only for
+   * the first version that has it, since a later one may differ in the members that it omits.
+   */
+  private static boolean isPartiallyRecorded(RecordedSchema recorded, ApplicationSchema schema) {
+    return schema.hasPartialFingerprint()
+        && recorded.getFingerprintsList().contains(schema.getPartialFingerprint())
+        && !recorded.getPartialFingerprintsList().contains(schema.getPartialFingerprint());
+  }
+
+  private static Iterable<Long> prependFingerprints(Iterable<Long> added, List<Long> recorded) {
+    return Iterables.limit(
+        ImmutableSet.copyOf(Iterables.concat(added, recorded)), MAX_FINGERPRINT_COUNT);
   }
 
   /** Returns the names of the cell types among {@code members}. */
@@ -91,9 +116,15 @@ public final class SchemaHistory {
     }
   }
 
-  private static long computeFingerprint(ApplicationSchema schema) {
-    return Hashing.sha256()
-        .hashBytes(schema.toBuilder().clearReplacedPaths().build().toByteArray())
-        .asLong();
+  /** Identifies a version by its members, as every release does, so it omits the later flags. */
+  public static long computeFingerprint(ApplicationSchema schema) {
+    ApplicationSchema.Builder hashed = ApplicationSchema.newBuilder();
+    for (SchemaMember member : schema.getMembersList()) {
+      hashed.addMembers(
+          member.toBuilder()
+              .clearTriggerTarget()
+              .setRequired(member.getRequired() && !member.getPath().contains("()")));
+    }
+    return Hashing.sha256().hashBytes(hashed.build().toByteArray()).asLong();
   }
 }

@@ -91,7 +91,7 @@ class SchemaStoreTest {
           full.addMembersBuilder()
               .setRemoved(true)
               .getMemberBuilder()
-              .setPath(index + "x".repeat(500));
+              .setPath(index + "." + "x".repeat(500));
         });
 
     RecordedSchema updated = SchemaHistory.addVersion(full.build(), createSchema("cart"));

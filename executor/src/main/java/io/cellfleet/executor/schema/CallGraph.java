@@ -2,6 +2,7 @@ package io.cellfleet.executor.schema;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import io.cellfleet.api.CellContext;
 import io.cellfleet.api.MethodReference;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -23,10 +24,11 @@ import org.objectweb.asm.tree.TypeInsnNode;
 
 /**
  * The application methods that can run in a request to one cell class: its own, their callees and
- * lambdas, and the instance methods of every class that these instantiate. The target of an alarm
- * or message runs in another request, and is left out. Not thread-safe.
+ * lambdas, and the instance methods of every class that these or the codecs instantiate. The target
+ * of an alarm or message runs in another request, and is left out. Not thread-safe.
  */
 final class CallGraph {
+  static final String CELL_CONTEXT = Type.getInternalName(CellContext.class);
   private static final String METHOD_REFERENCE = Type.getInternalName(MethodReference.class);
 
   record MethodCode(String owner, MethodNode node) {}
@@ -37,6 +39,8 @@ final class CallGraph {
   private final ClassFiles classFiles;
   private final Set<MethodCode> methods = new LinkedHashSet<>();
   private final Set<String> lambdaTargetNames = new HashSet<>();
+  private final Set<String> referencedContextMethods = new HashSet<>();
+  private final Set<TriggerTarget> triggerTargets = new HashSet<>();
   private final Queue<MethodCode> unvisited = new ArrayDeque<>();
   private final ListMultimap<String, CallSite> callsByName = ArrayListMultimap.create();
 
@@ -44,6 +48,28 @@ final class CallGraph {
     loader = cellClass.getClassLoader();
     this.classFiles = classFiles;
     addMethods(Type.getInternalName(cellClass), _ -> true);
+    visitMethods();
+  }
+
+  /** Adds the methods of a record or enum whose instances a codec gives to cell code. */
+  void addDecodedType(Class<?> type) {
+    addMethods(
+        Type.getInternalName(type),
+        // The initializer of an enum instantiates the classes of its constants.
+        node -> (node.access & Opcodes.ACC_STATIC) == 0 || node.name.equals("<clinit>"));
+    visitMethods();
+  }
+
+  /** Returns whether the code has a method reference such as {@code context::openValue}. */
+  boolean hasContextMethodReference(String methodName) {
+    return referencedContextMethods.contains(methodName);
+  }
+
+  Set<TriggerTarget> getTriggerTargets() {
+    return triggerTargets;
+  }
+
+  private void visitMethods() {
     while (!unvisited.isEmpty()) {
       MethodCode method = unvisited.remove();
       method.node().instructions.forEach(instruction -> visitInstruction(method, instruction));
@@ -89,10 +115,22 @@ final class CallGraph {
           addMethods(type.desc, node -> (node.access & Opcodes.ACC_STATIC) == 0);
       case FieldInsnNode field when field.getOpcode() == Opcodes.GETSTATIC ->
           addMethod(field.owner, "<clinit>", "()V");
-      case InvokeDynamicInsnNode lambda when !createsMethodReference(lambda) -> {
+      case InvokeDynamicInsnNode reference when createsMethodReference(reference) -> {
+        // The arguments of LambdaMetafactory: erased type, implementation, instantiated type.
+        if (reference.bsmArgs.length >= 3
+            && reference.bsmArgs[1] instanceof Handle target
+            && reference.bsmArgs[2] instanceof Type type) {
+          triggerTargets.add(
+              new TriggerTarget(type.getArgumentTypes()[0].getClassName(), target.getName()));
+        }
+      }
+      case InvokeDynamicInsnNode lambda -> {
         for (Object argument : lambda.bsmArgs) {
           if (argument instanceof Handle target) {
             lambdaTargetNames.add(target.getName());
+            if (target.getOwner().equals(CELL_CONTEXT)) {
+              referencedContextMethods.add(target.getName());
+            }
             addMethod(target.getOwner(), target.getName(), target.getDesc());
             if (target.getTag() == Opcodes.H_NEWINVOKESPECIAL) {
               visitInstruction(method, new TypeInsnNode(Opcodes.NEW, target.getOwner()));

@@ -31,7 +31,7 @@ public final class SchemaBuilder {
   }
 
   /** A value and the maps with its name have separate keys, so each is a member of its own. */
-  private void addState(String typeName, StateDeclaration state) {
+  public void addState(String typeName, StateDeclaration state) {
     Class<?> keyType = state.keyType();
     String suffix = keyType == null ? "" : "[" + keyType.getSimpleName() + "]";
     String path = typeName + "." + state.name() + suffix;
@@ -45,16 +45,16 @@ public final class SchemaBuilder {
     }
   }
 
-  /** Adds a command or handler. Any component may be added to its argument. */
-  public void addMethod(String typeName, String storedName, Class<?> argumentType) {
+  /** Adds a command or handler, which an alarm or message can call if {@code triggerTarget}. */
+  public void addMethod(
+      String typeName, String storedName, Class<?> argumentType, boolean triggerTarget) {
     String path = typeName + "." + storedName + "()";
-    addMember(createMember(path, SchemaMember.Kind.METHOD));
-    StoredTypes.listMembers(path, argumentType)
-        .forEach(member -> addMember(member.toBuilder().clearRequired()));
+    addMember(createMember(path, SchemaMember.Kind.METHOD).setTriggerTarget(triggerTarget));
+    StoredTypes.listMembers(path, argumentType).forEach(member -> addMember(member.toBuilder()));
   }
 
   /** Throws {@link IllegalArgumentException} if a member is both declared and replaced. */
-  public ApplicationSchema buildSchema() {
+  public void checkReplacedPaths() {
     for (String path : replacedPaths) {
       // A pattern stands for several states, of which one can be replaced while others remain.
       checkArgument(
@@ -62,6 +62,9 @@ public final class SchemaBuilder {
           "@Replaces(\"%s\") names a member that this version still has; give its replacement another stored name",
           path);
     }
+  }
+
+  public ApplicationSchema buildSchema() {
     return ApplicationSchema.newBuilder()
         .addAllMembers(members.values())
         .addAllReplacedPaths(replacedPaths)

@@ -1,16 +1,21 @@
 package io.cellfleet.executor.schema;
 
-import io.cellfleet.api.CellContext;
 import io.cellfleet.executor.codec.StoredTypes;
+import java.lang.reflect.ParameterizedType;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 
@@ -22,7 +27,8 @@ import org.objectweb.asm.tree.LdcInsnNode;
  * both key types, and a value type as every storable class literal in the cell's code.
  */
 public final class StateScanner {
-  private static final String CELL_CONTEXT = Type.getInternalName(CellContext.class);
+  /** Stands for an argument about which nothing is known. */
+  private static final AbstractInsnNode UNKNOWN_PRODUCER = new InsnNode(Opcodes.NOP);
 
   /** The placeholders in the recipe of a string concatenation. */
   private static final Pattern PLACEHOLDERS = Pattern.compile("[\\x01\\x02]+");
@@ -37,15 +43,59 @@ public final class StateScanner {
     tracer = new ArgumentTracer(graph);
   }
 
-  /** Returns the declarations, which may be invalid where their arguments are literals. */
+  /**
+   * Returns the declarations that calls from the cell class reach, which may be invalid where their
+   * arguments are literals.
+   */
   public List<StateDeclaration> findStates() {
+    return resolveStates(this::traceCalls);
+  }
+
+  /**
+   * Also returns what is opened by a method reference, or by the methods of a decoded argument or
+   * stored value. That code is part of each later result of this scanner.
+   */
+  public List<StateDeclaration> findIndirectStates(List<Class<?>> argumentTypes) {
+    Set<Class<?>> decodedTypes = new HashSet<>();
+    List<StateDeclaration> states;
+    int methodCount;
+    argumentTypes.forEach(type -> addDecodedType(type, decodedTypes));
+    do {
+      methodCount = graph.getMethods().size();
+      states = resolveStates(this::traceCallsAndReferences);
+      states.forEach(state -> addDecodedType(state.valueType(), decodedTypes));
+    } while (graph.getMethods().size() > methodCount);
+    return states;
+  }
+
+  public Set<TriggerTarget> getTriggerTargets() {
+    return Set.copyOf(graph.getTriggerTargets());
+  }
+
+  private void addDecodedType(java.lang.reflect.Type type, Set<Class<?>> decodedTypes) {
+    if (type instanceof ParameterizedType generic) {
+      Stream.of(generic.getActualTypeArguments())
+          .forEach(argument -> addDecodedType(argument, decodedTypes));
+    } else if (type instanceof Class<?> plain
+        && (plain.isRecord() || plain.isEnum())
+        && decodedTypes.add(plain)) {
+      graph.addDecodedType(plain);
+      if (plain.isRecord()) {
+        Stream.of(plain.getRecordComponents())
+            .forEach(component -> addDecodedType(component.getGenericType(), decodedTypes));
+      }
+    }
+  }
+
+  private List<StateDeclaration> resolveStates(
+      Function<String, List<List<AbstractInsnNode>>> argumentsByMethod) {
     List<StateDeclaration> states = new ArrayList<>();
-    for (List<AbstractInsnNode> arguments : traceCalls("openValue")) {
+    for (List<AbstractInsnNode> arguments : argumentsByMethod.apply("openValue")) {
       for (Class<?> valueType : resolveValueTypes(arguments.get(1))) {
         states.add(new StateDeclaration(resolveName(arguments.get(0)), null, valueType));
       }
     }
-    for (List<AbstractInsnNode> arguments : traceCalls("openMap")) {
+    for (List<AbstractInsnNode> arguments : argumentsByMethod.apply("openMap")) {
       for (Class<?> keyType : resolveKeyTypes(arguments.get(1))) {
         for (Class<?> valueType : resolveValueTypes(arguments.get(2))) {
           states.add(new StateDeclaration(resolveName(arguments.get(0)), keyType, valueType));
@@ -57,9 +107,17 @@ public final class StateScanner {
 
   private List<List<AbstractInsnNode>> traceCalls(String methodName) {
     return graph.listCalls(methodName).stream()
-        .filter(call -> call.instruction().owner.equals(CELL_CONTEXT))
+        .filter(call -> call.instruction().owner.equals(CallGraph.CELL_CONTEXT))
         .flatMap(call -> tracer.traceArguments(call).stream())
         .toList();
+  }
+
+  private List<List<AbstractInsnNode>> traceCallsAndReferences(String methodName) {
+    List<List<AbstractInsnNode>> calls = new ArrayList<>(traceCalls(methodName));
+    if (graph.hasContextMethodReference(methodName)) {
+      calls.add(Collections.nCopies(3, UNKNOWN_PRODUCER));
+    }
+    return calls;
   }
 
   private static String resolveName(AbstractInsnNode producer) {
