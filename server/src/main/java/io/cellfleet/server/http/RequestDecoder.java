@@ -2,10 +2,8 @@ package io.cellfleet.server.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
-import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
 import java.util.List;
@@ -30,7 +28,7 @@ final class RequestDecoder extends HttpRequestDecoder {
 
   private final HttpConnection connection;
 
-  /** The bytes of the incomplete request that were decoded and are not its body. */
+  /** The decoded bytes of an incomplete head or trailer. */
   private long textBytes;
 
   private int fieldCount;
@@ -49,9 +47,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     }
     super.channelRead(context, bytes);
     connection.setDecoderBytes(
-        internalBuffer().capacity()
-            + Math.min(textBytes, MAX_LINE_BYTES + MAX_HEADER_BYTES)
-            + (long) fieldCount * FIELD_OVERHEAD_BYTES);
+        internalBuffer().capacity() + textBytes + (long) fieldCount * FIELD_OVERHEAD_BYTES);
   }
 
   @Override
@@ -59,12 +55,11 @@ final class RequestDecoder extends HttpRequestDecoder {
       throws Exception {
     int startIndex = input.readerIndex();
     super.decode(context, input, output);
-    Object message = output.isEmpty() ? null : output.getLast();
-    if (message instanceof LastHttpContent) {
+    if (output.isEmpty()) {
+      textBytes += input.readerIndex() - startIndex;
+    } else {
       textBytes = 0;
       fieldCount = 0;
-    } else if (!(message instanceof HttpContent)) {
-      textBytes += input.readerIndex() - startIndex;
     }
   }
 

@@ -104,14 +104,14 @@ final class HttpResourceLimitTest extends HttpServerFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "Content-Length: 1\r\n\r\n"})
-  void boundsMemoryOfIncompleteRequestsWithManyHeaders(String headEnd) throws IOException {
+  @ValueSource(strings = {"", "Transfer-Encoding: chunked\r\n\r\n0\r\n"})
+  void boundsMemoryOfIncompleteHeadersAndTrailers(String trailerStart) throws IOException {
     startServer(HttpLimits.DEFAULT, TOKEN);
     RawHttpClient authenticated = openConnection();
     authenticated.sendRequest(COMMAND, "", AUTHORIZATION).readResponse();
     authenticated.sendText(COMMAND + HEAD_END + "Cookie: " + "x".repeat(10_000) + "\r\n");
 
-    assertThat(measureRetainedBytes(COMMAND + HEAD_END + "a:b\r\n".repeat(5_000) + headEnd))
+    assertThat(measureRetainedBytes(COMMAND + HEAD_END + trailerStart + "a:b\r\n".repeat(5_000)))
         .isLessThan(MAX_RETAINED_BYTES);
     assertThat(authenticated.sendText(AUTHORIZATION + "\r\n\r\n").readResponse().status())
         .isEqualTo(200);
