@@ -37,9 +37,12 @@ import javax.xml.stream.XMLStreamException;
  * </ul>
  */
 final class ResponseDecoder {
-  /** MinIO appends {@code Read} or {@code Write}. S3 passes on the throttling of KMS. */
+  /**
+   * S3 passes on the throttling of KMS. MinIO's {@code SlowDownRead} means that one object is
+   * unreadable, which no lower rate changes.
+   */
   private static final Pattern THROTTLING_CODE =
-      Pattern.compile("SlowDown.*|(KMS\\.)?Throttling.*");
+      Pattern.compile("SlowDown(?!Read).*|(KMS\\.)?Throttling.*");
 
   /**
    * Codes with status 400 or 403 after which a retry can succeed: a stalled or damaged upload,
@@ -54,6 +57,15 @@ final class ResponseDecoder {
           "ExpiredToken",
           "TokenRefreshRequired",
           "RequestTimeTooSkewed");
+
+  /** A revoked session gets {@code AccessDenied}. */
+  private static final Set<String> CREDENTIAL_CODES =
+      Set.of(
+          "ExpiredToken",
+          "TokenRefreshRequired",
+          "InvalidToken",
+          "InvalidAccessKeyId",
+          "AccessDenied");
 
   private static final Pattern CONTENT_RANGE = Pattern.compile("bytes (\\d+)-\\d+/(\\d+)");
 
@@ -83,6 +95,16 @@ final class ResponseDecoder {
       };
     } catch (ProtocolException | IllegalArgumentException e) {
       return new Unrecognized(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Returns whether {@code response} is an error that new credentials may avoid. */
+  static boolean isCredentialRejection(S3Response response) {
+    try {
+      return (response.status() == 400 || response.status() == 403)
+          && CREDENTIAL_CODES.contains(parseDocument(response).getText("/Error/Code"));
+    } catch (ProtocolException _) {
+      return false;
     }
   }
 

@@ -18,9 +18,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -40,6 +42,7 @@ import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
  */
 public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final Duration CREDENTIALS_REFRESH_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration CREDENTIALS_TIMEOUT = Duration.ofSeconds(60);
 
   /** Holds a listing or a batch delete's errors for 1,000 keys of the greatest length. */
   static final int MAX_DOCUMENT_BYTES = 4 << 20;
@@ -84,7 +87,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         location,
         url,
         resolveRegion(url),
-        DefaultCredentialsProvider.builder().build(),
+        () -> DefaultCredentialsProvider.builder().build(),
         tls);
   }
 
@@ -93,7 +96,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       BucketLocation location,
       @Nullable URI url,
       Region region,
-      AwsCredentialsProvider credentialsProvider,
+      Supplier<AwsCredentialsProvider> providerFactory,
       SslContextBuilder sslContextBuilder) {
     this.eventLoop = eventLoop;
     this.location = location;
@@ -109,7 +112,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             eventLoop, endpoint, endpoint.tls() ? buildSslContext(sslContextBuilder) : null);
     leasePool = new ConnectionPool(connector);
     generalPool = new ConnectionPool(connector);
-    credentialsCache = new CredentialsCache(credentialsProvider, CREDENTIALS_REFRESH_INTERVAL);
+    credentialsCache =
+        new CredentialsCache(providerFactory, CREDENTIALS_REFRESH_INTERVAL, CREDENTIALS_TIMEOUT);
   }
 
   public BucketLocation getLocation() {
@@ -124,7 +128,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         location,
         endpoint,
         Region.US_EAST_1,
-        StaticCredentialsProvider.create(AwsBasicCredentials.create("unused", "unused")),
+        () -> StaticCredentialsProvider.create(AwsBasicCredentials.create("unused", "unused")),
         SslContextBuilder.forClient());
   }
 
@@ -145,16 +149,15 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   }
 
   private void startExchange(Call call, S3Request encoded, Function<S3Response, Outcome> decode) {
+    AwsCredentials credentials = credentialsCache.getCredentials();
     HttpRequest head =
-        signer.signRequest(
-            encoded,
-            credentialsCache.getCredentials(),
-            Instant.now().plusSeconds(clockOffsetSeconds));
+        signer.signRequest(encoded, credentials, Instant.now().plusSeconds(clockOffsetSeconds));
     var exchange =
         new Exchange(
             eventLoop, head, encoded.body(), getMaxResponseBytes(call.request()), call.timeout());
     Promise<S3Response> response = exchange.getResponse();
-    response.addListener(_ -> eventLoop.execute(() -> finishExchange(call, response, decode)));
+    response.addListener(
+        _ -> eventLoop.execute(() -> finishExchange(call, credentials, response, decode)));
     ConnectionPool connectionPool =
         switch (call.pool()) {
           case LEASE -> leasePool;
@@ -164,8 +167,14 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   }
 
   private void finishExchange(
-      Call call, Future<S3Response> response, Function<S3Response, Outcome> decode) {
+      Call call,
+      AwsCredentials credentials,
+      Future<S3Response> response,
+      Function<S3Response, Outcome> decode) {
     if (response.isSuccess()) {
+      if (ResponseDecoder.isCredentialRejection(response.getNow())) {
+        credentialsCache.recordRejection(credentials);
+      }
       handleOutcome(call, response.getNow(), decode.apply(response.getNow()));
     } else {
       failCall(call, Throwables.getRootCause(response.cause()).toString());

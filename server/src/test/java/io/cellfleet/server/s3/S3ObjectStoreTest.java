@@ -14,6 +14,7 @@ import io.cellfleet.core.spi.ObjectStore.Pool;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.spi.StoreResult;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,6 +36,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 
 /** The client against a scripted server, for responses that a correct store rarely sends. */
 final class S3ObjectStoreTest {
@@ -60,6 +63,7 @@ final class S3ObjectStoreTest {
     "503,SlowDown,Throttled",
     "429,,Throttled",
     "503,SlowDownWrite,Throttled",
+    "503,SlowDownRead,Indeterminate",
     "400,KMS.ThrottlingException,Throttled",
     "400,ExpiredToken,Indeterminate",
     "400,BadDigest,Indeterminate",
@@ -344,6 +348,32 @@ final class S3ObjectStoreTest {
     client.closeStore();
     pending.forEach(response -> assertIndeterminate(response.join().result(), "closed"));
     assertThat(unansweredCount).hasValue(ConnectionPool.MAX_CONNECTIONS);
+  }
+
+  @Test
+  void usesNewProviderAfterStoreRejectsCredentials() {
+    server.createContext(
+        "/",
+        exchange -> {
+          boolean isExpired =
+              exchange.getRequestHeaders().getFirst("Authorization").contains("=key0/");
+          sendResponse(exchange, isExpired ? 400 : 429, "<Error><Code>ExpiredToken</Code></Error>");
+        });
+    var providerCount = new AtomicInteger();
+    try (var rotatingClient =
+        new TestClient(
+            URI.create("http://localhost:" + server.getAddress().getPort()),
+            SslContextBuilder.forClient(),
+            () ->
+                StaticCredentialsProvider.create(
+                    AwsBasicCredentials.create(
+                        "key" + providerCount.getAndIncrement(), "secret")))) {
+      assertIndeterminate(rotatingClient.sendRequest(CREATE), "ExpiredToken");
+
+      await()
+          .atMost(TestClient.TIMEOUT)
+          .until(() -> rotatingClient.sendRequest(CREATE) instanceof StoreResult.Throttled);
+    }
   }
 
   private void respondWith(int status, String body) {

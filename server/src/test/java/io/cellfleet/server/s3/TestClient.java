@@ -17,8 +17,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.regions.Region;
 
 /** An {@link S3ObjectStore} with its own event loop, callable from a test thread. */
@@ -37,13 +39,20 @@ final class TestClient implements AutoCloseable {
   }
 
   TestClient(URI endpoint, SslContextBuilder sslContextBuilder) {
+    this(endpoint, sslContextBuilder, () -> () -> CREDENTIALS);
+  }
+
+  TestClient(
+      URI endpoint,
+      SslContextBuilder sslContextBuilder,
+      Supplier<AwsCredentialsProvider> providerFactory) {
     store =
         new S3ObjectStore(
             eventLoops.next(),
             BucketLocation.parse("s3://cellfleet/test fleet"),
             endpoint,
             Region.US_EAST_1,
-            () -> CREDENTIALS,
+            providerFactory,
             sslContextBuilder);
   }
 
