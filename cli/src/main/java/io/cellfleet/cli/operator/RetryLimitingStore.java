@@ -3,6 +3,7 @@ package io.cellfleet.cli.operator;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import io.cellfleet.cli.CommandException;
+import io.cellfleet.core.bucket.RequestSender;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.ObjectStore.Pool;
 import io.cellfleet.core.spi.StoreRequest;
@@ -16,7 +17,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Fails a request with {@link CommandException} once its attempts have failed for too long: soon if
- * the store has never answered, which points to a wrong address. Confined to the event loop.
+ * the store has never answered, which points to a wrong address. The late failure of a hedged
+ * request's other attempt does not count. Confined to the event loop.
  */
 final class RetryLimitingStore implements ObjectStore {
   private static final Duration FIRST_RESPONSE_TIMEOUT = Duration.ofSeconds(2);
@@ -61,16 +63,18 @@ final class RetryLimitingStore implements ObjectStore {
           }
           if (!isTransient(response.result())) {
             unresolvedRequests.remove(request);
-          } else if (++attempts.failureCount >= MIN_ATTEMPTS
+          } else if (attempts.equals(unresolvedRequests.get(request))
+              && ++attempts.failureCount >= MIN_ATTEMPTS
               && attempts.stopwatch.elapsed().compareTo(retryTimeout) > 0) {
             throw new CommandException(
-                "%s is unavailable after %d s of retries: %s"
+                "%s is unavailable after %d s of retries: %s (%s)"
                     .formatted(
                         location,
                         attempts.stopwatch.elapsed().toSeconds(),
                         response.result() instanceof StoreResult.Indeterminate(String reason)
                             ? reason
-                            : "the store throttles every attempt"));
+                            : "the store throttles every attempt",
+                        RequestSender.describeRequest(request)));
           }
           return response;
         });

@@ -9,12 +9,50 @@ import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.server.s3.BucketLocation;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RetryLimitingStoreTest {
   private long nowNanos;
+
+  @Test
+  void namesKeyOfFailedRequestAndIgnoresLateFailureOfResolvedOne() {
+    var responses = new ArrayDeque<CompletableFuture<StoreResponse>>();
+    var store =
+        new RetryLimitingStore(
+            (_, _, _) -> {
+              responses.add(new CompletableFuture<>());
+              return responses.getLast();
+            },
+            BucketLocation.parse("s3://bucket"),
+            new Ticker() {
+              @Override
+              public long read() {
+                return nowNanos;
+              }
+            });
+    Function<StoreRequest, List<CompletableFuture<StoreResponse>>> startAttempts =
+        request ->
+            Stream.generate(() -> store.send(request, ObjectStore.Pool.GENERAL, Duration.ZERO))
+                .limit(4)
+                .toList();
+    var listings = startAttempts.apply(new StoreRequest.ListKeys("logs/", ""));
+    var reads = startAttempts.apply(new StoreRequest.Get("shards/s0"));
+    nowNanos += Duration.ofMinutes(1).toNanos();
+
+    responses.remove().complete(new StoreResponse(new StoreResult.Listed(List.of(), ""), 0));
+    responses.forEach(response ->
+        response.complete(new StoreResponse(new StoreResult.Indeterminate("timeout"), 0)));
+
+    assertThat(listings).noneMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(reads.getLast().exceptionNow()).hasMessageContaining("key=shards/s0");
+  }
 
   @ParameterizedTest
   @CsvSource({"false, 100, 21", "false, 4000, 3", "true, 1000, 31"})

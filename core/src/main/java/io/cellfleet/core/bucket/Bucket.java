@@ -14,7 +14,6 @@ import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -33,10 +32,14 @@ public final class Bucket {
   /** Each key counts against the store's write rate, so a large batch would throttle commits. */
   static final int DELETE_BATCH_SIZE = 25;
 
+  private final TaskScope scope;
   private final RequestSender sender;
+  private final RangeReader ranges;
 
   public Bucket(TaskScope scope, ObjectStore store, StoreClock clock, Counters counters) {
+    this.scope = scope;
     this.sender = new RequestSender(scope, store, clock, counters);
+    this.ranges = new RangeReader(scope, sender);
   }
 
   /** Returns the layer below, for a caller that decides itself which results to retry. */
@@ -84,11 +87,11 @@ public final class Bucket {
         .thenApply(found -> found.orElseThrow(() -> new CorruptObjectException(key, "is missing")));
   }
 
-  /** Reads a byte range that must exist. */
+  /** Reads a byte range of a layer, which must exist. An unreadable layer counts as corrupt. */
   public CompletableFuture<ByteString> readRange(
       String key, long offset, int length, Priority priority) {
-    return sender
-        .sendUntilDefinite(new StoreRequest.GetRange(key, offset, length), priority)
+    return ranges
+        .readRange(new StoreRequest.GetRange(key, offset, length), priority)
         .thenApply(result -> {
           if (!(result instanceof StoreResult.Found found)) {
             throw new CorruptObjectException(key, "is missing");
@@ -161,33 +164,19 @@ public final class Bucket {
    */
   public CompletableFuture<List<String>> listKeys(
       String prefix, String startAfter, Priority priority) {
-    return listPages(
-        new StoreRequest.ListKeys(prefix, startAfter),
-        Integer.MAX_VALUE,
-        priority,
-        new ArrayList<>());
+    return new Listing(
+            scope,
+            sender,
+            new StoreRequest.ListKeys(prefix, startAfter),
+            Integer.MAX_VALUE,
+            priority)
+        .collectKeys();
   }
 
   public CompletableFuture<Boolean> containsPrefix(String prefix, Priority priority) {
-    return listPages(new StoreRequest.ListKeys(prefix, ""), 1, priority, new ArrayList<>())
+    return new Listing(scope, sender, new StoreRequest.ListKeys(prefix, ""), 1, priority)
+        .collectKeys()
         .thenApply(keys -> !keys.isEmpty());
-  }
-
-  /**
-   * Adds pages to {@code keys} until it has {@code sufficientCount} keys or the listing ends. It
-   * omits directory markers, which consoles and copy tools create.
-   */
-  private CompletableFuture<List<String>> listPages(
-      StoreRequest.ListKeys request, int sufficientCount, Priority priority, List<String> keys) {
-    return sender
-        .sendUntilDefinite(request, priority)
-        .thenApply(StoreResult.Listed.class::cast)
-        .thenCompose(page -> {
-          page.keys().stream().filter(key -> !key.endsWith("/")).forEach(keys::add);
-          return page.isTruncated() && keys.size() < sufficientCount
-              ? listPages(request.continueAfter(page), sufficientCount, priority, keys)
-              : completedFuture(keys);
-        });
   }
 
   /** Deletes {@code keys} in small batches, one at a time. */

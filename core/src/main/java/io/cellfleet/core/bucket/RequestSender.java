@@ -8,6 +8,8 @@ import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.time.ClockReading;
 import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -29,6 +31,8 @@ public final class RequestSender {
   private static final int MAX_BACKOFF_DOUBLINGS = 6;
   private static final Duration LEASE_RETRY_INTERVAL = Duration.ofMillis(50);
   private static final Duration WARNING_INTERVAL = Duration.ofSeconds(5);
+  private static final int FAILURES_BEFORE_WARNING = 3;
+  private static final int THROTTLES_BEFORE_WARNING = 12;
 
   record Operation(
       StoreRequest request, long bytes, Priority priority, Predicate<StoreResult> retryable) {}
@@ -41,6 +45,7 @@ public final class RequestSender {
   private final RequestScheduler writes;
   private final ThrottleClassifier throttles;
   private final UnsettledCreates unsettledCreates;
+  private final ExistingKeys existingKeys = new ExistingKeys();
   private long lastWarningNanos;
 
   RequestSender(TaskScope scope, ObjectStore store, StoreClock clock, Counters counters) {
@@ -56,6 +61,11 @@ public final class RequestSender {
 
   boolean hasUnsettledCreate(String key) {
     return unsettledCreates.containsKey(key);
+  }
+
+  /** Returns a key other than {@code excludedKey} that was recently read or written. */
+  Optional<String> findOtherExistingKey(String excludedKey) {
+    return existingKeys.findOtherKey(excludedKey);
   }
 
   boolean isWriteThrottled() {
@@ -79,6 +89,27 @@ public final class RequestSender {
         () -> sendAttempt(request.get(), expectedBytes, priority, failureCount));
   }
 
+  CompletableFuture<StoreResult> attemptRead(
+      StoreRequest.GetRange request, int failureCount, Priority priority) {
+    return reads.submit(
+        priority,
+        request.length(),
+        () -> sendAttempt(request, request.length(), priority, failureCount));
+  }
+
+  /** Returns the operation and its key, for a message. */
+  public static String describeRequest(StoreRequest request) {
+    return switch (request) {
+      case StoreRequest.Get get -> "GET of key=" + get.key();
+      case StoreRequest.GetRange range -> "GET of key=" + range.key();
+      case StoreRequest.Create create -> "PUT of key=" + create.key();
+      case StoreRequest.Replace replace -> "PUT of key=" + replace.key();
+      case StoreRequest.ListKeys list -> "listing of prefix=" + list.prefix();
+      case StoreRequest.Delete(List<String> keys) ->
+          "deletion of %d keys from key=%s".formatted(keys.size(), keys.getFirst());
+    };
+  }
+
   CompletableFuture<StoreResult> sendUntilDefinite(StoreRequest request, Priority priority) {
     return sendWithRetries(request, priority, RequestSender::isIndefinite);
   }
@@ -98,12 +129,26 @@ public final class RequestSender {
 
   CompletableFuture<StoreResult> sendWithRetries(Operation operation) {
     var outcome = new CompletableFuture<StoreResult>();
-    continueAttempts(operation, 0, outcome);
+    boolean mayHedge =
+        operation.request() instanceof StoreRequest.ListKeys
+            && operation.priority() != Priority.SWEEP;
+    continueAttempts(operation, 0, mayHedge, outcome);
     return outcome;
   }
 
+  Duration computeBackoff(int earlierFailureCount) {
+    return scope.addJitter(
+        MIN_BACKOFF.multipliedBy(1L << Math.min(earlierFailureCount, MAX_BACKOFF_DOUBLINGS)));
+  }
+
   private void continueAttempts(
-      Operation operation, int failureCount, CompletableFuture<StoreResult> outcome) {
+      Operation operation,
+      int failureCount,
+      boolean mayHedge,
+      CompletableFuture<StoreResult> outcome) {
+    if (outcome.isDone()) {
+      return;
+    }
     StoreRequest request = operation.request();
     Priority priority = operation.priority();
     long startNanos = scope.readNanos();
@@ -114,19 +159,35 @@ public final class RequestSender {
                 operation.bytes(),
                 () -> sendAttempt(request, operation.bytes(), priority, failureCount))
             .thenAccept(result -> {
-              Runnable retry = () -> continueAttempts(operation, failureCount + 1, outcome);
+              boolean startsHedge =
+                  mayHedge && failureCount > 0 && scope.hasElapsed(startNanos, BASE_TIMEOUT);
+              Runnable retry =
+                  () ->
+                      continueAttempts(
+                          operation, failureCount + 1, mayHedge && !startsHedge, outcome);
               if (!operation.retryable().test(result)) {
                 outcome.complete(result);
               } else if (priority == Priority.LEASE) {
                 scope.scheduleAfter(startNanos, LEASE_RETRY_INTERVAL, retry);
               } else {
-                scope.schedule(
-                    scope.addJitter(
-                        MIN_BACKOFF.multipliedBy(
-                            1L << Math.min(failureCount, MAX_BACKOFF_DOUBLINGS))),
-                    retry);
+                scope.schedule(computeBackoff(failureCount), retry);
+                if (startsHedge) {
+                  hedgeListing(operation, outcome);
+                }
               }
             }));
+  }
+
+  /**
+   * Adds attempts with the timeout of a sweep to a listing that keeps timing out. The ordinary
+   * attempts continue, because after an outage a long timeout alone would delay the result.
+   */
+  private void hedgeListing(Operation operation, CompletableFuture<StoreResult> outcome) {
+    continueAttempts(
+        new Operation(operation.request(), 0, Priority.SWEEP, operation.retryable()),
+        MAX_SWEEP_TIMEOUT_DOUBLINGS,
+        /* mayHedge= */ false,
+        outcome);
   }
 
   private CompletableFuture<StoreResult> sendAttempt(
@@ -146,10 +207,12 @@ public final class RequestSender {
           if (request instanceof StoreRequest.Create create) {
             unsettledCreates.finishAttempt(create.key(), response.result());
           }
+          existingKeys.recordResult(request, response.result());
           switch (response.result()) {
-            case StoreResult.Throttled _ -> recordThrottle(request);
-            case StoreResult.Indeterminate(String reason) -> recordFailure(reason, failureCount);
-            case StoreResult.Refused(String reason) -> recordFailure(reason, failureCount);
+            case StoreResult.Throttled _ -> recordThrottle(request, failureCount);
+            case StoreResult.Indeterminate(String reason) ->
+                recordFailure(request, reason, failureCount);
+            case StoreResult.Refused(String reason) -> recordFailure(request, reason, failureCount);
             default ->
                 counters.increment(
                     isRead(request)
@@ -160,7 +223,10 @@ public final class RequestSender {
         });
   }
 
-  private void recordThrottle(StoreRequest request) {
+  private void recordThrottle(StoreRequest request, int earlierFailureCount) {
+    if (earlierFailureCount + 1 >= THROTTLES_BEFORE_WARNING) {
+      logFailure(request, "the store throttles it");
+    }
     counters.increment(Counters.Event.STORE_THROTTLES);
     if (throttles.recordThrottle(request)) {
       getScheduler(request).recordThrottle();
@@ -171,12 +237,20 @@ public final class RequestSender {
     return isRead(request) ? reads : writes;
   }
 
-  private void recordFailure(String reason, int earlierFailureCount) {
+  private void recordFailure(StoreRequest request, String reason, int earlierFailureCount) {
     counters.increment(Counters.Event.STORE_FAILURES);
-    if (earlierFailureCount >= 2 && scope.hasElapsed(lastWarningNanos, WARNING_INTERVAL)) {
+    if (earlierFailureCount + 1 >= FAILURES_BEFORE_WARNING) {
+      logFailure(request, reason);
+    }
+  }
+
+  private void logFailure(StoreRequest request, String reason) {
+    if (scope.hasElapsed(lastWarningNanos, WARNING_INTERVAL)) {
       lastWarningNanos = scope.readNanos();
       logger.warn(
-          "Retrying a store request that failed {} times: {}", earlierFailureCount + 1, reason);
+          "Retrying a store request that failed repeatedly, the {}: {}",
+          describeRequest(request),
+          reason);
     }
   }
 
