@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of a close.
 final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpResponse> {
-  private record Exchange(Consumer<Outcome> callback, Future<?> timer) {}
+  private record Exchange(Consumer<Outcome> callback, Future<?> timer, boolean keepsAlive) {}
 
   private final Channel channel;
   private @Nullable Exchange exchange;
@@ -42,7 +42,8 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpRespon
     exchange =
         new Exchange(
             callback,
-            channel.eventLoop().schedule(onTimeout, timeout.toNanos(), TimeUnit.NANOSECONDS));
+            channel.eventLoop().schedule(onTimeout, timeout.toNanos(), TimeUnit.NANOSECONDS),
+            HttpUtil.isKeepAlive(request));
     channel
         .writeAndFlush(request)
         .addListener(write -> {
@@ -69,7 +70,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpRespon
       return;
     }
     // After 421, a new connection can lead to another backend of a load balancer.
-    if (!HttpUtil.isKeepAlive(response) || status == 421) {
+    if (!exchange.keepsAlive() || !HttpUtil.isKeepAlive(response) || status == 421) {
       channel.close();
     }
     HttpHeaders headers = response.headers();

@@ -7,12 +7,9 @@ import io.cellfleet.client.Outcome.Failure;
 import io.cellfleet.client.Outcome.FailureKind;
 import io.cellfleet.client.Outcome.Response;
 import io.cellfleet.client.RouteTable.Node;
-import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /**
  * Knows which fleet a client belongs to, and where its nodes are.
  *
- * <p>Invariant: the pinned fleet id comes from a seed before the first request is sent, and only
+ * <p>Invariant: the pinned fleet id comes from the seeds before the first request is sent, and only
  * {@link FleetIdVerifier} replaces it. Every request names it, so a node of another fleet that has
  * taken over an address refuses the request.
  *
@@ -40,9 +37,6 @@ final class FleetDirectory implements AutoCloseable {
   /** Bounds the drift of the estimated store date in an idle client. */
   private static final Duration MAX_DATE_AGE = Duration.ofHours(1);
 
-  /** The first requests wait for one of these seeds, so a silent seed does not delay them. */
-  private static final int INITIAL_SEED_COUNT = 3;
-
   /**
    * The latest table of the pinned fleet.
    *
@@ -56,7 +50,7 @@ final class FleetDirectory implements AutoCloseable {
 
   private final RouteFetcher fetcher;
   private final FleetIdVerifier verifier;
-  private final Duration attemptTimeout;
+  private final SeedSampler sampler;
   private final boolean discoversNodes;
   private final AtomicBoolean mismatchSeen = new AtomicBoolean();
 
@@ -70,10 +64,10 @@ final class FleetDirectory implements AutoCloseable {
   FleetDirectory(
       ClientOptions options, List<InetSocketAddress> seedAddresses, boolean discoversNodes) {
     this.discoversNodes = discoversNodes;
-    attemptTimeout = options.attemptTimeout();
     fetcher = new RouteFetcher(options);
     seeds = seedAddresses.stream().map(this::createSeedEndpoint).toList();
     verifier = new FleetIdVerifier(fetcher, seeds);
+    sampler = new SeedSampler(fetcher, seeds, options);
   }
 
   Routes getRoutes() {
@@ -130,56 +124,18 @@ final class FleetDirectory implements AutoCloseable {
     return System.nanoTime() - lastRefreshNanos >= age.toNanos();
   }
 
-  /** Completes with the first table, or once all selected seeds have failed to give one. */
   private CompletableFuture<Optional<Failure>> fetchFirstTable() {
-    List<Endpoint> sources = new ArrayList<>(seeds);
-    Collections.shuffle(sources);
-    var result = new CompletableFuture<Optional<Failure>>();
-    List<CompletableFuture<Optional<Failure>>> fetches =
-        sources.stream()
-            .limit(INITIAL_SEED_COUNT)
-            .map(seed ->
-                fetcher
-                    .fetchSeedRoutes(seed.address, /* previousFleetId= */ "", attemptTimeout)
-                    .exceptionally(error -> new Failure(FailureKind.NOT_SENT, error.toString()))
-                    .thenApply(outcome -> {
-                      recordOutcome(seed, outcome);
-                      RouteTable table = fetcher.parseTable(outcome);
-                      if (!table.isEmpty() && !result.isDone()) {
-                        adoptTable(table);
-                        seedAnswered = true;
-                        result.complete(Optional.empty());
-                      }
-                      return describeRetryableFailure(seed, outcome);
-                    }))
-            .toList();
-    var _ =
-        CompletableFuture.allOf(fetches.toArray(CompletableFuture<?>[]::new))
-            .thenRun(() -> {
-              // A final refusal comes from a proxy that hides the routes, or is one that requests
-              // get too, such as 401.
-              if (fetches.stream().anyMatch(fetch -> fetch.join().isEmpty())) {
+    return sampler
+        .sampleSeeds(this::recordOutcome)
+        .thenApply(result ->
+            switch (result) {
+              case SeedSampler.Result.Answered(RouteTable table) -> {
+                adoptTable(table);
                 seedAnswered = true;
+                yield Optional.empty();
               }
-              result.complete(seedAnswered ? Optional.empty() : fetches.getFirst().join());
+              case SeedSampler.Result.Failed(Failure failure) -> Optional.of(failure);
             });
-    return result;
-  }
-
-  private static Optional<Failure> describeRetryableFailure(Endpoint seed, Outcome outcome) {
-    if (!outcome.isRetryable()) {
-      return Optional.empty();
-    }
-    String prefix = "GET /v1/routes at %s: ".formatted(NetUtil.toSocketAddressString(seed.address));
-    return Optional.of(
-        switch (outcome) {
-          case Failure(FailureKind kind, String detail) ->
-              new Failure(
-                  kind == FailureKind.CERTIFICATE_REJECTED ? kind : FailureKind.NOT_SENT,
-                  prefix + detail);
-          case Response response ->
-              new Failure(FailureKind.NOT_SENT, prefix + "status=" + response.status());
-        });
   }
 
   /** Asks a node, which spreads the load, unless the id has yet to be taken from a seed. */

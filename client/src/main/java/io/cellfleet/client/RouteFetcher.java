@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Sends {@code GET /v1/routes}, without retries. It has its own thread and connections, so a table
- * is not queued or parsed among requests. Thread-safe; all its futures complete on that thread.
+ * is not queued or parsed among requests. Thread-safe.
  */
 final class RouteFetcher implements AutoCloseable {
   static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
@@ -24,7 +24,7 @@ final class RouteFetcher implements AutoCloseable {
             new ClientOptions(
                 options.apiToken(),
                 1,
-                2,
+                SeedSampler.SAMPLE_COUNT,
                 options.attemptTimeout(),
                 Duration.ZERO,
                 options.hedgeDelay(),
@@ -36,12 +36,16 @@ final class RouteFetcher implements AutoCloseable {
     return client.sendRequest(REQUEST, new FixedSelector(address, isDiscovered, headers), _ -> {});
   }
 
-  /** Asks a seed for its table, whichever fleet it belongs to. */
+  /**
+   * Asks a seed for its table, whichever fleet it belongs to. The connection then closes, so that
+   * the next one can reach another backend.
+   */
   CompletableFuture<Outcome> fetchSeedRoutes(
       InetSocketAddress address, String previousFleetId, Duration timeout) {
     return client.sendRequest(
         CellRequest.createRoutesRequest(previousFleetId, timeout),
-        new FixedSelector(address, /* isEndpointDiscovered= */ false, Map.of()),
+        new FixedSelector(
+            address, /* isEndpointDiscovered= */ false, Map.of("Connection", "close")),
         _ -> {});
   }
 

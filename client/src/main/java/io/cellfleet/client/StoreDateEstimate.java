@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * not depend on this machine's wall clock. A suspension makes the estimate too low, which is safe:
  * the owner refuses the command, and its retry has a newer table.
  *
- * <p>One thread records dates, and any thread may read.
+ * <p>One thread at a time records dates, and any thread may read.
  */
 final class StoreDateEstimate {
   /** A node that is cut off from the store reports an old date. Yet the date can move back. */

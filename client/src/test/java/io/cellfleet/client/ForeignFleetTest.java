@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,10 +97,22 @@ class ForeignFleetTest {
     assertThat(listCommandFleetIds()).containsOnly("own");
   }
 
+  @Test
+  void sendsNoFirstCommandWhileBackendsOfLoadBalancerDisagree() {
+    // Only the first request reaches the foreign backend, so a second round of samples agrees.
+    var isFirstRequest = new AtomicBoolean(true);
+    seed.backendFleetId = _ -> isFirstRequest.getAndSet(false) ? "foreign" : "own";
+
+    assertThat(sendCommand()).succeedsWithin(TIMEOUT);
+
+    assertThat(listCommandFleetIds()).containsExactly("own");
+    assertThat(seed.unpinnedRouteRequestCount).hasValueGreaterThan(SeedSampler.SAMPLE_COUNT);
+  }
+
   /** A client has no setting but the token that names its fleet. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void sendsNoCommandToAnotherFleetWithSameTokenAtFirstContact() {
+  void sendsNoCommandToAnotherFleetWithSameTokenIfSeedHasNeverLedToOwn() {
     seed.fleetId = "foreign";
 
     sendCommand().exceptionally(_ -> null).join();

@@ -69,9 +69,10 @@ class OwnerRouterTest {
     seed.setRoutes("{\"url\":\"not a URL\"}");
     long startNanos = System.nanoTime();
 
-    sendQueriesUntil(client, () -> seed.routeRequestCount.get() >= 3);
+    sendQueriesUntil(client, () -> seed.routeRequestCount.get() >= SeedSampler.SAMPLE_COUNT + 2);
 
-    int refreshCount = seed.routeRequestCount.get();
+    // The first refresh consists of all samples.
+    int refreshCount = seed.routeRequestCount.get() - SeedSampler.SAMPLE_COUNT + 1;
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
         .isGreaterThan(FleetDirectory.MIN_REFRESH_INTERVAL.multipliedBy(refreshCount - 1));
   }

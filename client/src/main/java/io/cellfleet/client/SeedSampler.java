@@ -1,0 +1,112 @@
+package io.cellfleet.client;
+
+import io.cellfleet.client.Outcome.Failure;
+import io.cellfleet.client.Outcome.FailureKind;
+import io.cellfleet.client.Outcome.Response;
+import io.netty.util.NetUtil;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+
+/**
+ * Fetches a new client's first table on several connections to its seeds. If they lead to different
+ * fleets, nothing tells which one is meant, so the client uses none. Thread-safe.
+ */
+final class SeedSampler {
+  static final int SAMPLE_COUNT = 8;
+
+  /** After the first table, so that a silent seed or backend delays the first request little. */
+  private static final Duration MIN_REMAINING_SAMPLES_TIMEOUT = Duration.ofMillis(500);
+
+  sealed interface Result {
+    /**
+     * {@code table} is empty if the seeds refuse the routes with a status that is not retryable.
+     */
+    record Answered(RouteTable table) implements Result {}
+
+    record Failed(Failure failure) implements Result {}
+  }
+
+  private record Sample(Endpoint seed, Outcome outcome, RouteTable table) {}
+
+  private final RouteFetcher fetcher;
+  private final List<Endpoint> seeds;
+  private final Duration attemptTimeout;
+  private final Duration remainingSamplesTimeout;
+
+  /** {@code options.hedgeDelay} extends the wait for the remaining samples in a slow network. */
+  SeedSampler(RouteFetcher fetcher, List<Endpoint> seeds, ClientOptions options) {
+    this.fetcher = fetcher;
+    this.seeds = seeds;
+    attemptTimeout = options.attemptTimeout();
+    remainingSamplesTimeout =
+        Collections.max(List.of(MIN_REMAINING_SAMPLES_TIMEOUT, options.hedgeDelay()));
+  }
+
+  CompletableFuture<Result> sampleSeeds(BiConsumer<Endpoint, Outcome> listener) {
+    List<Endpoint> shuffled = new ArrayList<>(seeds);
+    Collections.shuffle(shuffled);
+    List<Sample> samples = new CopyOnWriteArrayList<>();
+    var finished = new CompletableFuture<Boolean>();
+    for (int index = 0; index < SAMPLE_COUNT; index++) {
+      Endpoint seed = shuffled.get(index % shuffled.size());
+      var _ =
+          fetcher
+              .fetchSeedRoutes(seed.address, /* previousFleetId= */ "", attemptTimeout)
+              .exceptionally(error -> new Failure(FailureKind.NOT_SENT, error.toString()))
+              .thenAccept(outcome -> {
+                listener.accept(seed, outcome);
+                RouteTable table = fetcher.parseTable(outcome);
+                samples.add(new Sample(seed, outcome, table));
+                if (samples.size() == SAMPLE_COUNT) {
+                  finished.complete(true);
+                } else if (!table.isEmpty()) {
+                  var _ =
+                      finished.completeOnTimeout(
+                          true, remainingSamplesTimeout.toMillis(), TimeUnit.MILLISECONDS);
+                }
+              });
+    }
+    return finished.thenApply(_ -> evaluateSamples(List.copyOf(samples)));
+  }
+
+  private static Result evaluateSamples(List<Sample> samples) {
+    List<String> ids =
+        samples.stream()
+            .map(sample -> sample.table().fleetId())
+            .filter(id -> !id.isEmpty())
+            .distinct()
+            .toList();
+    if (ids.size() > 1) {
+      return new Result.Failed(
+          new Failure(
+              FailureKind.NOT_SENT, "the seeds lead to fleetIds=%s, expected one".formatted(ids)));
+    }
+    // A final refusal comes from a proxy that hides the routes, or is one that requests get too.
+    return samples.stream()
+        .filter(sample -> !sample.outcome().isRetryable())
+        .map(Sample::table)
+        .max(Comparator.comparing(RouteTable::fleetId).thenComparing(table -> !table.isEmpty()))
+        .<Result>map(Result.Answered::new)
+        .orElseGet(() -> new Result.Failed(describeFailure(samples.getFirst())));
+  }
+
+  private static Failure describeFailure(Sample sample) {
+    String prefix =
+        "GET /v1/routes at %s: ".formatted(NetUtil.toSocketAddressString(sample.seed().address));
+    return switch (sample.outcome()) {
+      case Failure(FailureKind kind, String detail) ->
+          new Failure(
+              kind == FailureKind.CERTIFICATE_REJECTED ? kind : FailureKind.NOT_SENT,
+              prefix + detail);
+      case Response response ->
+          new Failure(FailureKind.NOT_SENT, prefix + "status=" + response.status());
+    };
+  }
+}
