@@ -1,0 +1,25 @@
+# A request that a proxy delayed applied its command twice
+
+**Found by** the design of [pause detection](pause-detection.md), which lists it as not covered.
+
+**Symptom.** A TCP proxy held a Java client's first attempt, and the retry succeeded. Delivered 215 s later, the first attempt got 200,
+and the total was 2.
+
+**Cause.** A request's deadline started when it reached a node, and by then the key's record had expired.
+
+**Fix.** A command has the header `Cell-Deadline`, a date of the store. The entry node forwards the earlier of that and its own deadline,
+which owners of all releases enforce. The client takes the date from its route table and adds the time on its monotonic clock, so its wall
+clock may be wrong. The deadline is 105 s after the call, or 45 s for a possible repeat: both precede the record's expiry.
+
+The same delayed request now gets 503, and the total stays 1.
+
+**No fix is possible for a request without a deadline.** Once the record has expired, the node is in the same state, and receives the same
+bytes, whether the request is a delayed copy or a new use of the key, which must run. Only records that never expire would tell them apart,
+and they would grow without bound and outlive deleted data. A connection's age does not help, since a proxy opens a new one. Any HTTP
+client can send the header. An entry node of an earlier release ignores it.
+
+**Test.** `CallDeadlineTest.sendsDeadlineInStoreDateThatPrecedesExpiryOfRecord` and
+`FleetIntegrationTest.refusesCommandAfterItsDeadlineOnEveryNode`. Each fails without its half of the fix.
+
+**Cost.** A client's first request, and the first after an idle hour, waits for a route table. After a suspension of the client or a
+forward jump of the store's date, commands can be refused and retried until the next table arrives.

@@ -1,0 +1,28 @@
+# The Java client wrote to another fleet
+
+**Found by** an independent model tester of the clients and the HTTP API. The variant with a stopped fleet was a documented limit.
+
+**Symptom.** One of three backends of a load balancer became a node of another fleet. 16-17 of 100 acknowledged commands went there.
+
+**Cause.** After a 421 the client asked each seed once, and adopted whatever id it got: an [id](client-fleet-id.md) changes when all
+nodes restart, and nothing told a restart from another fleet. A client's first requests had no id at all.
+
+**Fix.**
+- An id contains the incarnation that created it. Leases are never deleted and a backup copies none, so a node can confirm that it has
+  that fleet's bucket (`SuccessionCheck`). A hash of the bucket's name and prefix, in new ids, excludes a plain copy.
+- The client replaces its id only by a confirmed one, and only after 16 probes of each seed have not found the old one. A 421 closes its
+  connection, so the probes reach different backends. A fleet of an earlier release is followed without confirmation, but with the probes.
+- The first request waits for 8 samples of the seeds, and is not sent while they name several fleets (`SeedSampler`).
+
+A waiting period was rejected, since a fleet can be down for longer. So was a hash of the store's URL: `http://minio:9000` names
+different stores in two namespaces, and one store can have several URLs.
+
+**Not fixed.** If all samples of a new client reach another fleet with the same token, it uses that fleet. Its URL and token are then
+exactly those of that fleet's own clients, so no rule can refuse it; different tokens prevent it. A plain copy with the same bucket name
+and prefix in another store looks like a moved fleet. Nodes of earlier releases cannot confirm anything.
+
+**Test.** `ForeignFleetTest`, and `FleetIntegrationTest` for the nodes' side. With separate processes, all 100 commands stayed in their
+fleet. One client also followed restarts, an upgrade and a rollback, and refused three other fleets at its seed's address.
+
+**Cost.** The first request waits for 8 route tables, and for up to 500 ms or `hedgeDelay` more if a seed is silent. A new client does not
+start while its seeds disagree. A client must be recreated after its fleet moves to a copy, or restarts as a whole on an earlier release.
