@@ -20,6 +20,7 @@ import io.cellfleet.core.cell.ResponseGate;
 import io.cellfleet.core.checkpoint.CellLoader;
 import io.cellfleet.core.checkpoint.CheckpointScheduler;
 import io.cellfleet.core.checkpoint.Checkpointer;
+import io.cellfleet.core.checkpoint.DamagedLayerVerifier;
 import io.cellfleet.core.checkpoint.LayerSweeper;
 import io.cellfleet.core.checkpoint.TransferBuilder;
 import io.cellfleet.core.config.NodeConfig;
@@ -168,7 +169,9 @@ final class Components {
     var routes = new RouteTable();
     var statuses =
         new StatusExchange(scope, membership, peers, lease, this::buildStatus, routes::updateRoute);
-    var isolation = new IsolationDetector(scope, clock, membership, lease);
+    var recoveryFailures = new RecoveryFailures(membership, statuses);
+    var isolation =
+        new IsolationDetector(scope, clock, membership, lease, recoveryFailures::hasFailure);
 
     // Health.
     var eventLoop = new EventLoopMonitor(scope);
@@ -213,7 +216,7 @@ final class Components {
     // Loading and checkpointing cells.
     var horizon = new ExpiryHorizon(scope, clock, this::endIncarnation);
     membership.addStatusListener(status -> horizon.observePeerTime(status.getCellDateSeconds()));
-    var memory = new MemoryBudget(config.memoryLimitBytes(), shards);
+    var memory = new MemoryBudget(scope, config.memoryLimitBytes(), shards);
     var loader = new CellLoader(scope, layers, shards, horizon, memory, counters);
     var checkpointer =
         new Checkpointer(scope, layers, shards, commitLog, deletions, horizon, memory, counters);
@@ -237,7 +240,7 @@ final class Components {
             new ReadRevocation(scope, clock, membership, peers),
             counters);
     var prober = new PeerProber(scope, membership, peers, statuses);
-    var recoveryFailures = new RecoveryFailures(membership, statuses);
+
     var detector =
         new FailureDetector(
             scope, clock, bucket, lease, membership, prober, recovery, recoveryFailures);
@@ -267,7 +270,7 @@ final class Components {
         new CellAccess(
             scope, clock, horizon, lease, shards, loader, responseGate, orphans::findRedirect);
     // A refusal by the owner has already cost a forward, so its limit exceeds any router's.
-    var admission = new AdmissionControl(config, backlog, activity);
+    var admission = new AdmissionControl(config, backlog, memory, activity);
     var messageGate = new MessageGate();
     var runner =
         new CellRunner(
@@ -282,7 +285,7 @@ final class Components {
             horizon,
             clock,
             messageGate,
-            new DateCheck(scope, barrier),
+            new DateCheck(scope, clock, barrier),
             membership::hasOlderRevision);
     var evictor = new CellEvictor(scope, shards, memory, horizon, runner::isBusy, counters);
     var router =
@@ -322,7 +325,14 @@ final class Components {
     var heartbeats = new HeartbeatMonitor(scope, membership, observer, recovery, counters);
     var checkpoints =
         new CheckpointScheduler(
-            scope, config, shards, commitLog, checkpointer, membership, this::isReady);
+            scope,
+            config,
+            shards,
+            commitLog,
+            checkpointer,
+            membership,
+            this::isReady,
+            this::isReleasingShards);
     var balancer =
         new Balancer(
             scope,
@@ -344,6 +354,7 @@ final class Components {
     var wakeupScanner = new WakeupScanner(scope, clock, shards, layers, horizon, memory, config);
     var backupParticipant = new BackupParticipant(scope, bucket, lease, messageGate, deletions);
     var layerSweeper = new LayerSweeper(bucket, shards, deletions);
+    var layerVerifier = new DamagedLayerVerifier(shards, layers, memory);
     var lateObjectSweeper = new LateObjectSweeper(scope, clock, bucket, leases);
     var incarnationSweeper =
         new IncarnationSweeper(bucket, leases, layers, ownership, membership, routes);
@@ -373,6 +384,7 @@ final class Components {
           wakeups.startTimers();
           wakeupScanner.startTimers();
           layerSweeper.startTimers(scope, membership);
+          layerVerifier.startTimers(scope);
           lateObjectSweeper.startTimers(membership);
           incarnationSweeper.startTimers(scope);
           scope.repeat(EXECUTOR_CHECK_INTERVAL, () -> endIfExhausted(environment.executor()));

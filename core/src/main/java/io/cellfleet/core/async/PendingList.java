@@ -19,6 +19,15 @@ public final class PendingList<T> {
 
     private Entry() {}
 
+    /**
+     * Removes the element from its list and returns it, or returns null if it was removed before.
+     */
+    public @Nullable T takeElement() {
+      T taken = element;
+      remove();
+      return taken;
+    }
+
     /** Removes the element from its list. Idempotent. */
     public void remove() {
       if (element != null) {
@@ -44,6 +53,12 @@ public final class PendingList<T> {
     sentinel.previous = entry;
     size++;
     return entry;
+  }
+
+  public void clear() {
+    while (size > 0) {
+      sentinel.next.remove();
+    }
   }
 
   public int getSize() {

@@ -16,13 +16,19 @@ import java.util.random.RandomGenerator;
  *
  * <p>Invariant: after {@link #close}, no timer of this scope fires and no future that it has bound
  * completes. Ending an incarnation is therefore one call, and no component needs a shutdown path.
+ * Nor does a closed scope reference any task, so a pending timer or call keeps no cell on the heap.
  *
  * <p>Like every mutable class of the core, it is confined to the node's event loop.
  */
 public final class TaskScope {
   private final NodeEnvironment environment;
-  private final Consumer<Throwable> failureHandler;
+
   private final long originNanos;
+
+  /** The continuations of timers and bound operations. The host references only their entries. */
+  private final PendingList<Runnable> continuations = new PendingList<>();
+
+  private Consumer<Throwable> failureHandler;
   private boolean closed;
 
   /**
@@ -69,7 +75,22 @@ public final class TaskScope {
   }
 
   public Scheduler.Timer schedule(Duration delay, Runnable task) {
-    return environment.scheduler().schedule(delay, () -> runGuarded(task));
+    if (closed) {
+      return () -> {};
+    }
+    var entry = continuations.add(() -> runGuarded(task));
+    Scheduler.Timer timer = environment.scheduler().schedule(delay, () -> runContinuation(entry));
+    return () -> {
+      entry.remove();
+      timer.cancel();
+    };
+  }
+
+  private static void runContinuation(PendingList<Runnable>.Entry entry) {
+    Runnable continuation = entry.takeElement();
+    if (continuation != null) {
+      continuation.run();
+    }
   }
 
   /** Runs {@code task} once {@code delay} has elapsed since {@code sinceNanos}. */
@@ -155,19 +176,21 @@ public final class TaskScope {
   public <T> CompletableFuture<T> bind(Supplier<CompletableFuture<T>> operation) {
     var bound = new CompletableFuture<T>();
     if (!closed) {
-      var _ =
-          operation
-              .get()
-              .whenComplete((result, failure) -> {
-                if (closed) {
-                  return;
-                }
-                if (failure == null) {
-                  bound.complete(result);
-                } else {
-                  bound.completeExceptionally(failure);
-                }
-              });
+      CompletableFuture<T> started = operation.get();
+      var entry =
+          continuations.add(() -> {
+            if (!closed) {
+              var _ =
+                  started.whenComplete((result, failure) -> {
+                    if (failure == null) {
+                      bound.complete(result);
+                    } else {
+                      bound.completeExceptionally(failure);
+                    }
+                  });
+            }
+          });
+      var _ = started.whenComplete((_, _) -> runContinuation(entry));
     }
     return bound;
   }
@@ -184,11 +207,11 @@ public final class TaskScope {
 
   public void close() {
     closed = true;
+    continuations.clear();
+    failureHandler = _ -> {};
   }
 
   private void reportFailure(Throwable failure) {
-    if (!closed) {
-      failureHandler.accept(failure);
-    }
+    failureHandler.accept(failure);
   }
 }

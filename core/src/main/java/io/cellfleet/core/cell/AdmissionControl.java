@@ -2,6 +2,7 @@ package io.cellfleet.core.cell;
 
 import io.cellfleet.core.activity.ActivityMonitor;
 import io.cellfleet.core.config.NodeConfig;
+import io.cellfleet.core.memory.MemoryBudget;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import java.util.concurrent.CompletableFuture;
@@ -14,12 +15,15 @@ public final class AdmissionControl {
 
   private final BacklogBudget backlog;
 
+  private final MemoryBudget memory;
   private final ActivityMonitor activity;
   private final long maxArgumentBytes;
   private int invocationCount;
   private long argumentBytes;
 
-  public AdmissionControl(NodeConfig config, BacklogBudget backlog, ActivityMonitor activity) {
+  public AdmissionControl(
+      NodeConfig config, BacklogBudget backlog, MemoryBudget memory, ActivityMonitor activity) {
+    this.memory = memory;
     this.activity = activity;
     this.backlog = backlog;
 
@@ -91,6 +95,8 @@ public final class AdmissionControl {
       return null;
     } else if (argumentBytes + countArgumentBytes(request) > maxArgumentBytes) {
       return "request bytes in progress";
+    } else if (memory.isExhausted()) {
+      return "memory for cells in use";
     } else if (queueFull) {
       return "queued commands for this cell";
     }

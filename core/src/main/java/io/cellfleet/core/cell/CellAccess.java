@@ -20,6 +20,7 @@ import io.cellfleet.core.time.ExpiryHorizon;
 import io.cellfleet.core.time.StoreClock;
 import io.cellfleet.core.trace.OwnerTimer;
 import io.cellfleet.core.trace.Stage;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -29,6 +30,9 @@ import java.util.function.Function;
  * shard is not frozen, the request has not expired, the lease is live, and the cell is resident.
  */
 public final class CellAccess {
+
+  /** Longer than the backoff of a wakeup, or of a client that follows {@code Retry-After}. */
+  private static final Duration RETRY_RETENTION = Duration.ofSeconds(6);
 
   /** A step that runs on a cell, in the same event loop task as the check. */
   interface Step {
@@ -132,9 +136,11 @@ public final class CellAccess {
               .loadCell(shard, attempt.getCellHash())
               .thenCompose(loaded -> {
                 if (loaded) {
+                  retainForRetry(invocation, shard);
                   return accessCell(invocation, step);
                 }
-                invocation.refuse(CellErrors.buildOverloadResponse("queued loads"));
+                invocation.refuse(
+                    CellErrors.buildOverloadResponse("loads in progress or memory for cells"));
                 return completedFuture(null);
               }),
           corruption ->
@@ -145,5 +151,17 @@ public final class CellAccess {
     cell.recordAccess(nowNanos);
     invocation.timer().startStage(Stage.CODE, nowNanos);
     return step.run(shard, cell);
+  }
+
+  /**
+   * If the load outlasted the request, the retry must find the cell, or it would fare no better.
+   */
+  private void retainForRetry(Invocation invocation, Shard shard) {
+    if (scope.hasElapsed(invocation.arrivalNanos(), RequestDeadline.SOCKET_TIMEOUT)) {
+      ResidentCell cell = shard.getCache().findCell(invocation.cellId());
+      if (cell != null) {
+        cell.recordAccess(scope.readNanos() + RETRY_RETENTION.toNanos());
+      }
+    }
   }
 }

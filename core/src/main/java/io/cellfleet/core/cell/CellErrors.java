@@ -10,6 +10,9 @@ public final class CellErrors {
   /** Cell code has read the time, although its request has {@code date_unconfirmed}. */
   public static final String TIME_UNAVAILABLE_CODE = "time_unavailable";
 
+  /** Cell code has not run, because an earlier call exceeded a limit. */
+  public static final String QUARANTINED_CODE = "cell_quarantined";
+
   static final String MESSAGE_OUT_OF_ORDER_CODE = "message_out_of_order";
 
   /** Replaces a query's result that does not fit the node's memory for results. */

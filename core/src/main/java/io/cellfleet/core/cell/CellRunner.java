@@ -53,6 +53,7 @@ public final class CellRunner {
   private final CommitLog commitLog;
   private final RollUpWriter rollUps;
   private final ExpiryHorizon horizon;
+
   private final StoreClock clock;
   private final MessageGate messageGate;
   private final DateCheck dateCheck;
@@ -83,6 +84,7 @@ public final class CellRunner {
     this.commitLog = commitLog;
     this.rollUps = rollUps;
     this.horizon = horizon;
+
     this.clock = clock;
     this.messageGate = messageGate;
     this.dateCheck = dateCheck;
@@ -142,7 +144,7 @@ public final class CellRunner {
         request.getRestore()
             ? scope.compute(
                 () -> ApplicationState.countDifferences(state.data(), request.getArgument()))
-            : scope.bind(() -> executor.execute(invocation.stampRequest(clock), state.data()));
+            : scope.bind(() -> executor.execute(dateCheck.stampRequest(invocation), state.data()));
     return execution.thenAccept(result -> {
       if (dateCheck.tryDefer(invocation, result, this::restartInvocation)) {
         return;
@@ -183,7 +185,7 @@ public final class CellRunner {
     CellState state = cell.getAppliedState();
     long observedSequence = cell.getAppliedSequence();
     return queue
-        .executeFirst(state, createEvaluator(), scope, executor, clock)
+        .executeFirst(state, createEvaluator(), scope, executor, dateCheck)
         .thenCompose(outcome -> applyOutcome(invocation, state, observedSequence, outcome));
   }
 

@@ -9,7 +9,6 @@ import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.state.ApplicationState;
 import io.cellfleet.core.state.CellState;
-import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -80,7 +79,7 @@ final class CommandQueue {
       CommandEvaluator evaluator,
       TaskScope scope,
       CellExecutor executor,
-      StoreClock clock) {
+      DateCheck dateCheck) {
     Invocation first = getFirst();
     long startNanos = scope.readNanos();
     latestWaitNanos = startNanos - Math.max(first.arrivalNanos(), handlerTimeoutNanos);
@@ -104,7 +103,7 @@ final class CommandQueue {
         return completedFuture(refusal.get());
       }
       return scope
-          .bind(() -> SystemCommands.execute(first.stampRequest(clock), state, executor))
+          .bind(() -> SystemCommands.execute(dateCheck.stampRequest(first), state, executor))
           .thenApply(result -> {
             if (result instanceof ExecutionResult.Failed(CellError error)
                 && error.getKind() == ErrorKind.CELL_FAILED
@@ -114,7 +113,7 @@ final class CommandQueue {
             return new CommandOutcome.Unevaluated(result);
           });
     }
-    var commands = new SpeculativeCommands(evaluator, listBatch(), state, clock);
+    var commands = new SpeculativeCommands(evaluator, listBatch(), state, dateCheck);
     return scope
         .bind(() -> executor.executeCommands(commands))
         .thenApply(result -> {

@@ -3,7 +3,9 @@ package io.cellfleet.core.cell;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.lease.BucketBarrier;
 import io.cellfleet.core.proto.CellError;
+import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.time.StoreClock;
 import io.cellfleet.core.trace.Stage;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -14,20 +16,32 @@ import java.util.function.Consumer;
  * arrived. A node whose clocks were suspended cannot otherwise know that its estimate is outdated.
  *
  * <p>An attempt first runs without a date. If it needs one, it ends without effect, leaves its
- * cell's queue and runs again after the round trip. Attempts that need no date never wait for it.
+ * cell's queue and runs again after the round trip. That round trip also serves the attempts that
+ * were waiting behind it. Attempts that need no date never wait for it.
  *
  * <p>Not thread-safe. The node's event loop owns each instance.
  */
 public final class DateCheck {
   private final TaskScope scope;
+  private final StoreClock clock;
   private final BucketBarrier barrier;
 
   /** In arrival order, which is also the order in which the barrier confirms them. */
   private final Queue<Runnable> retries = new ArrayDeque<>();
 
-  public DateCheck(TaskScope scope, BucketBarrier barrier) {
+  /** Every attempt that arrived before this time has had a round trip, its own or another's. */
+  private long checkedNanos;
+
+  public DateCheck(TaskScope scope, StoreClock clock, BucketBarrier barrier) {
     this.scope = scope;
+    this.clock = clock;
     this.barrier = barrier;
+  }
+
+  /** Returns the request for cell code. */
+  CellRequest stampRequest(Invocation invocation) {
+    return clock.stampRequest(
+        invocation.request(), invocation.dateChecked() || invocation.arrivalNanos() < checkedNanos);
   }
 
   /**
@@ -40,7 +54,14 @@ public final class DateCheck {
     }
     invocation.timer().startStage(Stage.READ_CHECK);
     retries.add(() -> retry.accept(invocation.withDateChecked()));
-    scope.spawn(barrier.confirmOwnership().thenRun(() -> retries.remove().run()));
+    long startNanos = scope.readNanos();
+    scope.spawn(
+        barrier
+            .confirmOwnership()
+            .thenRun(() -> {
+              checkedNanos = Math.max(checkedNanos, startNanos);
+              retries.remove().run();
+            }));
     return true;
   }
 

@@ -11,7 +11,6 @@ import io.cellfleet.core.proto.StoredReply;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.IdempotencyRecords;
-import io.cellfleet.core.time.StoreClock;
 import io.cellfleet.core.trace.OwnerTimer;
 import java.util.concurrent.CompletableFuture;
 
@@ -39,11 +38,6 @@ record Invocation(
 
   Invocation withDateChecked() {
     return new Invocation(cellId, attempt, arrivalNanos, timer, response, true);
-  }
-
-  /** Returns the request for cell code. */
-  CellRequest stampRequest(StoreClock clock) {
-    return clock.stampRequest(request(), dateChecked);
   }
 
   CellRequest request() {

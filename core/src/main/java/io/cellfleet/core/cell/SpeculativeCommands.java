@@ -5,7 +5,6 @@ import io.cellfleet.core.spi.CommandSequence;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.state.CellState;
-import io.cellfleet.core.time.StoreClock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,13 +31,16 @@ final class SpeculativeCommands implements CommandSequence {
   private CellState state;
 
   SpeculativeCommands(
-      CommandEvaluator evaluator, List<Invocation> invocations, CellState state, StoreClock clock) {
+      CommandEvaluator evaluator,
+      List<Invocation> invocations,
+      CellState state,
+      DateCheck dateCheck) {
     this.evaluator = evaluator;
     this.invocations = invocations;
     this.state = state;
     this.outcomes = new SpeculativeOutcome[invocations.size()];
     this.commands = new ArrayList<>(invocations.size());
-    invocations.forEach(invocation -> commands.add(invocation.stampRequest(clock)));
+    invocations.forEach(invocation -> commands.add(dateCheck.stampRequest(invocation)));
   }
 
   @Override

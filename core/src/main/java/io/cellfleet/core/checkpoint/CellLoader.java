@@ -77,8 +77,8 @@ public final class CellLoader {
 
   /**
    * Completes with true when the caller should look for its cell again, and with false if the node
-   * has too many loads. Fails with {@link CorruptObjectException} if a block that may hold a cell
-   * with {@code hash} is damaged.
+   * has too many loads, or no memory for this one. Fails with {@link CorruptObjectException} if a
+   * block that may hold a cell with {@code hash} is damaged.
    */
   public CompletableFuture<Boolean> loadCell(Shard shard, long hash) {
     for (var load : shard.getCache().getLoads().entrySet()) {
@@ -147,11 +147,10 @@ public final class CellLoader {
     memory.addReservedBytes(bytes);
     var _ =
         memory
-            .getBufferLimiter(bytes)
-            .submit(
+            .runBuffered(
                 bytes,
                 () ->
-                    scope.hasElapsed(queuedNanos, MAX_QUEUE_DELAY)
+                    memory.isExhausted() || scope.hasElapsed(queuedNanos, MAX_QUEUE_DELAY)
                         ? completedFuture(false)
                         : loadRange(shard, range, priority).thenApply(_ -> true))
             .whenComplete((started, failure) -> {

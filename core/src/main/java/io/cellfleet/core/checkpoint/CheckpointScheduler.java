@@ -47,6 +47,7 @@ public final class CheckpointScheduler {
   private final Checkpointer checkpointer;
   private final Membership membership;
   private final BooleanSupplier enabled;
+  private final BooleanSupplier releasingShards;
   private final long maxShardBytes;
   private final long backlogTargetBytes;
 
@@ -68,7 +69,8 @@ public final class CheckpointScheduler {
       CommitLog commitLog,
       Checkpointer checkpointer,
       Membership membership,
-      BooleanSupplier enabled) {
+      BooleanSupplier enabled,
+      BooleanSupplier releasingShards) {
     this.scope = scope;
     this.tuning = config.tuning();
     this.shards = shards;
@@ -79,6 +81,7 @@ public final class CheckpointScheduler {
     this.checkpointer = checkpointer;
     this.membership = membership;
     this.enabled = enabled;
+    this.releasingShards = releasingShards;
     this.backlogTargetBytes =
         Math.min(config.memoryLimitBytes() / 8, config.getMaxUncheckpointedBytes() / 4);
   }
@@ -91,6 +94,9 @@ public final class CheckpointScheduler {
   }
 
   private void startDueOperations() {
+    if (releasingShards.getAsBoolean()) {
+      checkpointer.abandonMerges();
+    }
     if (!enabled.getAsBoolean()) {
       return;
     }
@@ -158,7 +164,7 @@ public final class CheckpointScheduler {
 
   private boolean isOverloaded(Shard shard) {
     int cellCount = shard.getCache().getCells().size();
-    return cellCount > tuning.maxShardCells()
+    return shard.getCache().getWrittenCellCount() > tuning.maxShardCells()
         || (cellCount > 1 && shard.getRequestRate().getSustainedRate() > HOT_REQUEST_RATE)
         || shard.getLayers().stream().anyMatch(this::isOversized)
         || isTooLargeToCompact(shard);

@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.Futures;
+import io.cellfleet.core.async.PendingList;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.bucket.DeletionQueue;
@@ -23,6 +24,7 @@ import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.SplitState;
 import io.cellfleet.core.time.ExpiryHorizon;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -54,6 +56,9 @@ public final class Checkpointer {
   private final Counters counters;
   private final MemoryBudget memory;
 
+  /** The compactions and splits that have not yet sent their ownership record. */
+  private final PendingList<CompletableFuture<Boolean>> merges = new PendingList<>();
+
   public Checkpointer(
       TaskScope scope,
       LayerStore layers,
@@ -77,6 +82,14 @@ public final class Checkpointer {
   CompletableFuture<Void> checkpointAndCompact(Shard shard) {
     return markIfDamaged(
         shard, writeCheckpoint(shard, isPurgeDue(shard) ? 0 : countRetainedLayers(shard)));
+  }
+
+  /**
+   * Frees the shard of each compaction and split that has not yet sent its ownership record, so
+   * that a drain need not wait for it. Its layers are deleted once they have been written.
+   */
+  void abandonMerges() {
+    merges.listElements().forEach(finished -> finished.complete(false));
   }
 
   boolean isPurgeDue(Shard shard) {
@@ -104,31 +117,33 @@ public final class Checkpointer {
                     .setShard(child.bits())
                     .setSplitState(SplitState.NEW_LEAF))
             .toList();
+    var finished = new CompletableFuture<Boolean>();
     CompletableFuture<Void> written = completedFuture(null);
     for (Range<Long> range : content.splitRange(shard.getId().getHashRange(), rangeBytes)) {
       written =
-          written.thenCompose(
-              _ -> mergeChanges(content, range, changes -> addChildLayers(children, changes)));
+          written.thenCompose(_ ->
+              mergeChanges(content, range, finished, changes -> addChildLayers(children, changes)));
     }
-    CompletableFuture<Void> split =
-        written
-            .whenComplete((_, failure) -> {
-              if (failure != null) {
-                children.forEach(child -> deleteLayers(child.getLayersList()));
-              }
-            })
-            .thenCompose(_ ->
-                shards.updateRecord(
+    Supplier<CompletableFuture<Void>> publish =
+        () ->
+            shards
+                .updateRecord(
                     shard,
                     buildCheckpoint(parent, List.of(), sequence)
                         .setSplitState(SplitState.SPLIT_PENDING)
-                        .addAllChildren(Lists.transform(children, OwnershipRecord.Builder::build))))
-            .thenCompose(pending -> shards.finishSplit(shard, pending))
-            .thenRun(() -> {
-              deleteLayers(parent.getLayersList());
-              counters.increment(Counters.Event.SHARDS_SPLIT);
-            });
-    return markIfDamaged(shard, split);
+                        .addAllChildren(Lists.transform(children, OwnershipRecord.Builder::build)))
+                .thenCompose(pending -> shards.finishSplit(shard, pending))
+                .thenRun(() -> {
+                  deleteLayers(parent.getLayersList());
+                  counters.increment(Counters.Event.SHARDS_SPLIT);
+                });
+    return markIfDamaged(
+        shard,
+        awaitMerge(
+                written,
+                finished,
+                () -> children.forEach(child -> deleteLayers(child.getLayersList())))
+            .thenCompose(complete -> complete ? publish.get() : completedFuture(null)));
   }
 
   private CompletableFuture<Void> addChildLayers(
@@ -145,18 +160,51 @@ public final class Checkpointer {
     OwnershipRecord current = PurgeSchedule.updateDates(shard, retainedCount == 0, horizon);
     List<Layer> retained = shard.getLayers().subList(0, retainedCount);
     List<Layer> replaced = shard.getLayers().subList(retainedCount, shard.getLayers().size());
-    return mergeChanges(
+    var finished = new CompletableFuture<Boolean>();
+    List<Layer> newLayers = new ArrayList<>();
+    CompletableFuture<Void> written =
+        mergeChanges(
             new ShardContent(replaced, shard.listUncheckpointedChanges(sequence)),
             shard.getId().getHashRange(),
-            changes -> writeLayer(shard.getId(), shard.getGeneration(), changes))
-        .thenCompose(written ->
-            shards.updateRecord(
-                shard, buildCheckpoint(current, retained, sequence).addAllLayers(written)))
-        .thenAccept(record -> {
-          shard.adoptCheckpoint(record);
-          deleteLayers(replaced);
-          counters.increment(Counters.Event.CHECKPOINTS);
+            finished,
+            changes ->
+                writeLayer(shard.getId(), shard.getGeneration(), changes)
+                    .thenAccept(newLayers::addAll));
+    Supplier<CompletableFuture<Void>> publish =
+        () ->
+            shards
+                .updateRecord(
+                    shard, buildCheckpoint(current, retained, sequence).addAllLayers(newLayers))
+                .thenAccept(record -> {
+                  shard.adoptCheckpoint(record);
+                  deleteLayers(replaced);
+                  counters.increment(Counters.Event.CHECKPOINTS);
+                });
+    // A drain would have to repeat a checkpoint that merges no layer.
+    return replaced.isEmpty()
+        ? written.thenCompose(_ -> publish.get())
+        : awaitMerge(written, finished, () -> deleteLayers(newLayers))
+            .thenCompose(complete -> complete ? publish.get() : completedFuture(null));
+  }
+
+  /**
+   * Completes {@code finished} with true once the layers are {@code written}, or with false if the
+   * merge is abandoned first. Runs {@code discard} for layers that no record will reference.
+   */
+  private CompletableFuture<Boolean> awaitMerge(
+      CompletableFuture<Void> written, CompletableFuture<Boolean> finished, Runnable discard) {
+    var entry = merges.add(finished);
+    var _ =
+        written.whenComplete((_, failure) -> {
+          entry.remove();
+          if (failure != null) {
+            finished.completeExceptionally(failure);
+          }
+          if (!finished.complete(true)) {
+            discard.run();
+          }
         });
+    return finished;
   }
 
   private static int countRetainedLayers(Shard shard) {
@@ -182,20 +230,25 @@ public final class Checkpointer {
         .setCheckpointSequence(sequence);
   }
 
-  /** Passes {@code writer} the merged cells of {@code content} that are in {@code hashes}. */
-  private <T> CompletableFuture<T> mergeChanges(
+  /**
+   * Passes {@code writer} the merged cells of {@code content} that are in {@code hashes}, unless
+   * the merge has {@code finished} early.
+   */
+  private CompletableFuture<Void> mergeChanges(
       ShardContent content,
       Range<Long> hashes,
-      Function<List<CellChange>, CompletableFuture<T>> writer) {
-    Supplier<CompletableFuture<T>> merge =
+      CompletableFuture<Boolean> finished,
+      Function<List<CellChange>, CompletableFuture<Void>> writer) {
+    Supplier<CompletableFuture<Void>> merge =
         () ->
-            content
-                .readMerged(scope, layers, hashes, horizon, Priority.CHECKPOINT)
-                .thenCompose(writer);
+            finished.isDone()
+                ? completedFuture(null)
+                : content
+                    .readMerged(scope, layers, hashes, horizon, Priority.CHECKPOINT)
+                    .thenCompose(changes ->
+                        finished.isDone() ? completedFuture(null) : writer.apply(changes));
     long sourceBytes = LayerStore.countBytes(content.layers(), hashes);
-    return sourceBytes == 0
-        ? merge.get()
-        : memory.getBufferLimiter(sourceBytes).submit(sourceBytes, merge);
+    return sourceBytes == 0 ? merge.get() : memory.runBuffered(sourceBytes, merge);
   }
 
   /**

@@ -1,11 +1,14 @@
 package io.cellfleet.core.checkpoint;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Priority;
+import io.cellfleet.core.layer.Batches;
 import io.cellfleet.core.layer.LayerStore;
 import io.cellfleet.core.proto.BlockHandle;
 import io.cellfleet.core.proto.CellChange;
@@ -20,6 +23,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Consecutive layers of a shard, oldest first, and the changes that follow them. */
 public record ShardContent(List<Layer> layers, List<CellChange> laterChanges) {
+  /** Layers are read at the same time only up to this size. */
+  private static final long BATCH_BYTES = 8 << 20;
+
   /** Splits {@code hashes} at the ends of blocks, into ranges of about {@code rangeBytes}. */
   public List<Range<Long>> splitRange(Range<Long> hashes, long rangeBytes) {
     List<BlockHandle> blocks =
@@ -43,7 +49,11 @@ public record ShardContent(List<Layer> layers, List<CellChange> laterChanges) {
     return ranges;
   }
 
-  /** Returns one change per cell in {@code hashes}, at the cost of at most one GET per layer. */
+  /**
+   * Returns one change per cell in {@code hashes}, at the cost of at most one GET per layer.
+   * However many layers there are, memory holds only the merged cells, one batch of layers and
+   * their merge.
+   */
   public CompletableFuture<List<CellChange>> readMerged(
       TaskScope scope,
       LayerStore store,
@@ -51,14 +61,39 @@ public record ShardContent(List<Layer> layers, List<CellChange> laterChanges) {
       ExpiryHorizon horizon,
       Priority priority) {
     long horizonDateSeconds = horizon.getDateSeconds();
-    return Futures.flatMapAll(layers, layer -> store.readRange(layer, hashes, priority))
-        .thenCompose(records ->
+    CompletableFuture<List<CellChange>> merged = completedFuture(List.of());
+    for (List<Layer> batch :
+        Batches.partitionByBytes(
+            layers, layer -> LayerStore.countBytes(layer, hashes), BATCH_BYTES)) {
+      merged =
+          merged.thenCompose(older ->
+              Futures.flatMapAll(batch, layer -> store.readRange(layer, hashes, priority))
+                  .thenCompose(records ->
+                      scope.compute(() ->
+                          appendChanges(
+                              older,
+                              Lists.transform(records, LogRecord::getChange),
+                              horizonDateSeconds))));
+    }
+    return laterChanges.isEmpty()
+        ? merged
+        : merged.thenCompose(older ->
             scope.compute(() ->
-                CellChanges.mergeByCell(
-                    Iterables.concat(
-                        Lists.transform(records, LogRecord::getChange),
-                        Iterables.filter(
-                            laterChanges, change -> hashes.contains(change.getHash()))),
+                appendChanges(
+                    older,
+                    Iterables.filter(laterChanges, change -> hashes.contains(change.getHash())),
                     horizonDateSeconds)));
+  }
+
+  /**
+   * Merges {@code newer} by itself first, so that a large cell of {@code older} is copied only
+   * once.
+   */
+  private static List<CellChange> appendChanges(
+      List<CellChange> older, Iterable<CellChange> newer, long horizonDateSeconds) {
+    List<CellChange> mergedNewer = CellChanges.mergeByCell(newer, horizonDateSeconds);
+    return older.isEmpty()
+        ? mergedNewer
+        : CellChanges.mergeByCell(Iterables.concat(older, mergedNewer), horizonDateSeconds);
   }
 }

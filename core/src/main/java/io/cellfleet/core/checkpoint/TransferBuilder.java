@@ -97,7 +97,7 @@ public final class TransferBuilder {
       return merge.get();
     }
     // The shard's requests are waiting, so this precedes loads and compactions.
-    return memory.getBufferLimiter(bytes).submitFirst(bytes, merge);
+    return memory.runBufferedFirst(bytes, merge);
   }
 
   /** Adds {@code merged} and the remaining {@code batches} to {@code transfer}. */

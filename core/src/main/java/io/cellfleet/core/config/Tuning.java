@@ -7,7 +7,7 @@ import java.time.Duration;
  * every code path with little data.
  *
  * @param shardsPerNode shards split until the fleet has about this many per node
- * @param maxShardCells a shard with more resident cells splits
+ * @param maxShardCells a shard with more resident cells that have been written splits
  * @param maxShardBytes a larger shard splits, unless it holds one cell
  * @param maxCellBytes the limit of a cell's keys and values, idempotency records aside
  * @param blockBytes the target size of a checksummed block, the unit of a ranged read

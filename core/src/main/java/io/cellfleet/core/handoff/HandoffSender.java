@@ -58,6 +58,9 @@ public final class HandoffSender {
 
   private static final int MAX_RECORDED_MOVES = 4;
 
+  /** Each failed attempt would otherwise add a layer, which every later load has to read. */
+  private static final int MAX_UNCOMPACTED_LAYERS = 6;
+
   private final TaskScope scope;
   private final StoreClock clock;
   private final OwnedShards shards;
@@ -128,6 +131,7 @@ public final class HandoffSender {
 
   private CompletableFuture<Void> checkpointIfLarge(Shard shard) {
     return shard.getUncheckpointedBytes() > checkpointBytes
+            && shard.getLayers().size() < MAX_UNCOMPACTED_LAYERS
         ? checkpointer.checkpointWithoutCompaction(shard)
         : completedFuture(null);
   }

@@ -60,11 +60,7 @@ final class StateStream {
                       HandoffChunk.newBuilder().setHandoffId(handoffId).addAllCells(cells).build();
                   int bytes = chunk.getSerializedSize();
                   return limiter.submit(
-                      bytes,
-                      () ->
-                          memory
-                              .getBufferLimiter(bytes)
-                              .submitFirst(bytes, () -> sendChunk(chunk)));
+                      bytes, () -> memory.runBufferedFirst(bytes, () -> sendChunk(chunk)));
                 }))
         .thenApply(_ -> !failed);
   }

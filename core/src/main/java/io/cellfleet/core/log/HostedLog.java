@@ -137,8 +137,13 @@ final class HostedLog {
     if (erased) {
       return;
     }
-    if (retainedBatches.isEmpty() && lastBatchHasRecords && !writer.isStopped()) {
+    if (retainedBatches.isEmpty()
+        && lastBatchHasRecords
+        && !writer.isStopped()
+        && writer.getUnconfirmedBytes() == 0) {
       // The slot that stays in an idle log must not hold the bytes of a cell that is later deleted.
+      // It would repeat any batch that is unconfirmed here, even one that another log has
+      // committed.
       lastBatchHasRecords = false;
       writer.appendBatch(ByteString.EMPTY, /* recordCount= */ 0);
     }

@@ -2,34 +2,55 @@ package io.cellfleet.core.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.cellfleet.core.async.ConcurrencyLimiter;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.bucket.Versioned;
 import io.cellfleet.core.lease.LeaseStore;
-import io.cellfleet.core.log.LogContent.StoredBatch;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.Segment;
 import io.cellfleet.core.proto.WrittenLog;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Reads one log from the bucket: its highest data slot, and the slots that this one names as its
  * cover.
+ *
+ * <p>One client that is slow to release its records keeps all later batches of a shared log above
+ * the floor. So this class reads only some segments at a time, and omits the released batches of a
+ * large log. What remains is bounded by {@code LogHost}.
  */
 public final class LogReader {
   /** The slots {@code floorSlot+1 .. lastSlot} may hold data that a recovery needs. */
   record Extent(long floorSlot, long lastSlot) {}
 
-  /** Above the floor a slot's content never changes, so each is read once. */
+  enum SlotState {
+    EMPTY,
+    DATA,
+    SEAL
+  }
+
+  /**
+   * The segments that one limiter of {@link #createLimiter} lets readers fetch at the same time.
+   */
+  private static final long MAX_READING_BYTES = 32 << 20;
+
+  /** A segment's size is unknown before it is read, so each counts as at least this much. */
+  private static final int MIN_SEGMENT_BYTES = 1 << 20;
+
+  /** Above this size, the leases of the log's clients are read to omit their released batches. */
+  private static final long MAX_UNFILTERED_BYTES = 8 << 20;
+
+  /** The seals and the highest data segment that were read. Above the floor, no slot changes. */
   private final Map<Long, Segment> knownSegments = new HashMap<>();
 
   private final Bucket bucket;
@@ -37,11 +58,30 @@ public final class LogReader {
   private final LogDescriptor log;
   private final Priority priority;
 
+  private final ConcurrencyLimiter limiter;
+  private long highestDataSlot;
+  private int largestSegmentBytes;
+
   public LogReader(Bucket bucket, LeaseStore leases, LogDescriptor log, Priority priority) {
+    this(bucket, leases, log, priority, createLimiter());
+  }
+
+  LogReader(
+      Bucket bucket,
+      LeaseStore leases,
+      LogDescriptor log,
+      Priority priority,
+      ConcurrencyLimiter limiter) {
+    this.limiter = limiter;
     this.bucket = bucket;
     this.leases = leases;
     this.log = log;
     this.priority = priority;
+  }
+
+  /** Returns a bound on the segments in memory, which the readers of several logs can share. */
+  static ConcurrencyLimiter createLimiter() {
+    return new ConcurrencyLimiter(MAX_READING_BYTES);
   }
 
   /** Returns the records of {@code incarnation} that the log holds now. Its writer may add more. */
@@ -57,17 +97,57 @@ public final class LogReader {
   }
 
   CompletableFuture<LogContent> readBatches(Extent extent) {
+    var content = new LogContent();
+    Map<String, CompletableFuture<Void>> leaseReads = new HashMap<>();
     return readRequiredSegment(extent.lastSlot(), extent)
         .thenCompose(last -> {
-          List<Long> slots = new ArrayList<>(last.getCoverSlotsList());
-          slots.add(extent.lastSlot());
-          return Futures.flatMapAll(
-              slots,
-              slot ->
-                  readRequiredSegment(slot, extent)
-                      .thenApply(segment -> listBatches(slot, segment)));
+          addBatches(content, extent.lastSlot(), last);
+          CompletableFuture<Void> read = completedFuture(null);
+          // In rounds, so that the weight of later segments follows the size of the earlier ones.
+          for (List<Long> slots :
+              Lists.partition(
+                  last.getCoverSlotsList(), (int) (2 * MAX_READING_BYTES / MIN_SEGMENT_BYTES))) {
+            read =
+                read.thenCompose(_ ->
+                    Futures.runAll(
+                        slots,
+                        slot ->
+                            limitRead(() ->
+                                readRequiredSegment(slot, extent)
+                                    .thenAccept(segment -> addBatches(content, slot, segment))
+                                    .thenCompose(_ -> omitReleasedBatches(content, leaseReads)))));
+          }
+          return read;
         })
-        .thenApply(LogContent::new);
+        .thenApply(_ -> content);
+  }
+
+  private <T> CompletableFuture<T> limitRead(Supplier<CompletableFuture<T>> read) {
+    return limiter.submit(Math.max(MIN_SEGMENT_BYTES, largestSegmentBytes), read);
+  }
+
+  /**
+   * A recovery uses this or a later version of the client's lease, so it needs no released batch.
+   * That is also the rule by which the log's floor rises. A damaged lease releases nothing.
+   */
+  private CompletableFuture<Void> omitReleasedBatches(
+      LogContent content, Map<String, CompletableFuture<Void>> leaseReads) {
+    if (content.getRetainedBytes() <= MAX_UNFILTERED_BYTES) {
+      return completedFuture(null);
+    }
+    return Futures.runAll(
+        content.listClients(),
+        client ->
+            leaseReads.computeIfAbsent(
+                client,
+                _ ->
+                    CorruptObjectException.handleWith(
+                        leases
+                            .readLease(client, priority)
+                            .thenAccept(lease ->
+                                content.releaseBatches(
+                                    client, RollUpWriter.getReleasedSequence(lease.value()))),
+                        _ -> {})));
   }
 
   CompletableFuture<Extent> findExtent(long floorSlot) {
@@ -84,46 +164,55 @@ public final class LogReader {
       return completedFuture(Optional.empty());
     }
     int count = Math.min(batchSize, slots.size());
-    return Futures.mapAll(slots.subList(0, count), this::findSegment)
-        .thenCompose(segments -> {
-          int index =
-              Iterables.indexOf(
-                  segments, segment -> segment.isPresent() && !segment.get().getSeal());
+    return Futures.mapAll(slots.subList(0, count), this::inspectSlot)
+        .thenCompose(states -> {
+          int index = states.indexOf(SlotState.DATA);
           return index >= 0
               ? completedFuture(Optional.of(slots.get(index)))
               : findFirstDataSlot(slots.subList(count, slots.size()), log.getWindow());
         });
   }
 
-  CompletableFuture<Optional<Segment>> findSegment(long slot) {
-    return fetchSegment(slot)
-        .thenApply(found -> {
-          found.ifPresent(segment -> knownSegments.put(slot, segment));
-          return found;
-        });
+  CompletableFuture<SlotState> inspectSlot(long slot) {
+    Supplier<CompletableFuture<SlotState>> read =
+        () ->
+            fetchSegment(slot)
+                .thenApply(found -> {
+                  found.ifPresent(segment -> cacheSegment(slot, segment));
+                  return found
+                      .map(segment -> segment.getSeal() ? SlotState.SEAL : SlotState.DATA)
+                      .orElse(SlotState.EMPTY);
+                });
+    return knownSegments.containsKey(slot) ? read.get() : limitRead(read);
   }
 
   Optional<Segment> getCachedSegment(long slot) {
     return Optional.ofNullable(knownSegments.get(slot));
   }
 
-  /** Records a {@code segment} that the caller has created, so that it is not read back. */
+  /** Records what {@code slot} holds, unless that is data below a later segment. */
   void cacheSegment(long slot, Segment segment) {
-    knownSegments.put(slot, segment);
+    if (segment.getSeal()) {
+      knownSegments.put(slot, segment);
+    } else if (slot >= highestDataSlot) {
+      knownSegments.keySet().remove(highestDataSlot);
+      highestDataSlot = slot;
+      knownSegments.put(slot, segment);
+    }
   }
 
-  /** Like {@link #findSegment}, without retaining the segment. */
   private CompletableFuture<Optional<Segment>> fetchSegment(long slot) {
     Segment known = knownSegments.get(slot);
     return known != null
         ? completedFuture(Optional.of(known))
         : bucket
-            .find(LogKeys.getSlotKey(log, slot), Segment.parser(), estimateSegmentBytes(), priority)
-            .thenApply(found -> found.map(Versioned::value));
-  }
-
-  private int estimateSegmentBytes() {
-    return knownSegments.values().stream().mapToInt(Segment::getSerializedSize).max().orElse(0);
+            .find(LogKeys.getSlotKey(log, slot), Segment.parser(), largestSegmentBytes, priority)
+            .thenApply(found -> {
+              found.ifPresent(segment ->
+                  largestSegmentBytes =
+                      Math.max(largestSegmentBytes, segment.value().getSerializedSize()));
+              return found.map(Versioned::value);
+            });
   }
 
   /** Reads a slot that held data. It counts as empty once the floor has reached it. */
@@ -146,9 +235,9 @@ public final class LogReader {
                     }));
   }
 
-  private List<StoredBatch> listBatches(long slot, Segment segment) {
+  private void addBatches(LogContent content, long slot, Segment segment) {
     String key = LogKeys.getSlotKey(log, slot);
-    return segment.getBatchesList().stream().map(batch -> new StoredBatch(key, batch)).toList();
+    segment.getBatchesList().forEach(batch -> content.addBatch(key, batch));
   }
 
   CompletableFuture<WrittenLog> readWrittenLog() {

@@ -3,6 +3,7 @@ package io.cellfleet.core.log;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.cellfleet.core.async.ConcurrencyLimiter;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.CorruptObjectException;
@@ -40,11 +41,20 @@ public final class LogSealer {
   private final LogReader reader;
 
   public LogSealer(Bucket bucket, LeaseStore leases, LogDescriptor log, Priority priority) {
+    this(bucket, leases, log, priority, LogReader.createLimiter());
+  }
+
+  LogSealer(
+      Bucket bucket,
+      LeaseStore leases,
+      LogDescriptor log,
+      Priority priority,
+      ConcurrencyLimiter readLimiter) {
     this.bucket = bucket;
     this.leases = leases;
     this.log = log;
     this.priority = priority;
-    this.reader = new LogReader(bucket, leases, log, priority);
+    this.reader = new LogReader(bucket, leases, log, priority, readLimiter);
   }
 
   /**
@@ -189,9 +199,7 @@ public final class LogSealer {
           if (created) {
             reader.cacheSegment(slot, SEAL);
           }
-          return reader
-              .findSegment(slot)
-              .thenApply(segment -> segment.isPresent() && segment.get().getSeal());
+          return reader.inspectSlot(slot).thenApply(LogReader.SlotState.SEAL::equals);
         });
   }
 

@@ -2,6 +2,7 @@ package io.cellfleet.core.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.cellfleet.core.async.ConcurrencyLimiter;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.Priority;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -33,6 +35,8 @@ public final class SealedLogs {
   private final Membership membership;
   private final PeerClient peers;
   private final Map<LogDescriptor, CompletableFuture<LogContent>> contents = new HashMap<>();
+
+  private final ConcurrencyLimiter readLimiter = LogReader.createLimiter();
 
   public SealedLogs(
       TaskScope scope, Bucket bucket, LeaseStore leases, Membership membership, PeerClient peers) {
@@ -65,12 +69,18 @@ public final class SealedLogs {
 
   /** Seals {@code log}, and returns the records of {@code client} that a recovery needs. */
   public CompletableFuture<List<LogRecord>> readRecords(LogDescriptor log, String client) {
-    CompletableFuture<LogContent> batches = contents.get(log);
-    if (batches == null || batches.isCompletedExceptionally()) {
+    CompletableFuture<LogContent> batches = findContent(log).orElse(null);
+    if (batches == null) {
       batches = createSealer(log).sealAndRead();
       shareContent(log, batches);
     }
     return batches.thenApply(content -> content.listRecords(client));
+  }
+
+  /** Returns the result of a recent sealing of {@code log}, which may still be running. */
+  public Optional<CompletableFuture<LogContent>> findContent(LogDescriptor log) {
+    return Optional.ofNullable(contents.get(log))
+        .filter(batches -> !batches.isCompletedExceptionally());
   }
 
   /** Answers from {@code batches}, the result of sealing {@code log}, for a short time. */
@@ -82,6 +92,6 @@ public final class SealedLogs {
   }
 
   public LogSealer createSealer(LogDescriptor log) {
-    return new LogSealer(bucket, leases, log, Priority.RECOVERY);
+    return new LogSealer(bucket, leases, log, Priority.RECOVERY, readLimiter);
   }
 }

@@ -5,6 +5,7 @@ import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Detects that this node reaches the bucket but not the fleet. Its lease would stay live and its
@@ -23,13 +24,20 @@ public final class IsolationDetector {
   private final StoreClock clock;
   private final Membership membership;
   private final LeaseKeeper lease;
+  private final Predicate<String> unrecoverable;
   private long connectedNanos;
   private boolean isolated;
   private long isolationDateSeconds;
 
+  /** {@code unrecoverable} accepts the incarnations whose recovery a damaged object prevents. */
   public IsolationDetector(
-      TaskScope scope, StoreClock clock, Membership membership, LeaseKeeper lease) {
+      TaskScope scope,
+      StoreClock clock,
+      Membership membership,
+      LeaseKeeper lease,
+      Predicate<String> unrecoverable) {
     this.scope = scope;
+    this.unrecoverable = unrecoverable;
     this.clock = clock;
     this.membership = membership;
     this.lease = lease;
@@ -52,6 +60,11 @@ public final class IsolationDetector {
   private void checkConnectivity() {
     List<Member> unreachable = membership.listMembers(member -> !member.isConnected());
     int reachableCount = membership.getMembers().size() - unreachable.size();
+    // A dead peer whose lease is damaged is never fenced, and its last count would stand for ever.
+    unreachable =
+        unreachable.stream()
+            .filter(member -> !unrecoverable.test(member.getIncarnation()))
+            .toList();
     if (reachableCount >= unreachable.size()
         || unreachable.stream()
             .noneMatch(member -> member.getReachablePeerCount() > reachableCount)) {

@@ -74,7 +74,12 @@ public final class CellEvictor {
   }
 
   public void startTimers() {
-    scope.repeat(EVICTION_INTERVAL, this::evictCells);
+    scope.repeat(
+        EVICTION_INTERVAL,
+        () -> {
+          evictCells();
+          memory.updateExhaustion();
+        });
     scope.repeat(SWEEP_INTERVAL, this::sweepNextShard);
   }
 

@@ -1,9 +1,13 @@
 package io.cellfleet.core.memory;
 
 import io.cellfleet.core.async.ConcurrencyLimiter;
+import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.Shard;
 import io.cellfleet.core.proto.NodeStatus;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Accounts for resident state and for state that is on its way.
@@ -22,6 +26,21 @@ public final class MemoryBudget {
 
   private static final long SMALL_OPERATION_BYTES = 1 << 20;
 
+  /** An operation holds its input, the merge of it, and the encoded or decoded result. */
+  private static final int PEAK_COPY_COUNT = 3;
+
+  /** The least heap beside the resident state that one operation may use without evicting any. */
+  private static final long MIN_BUFFER_BYTES = 96 << 20;
+
+  private static final Duration EVICTION_TIMEOUT = Duration.ofSeconds(1);
+
+  /** The least excess over the limit that stops further work. One large cell must fit in it. */
+  private static final long MIN_TOLERATED_EXCESS_BYTES = 32 << 20;
+
+  /** Below this size, changes that await their checkpoint can account for the whole excess. */
+  private static final long MIN_EXHAUSTED_BYTES = 64 << 20;
+
+  private final TaskScope scope;
   private final long limitBytes;
   private final long highWatermarkBytes;
   private final OwnedShards shards;
@@ -32,7 +51,13 @@ public final class MemoryBudget {
   private final ConcurrencyLimiter largeOperations;
   private long reservedBytes;
 
-  public MemoryBudget(long limitBytes, OwnedShards shards) {
+  /** The resident state that running operations displace. */
+  private long displacedBytes;
+
+  private boolean exhausted;
+
+  public MemoryBudget(TaskScope scope, long limitBytes, OwnedShards shards) {
+    this.scope = scope;
     this.limitBytes = limitBytes;
     this.highWatermarkBytes =
         limitBytes - Math.clamp(HEADROOM_BYTES, limitBytes / 25, limitBytes / 10);
@@ -52,7 +77,10 @@ public final class MemoryBudget {
 
   /** Returns the room below the low watermark, which may be negative. */
   public long getSpareBytes() {
-    return (long) (LOW_WATERMARK * limitBytes) - getResidentBytes() - reservedBytes;
+    return (long) (LOW_WATERMARK * limitBytes)
+        - getResidentBytes()
+        - reservedBytes
+        - displacedBytes;
   }
 
   /** Returns the room below the high watermark, which may be negative. */
@@ -66,15 +94,57 @@ public final class MemoryBudget {
   }
 
   /**
-   * Returns the limiter for an operation that decodes or encodes {@code bytes} of state. It holds
-   * several copies of them at its peak, so all such operations together may cover only a fraction
-   * of the limit.
+   * Returns whether cells in use keep the resident state well above the limit. The node then starts
+   * no load and no command, until those cells are idle and have been evicted.
    */
-  public ConcurrencyLimiter getBufferLimiter(long bytes) {
+  public boolean isExhausted() {
+    return exhausted;
+  }
+
+  /**
+   * Runs an operation that decodes or encodes {@code bytes} of state. It holds several copies of
+   * them at its peak, so all such operations together may cover only a fraction of the limit. One
+   * that is larger runs alone, after cells have been evicted for it.
+   */
+  public <T> CompletableFuture<T> runBuffered(
+      long bytes, Supplier<CompletableFuture<T>> operation) {
+    return getBufferLimiter(bytes).submit(bytes, () -> runAfterEviction(bytes, operation));
+  }
+
+  /** Like {@link #runBuffered}, ahead of all waiting operations. */
+  public <T> CompletableFuture<T> runBufferedFirst(
+      long bytes, Supplier<CompletableFuture<T>> operation) {
+    return getBufferLimiter(bytes).submitFirst(bytes, () -> runAfterEviction(bytes, operation));
+  }
+
+  private ConcurrencyLimiter getBufferLimiter(long bytes) {
     return bytes <= SMALL_OPERATION_BYTES ? smallOperations : largeOperations;
   }
 
+  private <T> CompletableFuture<T> runAfterEviction(
+      long bytes, Supplier<CompletableFuture<T>> operation) {
+    long requiredBytes = PEAK_COPY_COUNT * bytes - Math.max(limitBytes / 2, MIN_BUFFER_BYTES);
+    if (requiredBytes <= 0) {
+      return operation.get();
+    }
+    displacedBytes += requiredBytes;
+    long startNanos = scope.readNanos();
+    return scope
+        .waitUntil(() ->
+            getExcessBytes() <= 0
+                || getResidentBytes() <= HEADROOM_BYTES
+                || scope.hasElapsed(startNanos, EVICTION_TIMEOUT))
+        .thenCompose(_ -> operation.get())
+        .whenComplete((_, _) -> displacedBytes -= requiredBytes);
+  }
+
   long getExcessBytes() {
-    return getResidentBytes() - highWatermarkBytes;
+    return getResidentBytes() + displacedBytes - highWatermarkBytes;
+  }
+
+  /** Called after each round of evictions, which leaves only what cannot be evicted at once. */
+  void updateExhaustion() {
+    long toleratedBytes = limitBytes + Math.max(limitBytes / 10, MIN_TOLERATED_EXCESS_BYTES);
+    exhausted = getResidentBytes() > Math.max(toleratedBytes, MIN_EXHAUSTED_BYTES);
   }
 }

@@ -39,6 +39,7 @@ public final class CellCache {
 
   private final WakeupIndex wakeups;
   private long heapBytes;
+  private int writtenCellCount;
 
   public CellCache(ShardId shardId, Iterable<Range<Long>> unloadedHashes) {
     this.shardId = shardId;
@@ -54,6 +55,11 @@ public final class CellCache {
 
   public Collection<ResidentCell> getCells() {
     return cells.values();
+  }
+
+  /** Returns the number of resident cells, without those that were only read. */
+  public int getWrittenCellCount() {
+    return writtenCellCount;
   }
 
   public WakeupIndex getWakeups() {
@@ -105,7 +111,7 @@ public final class CellCache {
     CellId id = cell.getId();
     cells.remove(id);
     cellsById.remove(id);
-    heapBytes -= cell.getHeapBytes();
+    countCell(cell, -1);
     // Marking the whole gap between the neighbours keeps the set no larger than the resident cells.
     CellId lower = cells.lowerKey(id);
     CellId higher = cells.higherKey(id);
@@ -135,7 +141,7 @@ public final class CellCache {
         if (remaining.version() == 0 && remaining.replies().getEncodedBytes() == 0) {
           iterator.remove();
           cellsById.remove(cell.getId());
-          heapBytes -= cell.getHeapBytes();
+          countCell(cell, -1);
         }
       }
     }
@@ -155,9 +161,9 @@ public final class CellCache {
   }
 
   void updateCell(ResidentCell cell, Runnable update) {
-    heapBytes -= cell.getHeapBytes();
+    countCell(cell, -1);
     update.run();
-    heapBytes += cell.getHeapBytes();
+    countCell(cell, 1);
     wakeups.setWakeup(cell);
   }
 
@@ -183,6 +189,11 @@ public final class CellCache {
     cells.put(cell.getId(), cell);
     cellsById.put(cell.getId(), cell);
     wakeups.setWakeup(cell);
-    heapBytes += cell.getHeapBytes();
+    countCell(cell, 1);
+  }
+
+  private void countCell(ResidentCell cell, int sign) {
+    heapBytes += sign * cell.getHeapBytes();
+    writtenCellCount += cell.getAppliedState().version() > 0 ? sign : 0;
   }
 }

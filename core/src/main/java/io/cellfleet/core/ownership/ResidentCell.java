@@ -64,8 +64,9 @@ public final class ResidentCell {
     return accessNanos;
   }
 
-  public void recordAccess(long nowNanos) {
-    accessNanos = nowNanos;
+  /** A cell is not evicted before {@code nanos}, which may be in the future. */
+  public void recordAccess(long nanos) {
+    accessNanos = Math.max(accessNanos, nanos);
   }
 
   public long getHeapBytes() {

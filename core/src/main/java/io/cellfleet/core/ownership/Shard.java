@@ -151,6 +151,14 @@ public final class Shard {
     damagedKeys.add(corruption.getKey());
   }
 
+  public List<Layer> listDamagedLayers() {
+    return getLayers().stream().filter(layer -> damagedKeys.contains(layer.getKey())).toList();
+  }
+
+  public void markRepaired(Layer layer) {
+    damagedKeys.remove(layer.getKey());
+  }
+
   public RequestRate getRequestRate() {
     return requestRate;
   }

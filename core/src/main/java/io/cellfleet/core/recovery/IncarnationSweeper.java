@@ -85,7 +85,7 @@ public final class IncarnationSweeper {
 
   private CompletableFuture<Void> sweepIncarnation(String incarnation) {
     if (membership.findEndedLease(incarnation).isEmpty()
-        || membership.computeRank(incarnation.hashCode(), Member::isReachable) > 0) {
+        || membership.computeRank(incarnation.hashCode(), Member::isAcceptingShards) > 0) {
       return completedFuture(null);
     }
     return CorruptObjectException.handleWith(

@@ -62,7 +62,7 @@ public final class LateObjectSweeper {
     scope.repeatSequentially(
         SWEEP_INTERVAL,
         () ->
-            membership.computeRank(0, Member::isReachable) > 0
+            membership.computeRank(0, Member::isAcceptingShards) > 0
                 ? completedFuture(null)
                 : sweepBucket());
   }

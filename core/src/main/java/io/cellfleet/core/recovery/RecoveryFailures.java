@@ -32,6 +32,10 @@ public final class RecoveryFailures {
     return ownFailures.values();
   }
 
+  public boolean hasFailure(String incarnation) {
+    return findFailure(incarnation).isPresent();
+  }
+
   boolean hasOwnFailure(String incarnation) {
     return ownFailures.containsKey(incarnation);
   }

@@ -37,11 +37,11 @@ public final class Takeover {
     this.sealedLogs = sealedLogs;
     for (WrittenLog written : version.value().getWrittenLogsList()) {
       if (version.value().getLogsList().contains(written.getLog())) {
+        Supplier<CompletableFuture<LogContent>> sealing =
+            sealedLogs.createSealer(written.getLog()).prepareSealing(written.getFloorSlot());
         writtenLogs.put(
             written.getLog(),
-            Suppliers.memoize(
-                sealedLogs.createSealer(written.getLog()).prepareSealing(written.getFloorSlot())
-                    ::get));
+            Suppliers.memoize(() -> sealedLogs.findContent(written.getLog()).orElseGet(sealing)));
       }
     }
   }

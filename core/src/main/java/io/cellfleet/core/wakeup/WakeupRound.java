@@ -1,12 +1,16 @@
 package io.cellfleet.core.wakeup;
 
+import com.google.common.collect.Sets;
+import io.cellfleet.core.cell.CellErrors;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellError;
+import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.state.Alarms;
 import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.state.Outbox;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -41,6 +45,9 @@ final class WakeupRound {
 
   /** Without their arguments, which would stay in memory after the cell's eviction. */
   private final Set<Alarm> failedAlarms = new HashSet<>();
+
+  /** Those of this and the previous round's failed alarms whose own handler has failed. */
+  private final Set<Alarm> defectiveAlarms = new HashSet<>();
 
   private final Set<Long> failedReceiverHashes = new HashSet<>();
 
@@ -79,6 +86,7 @@ final class WakeupRound {
     Alarm first = failedAlarms.isEmpty() ? Alarm.getDefaultInstance() : nextFirstAlarm;
     var next = new WakeupRound(budget, first, firstReceiverHash, slowReceivers);
     next.pageRepeated = pageRepeated;
+    next.defectiveAlarms.addAll(Sets.intersection(defectiveAlarms, failedAlarms));
     return next;
   }
 
@@ -119,8 +127,12 @@ final class WakeupRound {
     nextAlarmDateSeconds = Long.MAX_VALUE;
   }
 
-  void recordFailedAlarm(Alarm alarm) {
+  void recordFailedAlarm(Alarm alarm, CellError error) {
     failedAlarms.add(removeArgument(alarm));
+    if (error.getKind() == ErrorKind.CELL_FAILED
+        && !error.getCode().equals(CellErrors.QUARANTINED_CODE)) {
+      defectiveAlarms.add(removeArgument(alarm));
+    }
   }
 
   void recordFailedReceiver(long receiverHash) {
@@ -168,6 +180,8 @@ final class WakeupRound {
       }
       selected.add(alarm);
     }
+    // A handler that exceeds a limit quarantines its method, and with it the alarms behind it.
+    selected.sort(Comparator.comparing(alarm -> defectiveAlarms.contains(removeArgument(alarm))));
     return selected;
   }
 

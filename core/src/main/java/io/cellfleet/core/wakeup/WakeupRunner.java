@@ -137,7 +137,7 @@ public final class WakeupRunner {
                 .setArgument(alarm.getArgument()))
         .thenApply(response -> {
           if (response.hasError()) {
-            round.recordFailedAlarm(alarm);
+            round.recordFailedAlarm(alarm, response.getError());
           } else {
             counters.increment(Counters.Event.ALARMS_FIRED);
           }

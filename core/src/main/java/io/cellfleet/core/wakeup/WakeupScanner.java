@@ -39,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class WakeupScanner {
   private static final Logger logger = LoggerFactory.getLogger(WakeupScanner.class);
   private static final Duration SCAN_INTERVAL = Duration.ofMillis(500);
+  private static final Duration DAMAGE_RETRY_INTERVAL = Duration.ofSeconds(30);
   private static final long LOOKAHEAD_SECONDS = 5;
   private static final long MAX_SCAN_BYTES = 4 << 20;
 
@@ -165,23 +166,25 @@ public final class WakeupScanner {
 
   /** A damaged block must not suppress the alarms in the blocks around it. */
   private void scanBlockOnce(Shard shard, Layer block) {
-    if (scannedBlocks.computeIfAbsent(shard, _ -> new HashSet<>()).add(block)) {
+    Set<Layer> scanned = scannedBlocks.computeIfAbsent(shard, _ -> new HashSet<>());
+    if (scanned.add(block)) {
       scope.spawn(
           CorruptObjectException.handleWith(
               scanLayers(shard, List.of(block), getHashes(block.getBlocks(0))),
-              corruption ->
-                  logger.error(
-                      "Cannot read due alarms and messages of shard {}: {}",
-                      shard.getId(),
-                      corruption.getMessage())));
+              corruption -> {
+                logger.error(
+                    "Cannot read due alarms and messages of shard {}: {}",
+                    shard.getId(),
+                    corruption.getMessage());
+                scope.schedule(DAMAGE_RETRY_INTERVAL, () -> scanned.remove(block));
+              }));
     }
   }
 
   private CompletableFuture<Void> scanLayers(Shard shard, List<Layer> sources, Range<Long> hashes) {
     long bytes = sources.stream().mapToLong(layer -> LayerStore.countBytes(layer, hashes)).sum();
     return memory
-        .getBufferLimiter(bytes)
-        .submit(
+        .runBuffered(
             bytes,
             () ->
                 new ShardContent(sources, List.of())

@@ -16,6 +16,7 @@ import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.spi.Scheduler;
 import io.cellfleet.core.spi.StateSnapshot;
+import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -100,6 +102,22 @@ public final class TestFleet {
       nodes.remove(this);
     }
 
+    /** Makes each store request that {@code filter} accepts wait for {@code delay} first. */
+    public void delayStoreRequests(Duration delay, Predicate<StoreRequest> filter) {
+      store =
+          (request, pool, timeout) ->
+              filter.test(request)
+                  ? environment
+                      .scope
+                      .sleep(delay)
+                      .thenCompose(_ -> environment.store.send(request, pool, timeout))
+                  : environment.store.send(request, pool, timeout);
+    }
+
+    public long getCounter(String name) {
+      return node.getReport().counters().get(name);
+    }
+
     public String getIncarnation() {
       return node.getPeerAddress().orElseThrow().incarnation();
     }
@@ -125,6 +143,24 @@ public final class TestFleet {
 
   public static CellRequest.Builder buildQuery(String id) {
     return CellRequest.newBuilder().setType("type").setId(id).setMethod("method");
+  }
+
+  /** A cell method that overwrites one value with as many bytes as its argument says. */
+  public static ExecutionResult writeZeros(CellRequest request, StateSnapshot state) {
+    return new ExecutionResult.Returned(
+        ByteString.EMPTY,
+        request.getCommand()
+            ? Map.of(
+                request.getMethodBytes(),
+                Optional.of(
+                    ByteString.copyFrom(
+                        new byte[Integer.parseInt(request.getArgument().toStringUtf8())])))
+            : Map.of());
+  }
+
+  /** Returns a command for {@link #writeZeros}. */
+  public static CellRequest.Builder buildWrite(String id, int byteCount) {
+    return buildCommand(id).setArgument(ByteString.copyFromUtf8(Integer.toString(byteCount)));
   }
 
   public TestNode createNode(String nodeId, long memoryLimitBytes) {

@@ -1,0 +1,67 @@
+package io.cellfleet.core.membership;
+
+import static io.cellfleet.core.testing.TestFleet.buildCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.lease.LeaseStore;
+import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.testing.TestEnvironment;
+import io.cellfleet.core.testing.TestFleet;
+import io.cellfleet.core.testing.TestFleet.TestNode;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Peers that remain members although they can do no work. */
+class UnavailablePeerTest {
+  private final TestFleet fleet = new TestFleet();
+  private final TestEnvironment environment = fleet.environment;
+
+  @AfterEach
+  void checkInvariants() {
+    assertThat(environment.invariantViolations).isEmpty();
+  }
+
+  @Test
+  void servesOwnCellsBesideDeadPeerWhoseLeaseIsDamaged() {
+    TestNode survivor = fleet.startNode("survivor");
+    TestNode peer = fleet.startNode("peer");
+    fleet.runSeconds(30);
+    String id = fleet.findCellOwnedBy("survivor", survivor);
+    String key = LeaseStore.getKey(peer.getIncarnation());
+    // The survivor reads this lease, with its count of one peer, when a call fails.
+    peer.kill();
+    fleet.runSeconds(1);
+    environment.store.putObject(key, ByteString.copyFromUtf8("CLF"));
+
+    fleet.runSeconds(60);
+
+    assertThat(survivor.sendRequest(buildCommand(id)).getReply().getOwnerNodeId())
+        .isEqualTo("survivor");
+  }
+
+  @Test
+  void cleansUpEndedIncarnationsBesidePeerThatNeverJoins() {
+    fleet.startNode("ready");
+    TestNode joining = fleet.createNode("joining", 1L << 30);
+    // Its join waits for the listing of the fleet, while it answers calls and renews its lease.
+    var listingCount = new AtomicInteger();
+    joining.delayStoreRequests(
+        Duration.ofHours(1),
+        request ->
+            request instanceof StoreRequest.ListKeys list
+                && list.prefix().equals("members/")
+                && listingCount.incrementAndGet() > 1);
+    joining.start();
+    for (int index = 0; index < 8; index++) {
+      fleet.startNode("temporary").stop();
+    }
+
+    fleet.runSeconds(90);
+
+    assertThat(joining.node.getReport().state()).isEqualTo("starting");
+    assertThat(environment.store.objects.subMap("members/", "members0")).hasSize(2);
+  }
+}
