@@ -21,10 +21,13 @@ import io.cellfleet.cli.operator.StatusCommand;
 import io.cellfleet.server.eventloop.HostResolver;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ScopeType;
 
@@ -68,7 +71,22 @@ public final class Main {
 
   public static void main(String[] arguments) {
     HostResolver.shortenJdkCache();
-    Termination.runAndExit(() -> createCommandLine(System.getenv()).execute(arguments));
+    Termination.runAndExit(() -> runCommand(arguments));
+  }
+
+  private static int runCommand(String[] arguments) {
+    Optional<String> inputProblem =
+        ProcessChecks.findUndecodableInput(List.of(arguments), System.getenv());
+    if (inputProblem.isPresent()) {
+      System.err.println("cellfleet: " + inputProblem.get());
+      return ExitCode.USAGE;
+    }
+    int exitCode = createCommandLine(System.getenv()).execute(arguments);
+    if (exitCode == ExitCode.OK && ProcessChecks.isOutputIncomplete()) {
+      System.err.println("cellfleet: cannot write to stdout, so the output is incomplete");
+      return ExitCode.SOFTWARE;
+    }
+    return exitCode;
   }
 
   public static CommandLine createCommandLine(Map<String, String> environment) {

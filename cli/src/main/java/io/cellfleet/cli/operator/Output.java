@@ -35,7 +35,7 @@ final class Output {
     (json ? command.commandLine().getErr() : command.commandLine().getOut()).println(text);
   }
 
-  /** Returns whether stdout's reader has exited, as {@code head} does. */
+  /** Returns whether a write to stdout has failed, as when {@code head} has exited. */
   boolean isClosed() {
     return System.out.checkError();
   }
