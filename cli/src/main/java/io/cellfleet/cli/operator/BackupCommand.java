@@ -3,10 +3,16 @@ package io.cellfleet.cli.operator;
 import com.google.common.base.Stopwatch;
 import io.cellfleet.cli.converter.ByteSizeConverter;
 import io.cellfleet.core.backup.Backup;
+import io.cellfleet.core.ownership.OwnershipStore;
+import io.cellfleet.core.ownership.ShardId;
 import io.cellfleet.core.spi.ObjectStore;
+import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.server.s3.AwsSettings;
 import io.cellfleet.server.s3.BucketLocation;
 import java.net.URI;
 import java.time.Duration;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -24,6 +30,10 @@ import picocli.CommandLine.Spec;
     })
 public final class BackupCommand implements Runnable {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
+
+  /** Nodes list these below their prefix, and would take the objects of a copy for their own. */
+  private static final Pattern FLEET_DIRECTORY =
+      Pattern.compile("(^|/)(layers|leases|logs|members|probes|records|shards|sweeps)(?=/|$)");
 
   /** The output of {@code --json}. */
   record BackupResult(String target, int shardCount, long copiedBytes, long durationMs) {}
@@ -43,6 +53,18 @@ public final class BackupCommand implements Runnable {
       paramLabel = "URL",
       description = "The endpoint of --to (default: --endpoint).")
   private @Nullable URI targetEndpoint;
+
+  @Option(
+      names = "--to-region",
+      paramLabel = "REGION",
+      description = "The region of --to (default: that of --bucket).")
+  private @Nullable String targetRegion;
+
+  @Option(
+      names = "--to-profile",
+      paramLabel = "NAME",
+      description = "The AWS profile with the credentials for --to (default: those for --bucket).")
+  private @Nullable String targetProfile;
 
   @Option(
       names = "--max-bandwidth",
@@ -67,12 +89,8 @@ public final class BackupCommand implements Runnable {
     BucketLocation location = BucketLocation.parse(target);
     stopwatch.start();
     try (BucketConnection connection = bucket.openConnection()) {
-      checkTarget(connection.getLocation(), location);
-      ObjectStore targetStore =
-          connection.openStore(
-              location,
-              targetEndpoint == null ? bucket.getEndpoint() : targetEndpoint,
-              bucket.createTlsContext());
+      checkTarget(connection, location);
+      ObjectStore targetStore = openTarget(connection, location);
       output.printProgress(
           "Determining a consistent state of %s.".formatted(connection.getLocation()));
       Backup.Progress result =
@@ -90,17 +108,27 @@ public final class BackupCommand implements Runnable {
     }
   }
 
-  /** Nodes list these prefixes, and would take the objects of a copy for their own. */
-  private void checkTarget(BucketLocation source, BucketLocation location) {
-    if (location
-        .toString()
-        .matches(
-            Pattern.quote(source.toString())
-                + "/(layers|leases|logs|members|probes|records|shards|sweeps)(/.*)?")) {
-      throw new ParameterException(
-          spec.commandLine(),
-          "--to is %s, which holds objects of the fleet in %s; choose another prefix"
-              .formatted(location, source));
+  private ObjectStore openTarget(BucketConnection connection, BucketLocation location) {
+    return connection.openStore(
+        location,
+        targetEndpoint == null ? bucket.getEndpoint() : targetEndpoint,
+        new AwsSettings(targetRegion, targetProfile),
+        bucket.createTlsContext());
+  }
+
+  private void checkTarget(BucketConnection connection, BucketLocation location) {
+    for (MatchResult segment : FLEET_DIRECTORY.matcher(location.prefix()).results().toList()) {
+      var parent =
+          new BucketLocation(location.name(), location.prefix().substring(0, segment.start()));
+      var rootRequest = new StoreRequest.Get(OwnershipStore.getKey(ShardId.ROOT));
+      if (parent.equals(connection.getLocation())
+          || connection.sendRequest(openTarget(connection, parent), rootRequest).result()
+              instanceof StoreResult.Found) {
+        throw new ParameterException(
+            spec.commandLine(),
+            "--to is %s, which holds objects of the fleet in %s; choose another prefix"
+                .formatted(location, parent));
+      }
     }
   }
 

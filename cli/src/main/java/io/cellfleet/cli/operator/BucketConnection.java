@@ -13,6 +13,7 @@ import io.cellfleet.core.backup.BackupRequestStore;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.BucketProbe;
 import io.cellfleet.core.bucket.Priority;
+import io.cellfleet.core.bucket.RequestSender;
 import io.cellfleet.core.bucket.Versioned;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.recovery.BucketReader;
@@ -24,6 +25,7 @@ import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.time.StoreClock;
 import io.cellfleet.server.eventloop.NodeEventLoop;
+import io.cellfleet.server.s3.AwsSettings;
 import io.cellfleet.server.s3.BucketLocation;
 import io.cellfleet.server.s3.S3ObjectStore;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -35,6 +37,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -64,7 +67,7 @@ final class BucketConnection implements AutoCloseable {
 
   BucketConnection(BucketLocation location, @Nullable URI endpoint, SslContextBuilder tls) {
     this.location = location;
-    store = openStore(location, endpoint, tls);
+    store = openStore(location, endpoint, AwsSettings.DEFAULT, tls);
     var environment =
         new NodeEnvironment(
             System::nanoTime,
@@ -89,8 +92,9 @@ final class BucketConnection implements AutoCloseable {
   }
 
   /** Opens a client on this connection's event loop, which {@link #close} closes. */
-  ObjectStore openStore(BucketLocation bucket, @Nullable URI endpoint, SslContextBuilder tls) {
-    var client = new S3ObjectStore(loop.getNettyLoop(), bucket, endpoint, tls);
+  ObjectStore openStore(
+      BucketLocation bucket, @Nullable URI endpoint, AwsSettings settings, SslContextBuilder tls) {
+    var client = new S3ObjectStore(loop.getNettyLoop(), bucket, endpoint, settings, tls);
     clients.add(client);
     return new RetryLimitingStore(client, bucket, Ticker.systemTicker());
   }
@@ -123,9 +127,13 @@ final class BucketConnection implements AutoCloseable {
   }
 
   Optional<RecordedSchema> findSchema() {
-    return callOnLoop(
-            () -> createBucket().find(SchemaStore.KEY, RecordedSchema.parser(), Priority.OWNERSHIP))
+    return callBucket((_, bucket) ->
+            bucket.find(SchemaStore.KEY, RecordedSchema.parser(), Priority.OWNERSHIP))
         .map(Versioned::value);
+  }
+
+  <T> T callBucket(BiFunction<TaskScope, Bucket, CompletableFuture<T>> operation) {
+    return callOnLoop(() -> operation.apply(scope, createBucket()));
   }
 
   <T> T callReader(Function<BucketReader, CompletableFuture<T>> operation) {
@@ -139,11 +147,24 @@ final class BucketConnection implements AutoCloseable {
     callOnLoop(() -> new BucketProbe(createBucket(), probeId).checkBucket());
   }
 
+  /** Makes one attempt, which fails after {@code timeout} without progress. */
+  StoreResponse attemptRequest(StoreRequest request, Duration timeout) {
+    return attemptRequest(store, request, timeout);
+  }
+
+  private StoreResponse attemptRequest(ObjectStore store, StoreRequest request, Duration timeout) {
+    return callOnLoop(() -> store.send(request, ObjectStore.Pool.GENERAL, timeout));
+  }
+
   /** Repeats {@code request} until its result is definite, which includes a refusal. */
   StoreResponse sendRequest(StoreRequest request) {
+    return sendRequest(store, request);
+  }
+
+  /** Like the other overload, for a result of {@link #openStore}. */
+  StoreResponse sendRequest(ObjectStore store, StoreRequest request) {
     while (true) {
-      StoreResponse response =
-          callOnLoop(() -> store.send(request, ObjectStore.Pool.GENERAL, ATTEMPT_TIMEOUT));
+      StoreResponse response = attemptRequest(store, request, ATTEMPT_TIMEOUT);
       // S3 denies a batch delete with status 200 and an error for each key.
       if (response.result() instanceof StoreResult.Indeterminate(String reason)
           && reason.contains("AccessDenied")) {
@@ -175,7 +196,8 @@ final class BucketConnection implements AutoCloseable {
                 .thenApply(response -> {
                   if (response.result() instanceof StoreResult.Refused(String reason)) {
                     throw new CommandException(
-                        "%s refused a request: %s".formatted(location, reason));
+                        "%s refused a request: %s (%s)"
+                            .formatted(location, reason, RequestSender.describeRequest(request)));
                   }
                   return response;
                 });

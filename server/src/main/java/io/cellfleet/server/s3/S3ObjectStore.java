@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.regions.Region;
@@ -75,19 +74,26 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
    *     else AWS
    */
   public S3ObjectStore(EventLoop eventLoop, BucketLocation location, @Nullable URI endpoint) {
-    this(eventLoop, location, endpoint, SslContextBuilder.forClient());
+    this(eventLoop, location, endpoint, AwsSettings.DEFAULT, SslContextBuilder.forClient());
   }
 
-  /** Like the other public constructor, with the trusted certificates of {@code tls}. */
+  /**
+   * Like the other public constructor, with {@code settings} and the trusted certificates of {@code
+   * tls}.
+   */
   public S3ObjectStore(
-      EventLoop eventLoop, BucketLocation location, @Nullable URI endpoint, SslContextBuilder tls) {
+      EventLoop eventLoop,
+      BucketLocation location,
+      @Nullable URI endpoint,
+      AwsSettings settings,
+      SslContextBuilder tls) {
     URI url = S3Endpoint.selectUrl(endpoint, System.getenv());
     this(
         eventLoop,
         location,
         url,
-        resolveRegion(url),
-        () -> DefaultCredentialsProvider.builder().build(),
+        settings.region() == null ? resolveRegion(url) : Region.of(settings.region()),
+        settings::createCredentialsProvider,
         tls);
   }
 
