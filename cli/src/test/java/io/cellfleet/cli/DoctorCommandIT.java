@@ -36,8 +36,35 @@ class DoctorCommandIT {
       CommandResult result = runDoctor(store.getEndpoint().getAuthority());
 
       assertThat(result.exitCode()).isZero();
-      assertThat(result.stdout()).contains("holds no fleet yet", "0 of 12 checks failed");
+      assertThat(result.stdout()).contains("holds no fleet yet", "0 of 13 checks failed");
       assertThat(new BucketClient(http, store.getEndpoint().getPort()).listKeys()).isEmpty();
+    }
+  }
+
+  @Test
+  void acceptsListingPagesWithFewerKeysThanRequested() throws IOException {
+    try (LocalStore store = LocalStore.start(LocalStoreConfig.createDefault());
+        var proxy =
+            new StoreProxy(
+                store.getEndpoint().getPort(),
+                exchange ->
+                    exchange.getRequestURI().toString().replace("max-keys=1000", "max-keys=1"))) {
+      assertThat(runDoctor(proxy.getAddress()).stdout()).contains("0 of 13 checks failed");
+    }
+  }
+
+  @Test
+  void failsBehindGatewayThatLimitsRequestBodies() throws IOException {
+    try (LocalStore store = LocalStore.start(LocalStoreConfig.createDefault());
+        var proxy =
+            new StoreProxy(
+                store.getEndpoint().getPort(), exchange -> exchange.getRequestURI().toString())) {
+      proxy.maxBodyBytes = 1 << 20;
+
+      CommandResult result = runDoctor(proxy.getAddress());
+
+      assertThat(result.stderr()).endsWith("failed checks: large object\n");
+      assertThat(result.stdout()).contains("413");
     }
   }
 
@@ -104,7 +131,7 @@ class DoctorCommandIT {
                     "--endpoint=http://" + server.getAddress())
                 .stderr())
         .hasLineCount(1)
-        .contains("InvalidAccessKeyId");
+        .contains("InvalidAccessKeyId", "backup-request");
   }
 
   @Test

@@ -1,13 +1,17 @@
 package io.cellfleet.cli.operator;
 
+import static io.cellfleet.cli.operator.MetadataVerifier.findDamage;
+
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import io.cellfleet.cli.operator.ShardTree.Assignment;
 import io.cellfleet.core.bucket.CorruptObjectException;
+import io.cellfleet.core.layer.LogRecords;
 import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.ownership.ShardId;
 import io.cellfleet.core.ownership.ShardOwner;
 import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.recovery.BucketReader;
 import io.cellfleet.core.recovery.BucketReader.OwnerLog;
@@ -15,19 +19,20 @@ import io.cellfleet.core.recovery.StoredContent;
 import io.cellfleet.core.state.CellId;
 import io.cellfleet.core.state.CellState;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the cells of a hash range from the bucket, and collects the objects that are damaged.
@@ -42,17 +47,16 @@ final class CellScanner {
   private static final int RANGE_BYTES = 2 << 20;
   private static final int MAX_BUFFERED_BYTES = 48 << 20;
 
-  /**
-   * A running fleet deletes the objects that it has replaced, so one failed read proves nothing.
-   */
-  private static final int MAX_ATTEMPTS = 4;
-
   /** Receives the cells of one range at a time, in no particular order. Calls do not overlap. */
   interface RangeHandler {
     /** Returns whether the scan should continue. */
     boolean handleRange(
         OwnershipRecord record, Optional<Lease> owner, Map<CellId, CellState> cells);
   }
+
+  /** {@code shard} has a stored record, which {@code record} lacks while a split is pending. */
+  private record StoredRange(
+      ShardId shard, OwnershipRecord record, StoredContent content, Range<Long> hashes) {}
 
   private final BucketConnection connection;
   private final RangeHandler handler;
@@ -61,7 +65,6 @@ final class CellScanner {
   private final Semaphore bufferBytes = new Semaphore(MAX_BUFFERED_BYTES, /* fair= */ true);
   private final ShardTree tree;
   private volatile boolean stopped;
-  private boolean verifyingLogs;
 
   CellScanner(BucketConnection connection, RangeHandler handler) {
     this.connection = connection;
@@ -76,95 +79,159 @@ final class CellScanner {
 
   /** Returns the problem of each damaged object, by key. */
   SortedMap<String, String> scanCells(Range<Long> hashes) {
-    runConcurrently(
-        tree.listAssignments(hashes).stream()
-            .collect(Collectors.groupingBy(Assignment::owner))
-            .entrySet(),
-        MAX_CONCURRENT_OWNERS,
-        owner -> {
-          OwnerLog log =
-              owner.getKey() instanceof ShardOwner.Assigned(String incarnation)
-                  ? readOwnerLog(incarnation)
-                  : OwnerLog.EMPTY;
-          runConcurrently(
-              owner.getValue(),
-              MAX_CONCURRENT_SHARDS,
-              assignment -> scanShard(assignment.shard(), hashes, log, 1));
-        });
+    scanOwners(groupByOwner(hashes), hashes, (_, _) -> {});
     return problemsByKey;
   }
 
   /**
-   * Scans all cells, and also verifies what only a recovery reads: the leases of nodes that own no
-   * shard, and large changes that a checkpoint already covers.
+   * Scans all cells, and also verifies what only a starting node, a recovery or a backup reads,
+   * such as the lease and the logs of a member that owns no shard.
    */
   SortedMap<String, String> verifyBucket() {
-    runConcurrently(
-        connection.callReader(BucketReader::listIncarnations),
-        MAX_CONCURRENT_SHARDS,
-        this::readLease);
-    verifyingLogs = true;
-    return scanCells(ShardId.ROOT.getHashRange());
+    Range<Long> hashes = ShardId.ROOT.getHashRange();
+    Map<ShardOwner, List<Assignment>> owners = new HashMap<>(groupByOwner(hashes));
+    Set<String> members = Set.copyOf(connection.callReader(BucketReader::listIncarnations));
+    members.forEach(member -> owners.putIfAbsent(new ShardOwner.Assigned(member), List.of()));
+    scanOwners(owners, hashes, this::verifyLargeChanges);
+    new MetadataVerifier(connection, this::recordDamage)
+        .verifyObjects(members, List.copyOf(leases.values()), Set.copyOf(problemsByKey.keySet()));
+    return problemsByKey;
   }
 
-  /** Returns null if the log is damaged. */
-  private @Nullable OwnerLog readOwnerLog(String incarnation) {
-    for (int attempt = 1; ; attempt++) {
+  private Map<ShardOwner, List<Assignment>> groupByOwner(Range<Long> hashes) {
+    return tree.listAssignments(hashes).stream().collect(Collectors.groupingBy(Assignment::owner));
+  }
+
+  private void scanOwners(
+      Map<ShardOwner, List<Assignment>> owners,
+      Range<Long> hashes,
+      BiConsumer<String, OwnerLog> logHandler) {
+    runConcurrently(
+        owners.entrySet(),
+        MAX_CONCURRENT_OWNERS,
+        owner -> {
+          Optional<OwnerLog> log = Optional.of(OwnerLog.EMPTY);
+          if (owner.getKey() instanceof ShardOwner.Assigned(String incarnation)) {
+            log = readOwnerLog(incarnation);
+            log.ifPresent(intact -> logHandler.accept(incarnation, intact));
+          }
+          scanShards(owner.getValue(), hashes, log);
+        });
+  }
+
+  /** Returns nothing if the log is damaged. */
+  private Optional<OwnerLog> readOwnerLog(String incarnation) {
+    var evidence = new DamageEvidence();
+    while (true) {
       try {
         Lease lease = readLease(incarnation);
-        OwnerLog log = connection.callReader(reader -> reader.readOwnerLog(lease));
-        return verifyingLogs
-            ? connection.callReader(reader -> reader.verifyLargeChanges(log).thenApply(_ -> log))
-            : log;
+        return Optional.of(connection.callReader(reader -> reader.readOwnerLog(lease)));
       } catch (CorruptObjectException corruption) {
-        if (attempt == MAX_ATTEMPTS) {
-          recordDamage(corruption);
-          Lease lease = leases.getOrDefault(incarnation, Lease.getDefaultInstance());
-          connection
-              .callReader(reader -> reader.findDamagedRecords(lease))
-              .forEach(this::recordDamage);
-          return null;
+        Lease lease = leases.getOrDefault(incarnation, Lease.getDefaultInstance());
+        List<CorruptObjectException> damage =
+            evidence.addFailure(
+                corruption,
+                () -> connection.callReader(reader -> reader.findDamagedRecords(lease)));
+        if (!damage.isEmpty()) {
+          damage.forEach(this::recordDamage);
+          return Optional.empty();
         }
       }
     }
+  }
+
+  /** A recovery may read any of them. One that a fresh log no longer names was replaced. */
+  private void verifyLargeChanges(String incarnation, OwnerLog log) {
+    Map<LogRecord, CorruptObjectException> failures = findFailingChanges(log.records());
+    for (int repeat = 0;
+        repeat < DamageEvidence.MIN_REPEAT_COUNT && !failures.isEmpty();
+        repeat++) {
+      failures =
+          findFailingChanges(
+              readOwnerLog(incarnation).orElse(log).records().stream()
+                  .filter(LogRecord::hasReference)
+                  .filter(failures::containsKey)
+                  .toList());
+    }
+    failures.values().forEach(this::recordDamage);
+  }
+
+  private Map<LogRecord, CorruptObjectException> findFailingChanges(List<LogRecord> records) {
+    Map<LogRecord, CorruptObjectException> failures = new ConcurrentHashMap<>();
+    runConcurrently(
+        records.stream().filter(LogRecord::hasReference).toList(),
+        MAX_CONCURRENT_SHARDS,
+        record ->
+            runWithBuffer(
+                LogRecords.getChangeBytes(record),
+                () ->
+                    findDamage(() ->
+                            connection.callReader(
+                                reader -> reader.verifyLargeChanges(new OwnerLog(List.of(record)))))
+                        .ifPresent(failure -> failures.put(record, failure))));
+    return failures;
   }
 
   /** Without {@code log} the cells would be stale, so the layers are only verified. */
-  private void scanShard(ShardId shard, Range<Long> hashes, @Nullable OwnerLog log, int attempt) {
-    for (OwnershipRecord record : tree.readLeaves(shard, hashes)) {
-      StoredContent content = BucketReader.getContent(record, log == null ? OwnerLog.EMPTY : log);
-      for (Range<Long> range :
-          content.splitRange(hashes.intersection(ShardId.of(record).getHashRange()), RANGE_BYTES)) {
-        if (stopped) {
-          return;
-        }
-        List<CorruptObjectException> damage = scanRange(record, content, range, log != null);
-        if (damage.isEmpty() || attempt == MAX_ATTEMPTS) {
-          damage.forEach(this::recordDamage);
-        } else {
-          scanShard(shard, range, log, attempt + 1);
-        }
-      }
+  private void scanShards(
+      List<Assignment> assignments, Range<Long> hashes, Optional<OwnerLog> log) {
+    runConcurrently(
+        assignments,
+        MAX_CONCURRENT_SHARDS,
+        assignment -> {
+          for (StoredRange range : readRanges(assignment.shard(), hashes, log)) {
+            runWithBuffer(
+                range.content().countBytes(range.hashes()),
+                () -> scanRange(range, log, new DamageEvidence()));
+          }
+        });
+  }
+
+  private List<StoredRange> readRanges(ShardId shard, Range<Long> hashes, Optional<OwnerLog> log) {
+    return tree.readLeaves(shard, hashes).stream()
+        .flatMap(record -> {
+          StoredContent content = BucketReader.getContent(record, log.orElse(OwnerLog.EMPTY));
+          return content
+              .splitRange(hashes.intersection(ShardId.of(record).getHashRange()), RANGE_BYTES)
+              .stream()
+              .map(range -> new StoredRange(shard, record, content, range));
+        })
+        .toList();
+  }
+
+  private void runWithBuffer(long bytes, Runnable task) {
+    int permits = Math.clamp(bytes, 0, MAX_BUFFERED_BYTES);
+    bufferBytes.acquireUninterruptibly(permits);
+    try {
+      task.run();
+    } finally {
+      bufferBytes.release(permits);
     }
   }
 
-  private List<CorruptObjectException> scanRange(
-      OwnershipRecord record, StoredContent content, Range<Long> range, boolean current) {
-    int bytes = Math.clamp(content.countBytes(range), 0, MAX_BUFFERED_BYTES);
-    bufferBytes.acquireUninterruptibly(bytes);
+  /** A retry keeps the buffer, since a wait for it would outdate the fresh record too. */
+  private void scanRange(StoredRange range, Optional<OwnerLog> log, DamageEvidence evidence) {
+    if (stopped) {
+      return;
+    }
     try {
-      Map<CellId, CellState> cells = readCells(record, content, range);
-      if (current) {
-        callHandler(record, findOwner(record), cells);
+      Map<CellId, CellState> cells = readCells(range.record(), range.content(), range.hashes());
+      if (log.isPresent()) {
+        callHandler(range.record(), findOwner(range.record()), cells);
       }
-      return List.of();
     } catch (CorruptObjectException corruption) {
-      return Stream.concat(
-              Stream.of(corruption),
-              connection.callReader(reader -> reader.findDamagedLayers(content, range)).stream())
-          .toList();
-    } finally {
-      bufferBytes.release(bytes);
+      List<CorruptObjectException> damage =
+          evidence.addFailure(
+              corruption,
+              () ->
+                  connection.callReader(
+                      reader -> reader.findDamagedLayers(range.content(), range.hashes())));
+      damage.forEach(this::recordDamage);
+      if (damage.isEmpty()) {
+        for (StoredRange fresh : readRanges(range.shard(), range.hashes(), log)) {
+          scanRange(fresh, log, evidence.copy());
+        }
+      }
     }
   }
 
@@ -212,15 +279,6 @@ final class CellScanner {
             Gatherers.mapConcurrent(
                 maxConcurrency, (T input) -> findDamage(() -> task.accept(input))))
         .forEach(damage -> damage.ifPresent(this::recordDamage));
-  }
-
-  private static Optional<CorruptObjectException> findDamage(Runnable read) {
-    try {
-      read.run();
-      return Optional.empty();
-    } catch (CorruptObjectException corruption) {
-      return Optional.of(corruption);
-    }
   }
 
   private void recordDamage(CorruptObjectException corruption) {

@@ -2,6 +2,7 @@ package io.cellfleet.cli.operator;
 
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.operator.CheckResult.Status;
+import io.cellfleet.core.schema.SchemaStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -84,6 +85,13 @@ public final class DoctorCommand implements Runnable {
             damage.isEmpty() ? Status.OK : Status.FAILED,
             "%d cells with %s are intact; %d objects are damaged"
                 .formatted(sizes.getCount(), Output.formatBytes(sizes.getSum()), damage.size())));
+    if (!damage.containsKey(SchemaStore.KEY) && connection.findSchema().isEmpty()) {
+      addResult(
+          new CheckResult(
+              "schema",
+              Status.WARNING,
+              "none is recorded, as with the example types or the first release, so the next application version is not checked"));
+    }
     return damage;
   }
 

@@ -31,6 +31,17 @@ final class StoreChecks {
   private static final int ROUND_COUNT = 10;
   private static final long MAX_CLOCK_OFFSET_SECONDS = 5;
 
+  /** A page may have fewer keys than requested, or none. */
+  private static final int MAX_PAGE_COUNT = 100;
+
+  /** A node's greatest backlog, which its recovery writes as one object. */
+  private static final int LARGE_OBJECT_MEBIBYTES = 96;
+
+  private static final int MAX_LARGE_OBJECT_ATTEMPTS = 5;
+
+  /** A gateway may buffer the whole body before it forwards any. */
+  private static final Duration LARGE_OBJECT_TIMEOUT = Duration.ofSeconds(30);
+
   /** A node's first attempt to renew its lease times out after twice this. */
   private static final long MAX_MEDIAN_LATENCY_MILLIS = 500;
 
@@ -39,6 +50,7 @@ final class StoreChecks {
   private final String probeId = "doctor-" + UUID.randomUUID();
   private final String raceKey = "probes/" + probeId;
   private final String key = raceKey + "-data";
+  private final String largeKey = raceKey + "-large";
   private final List<Long> putMillis = new ArrayList<>();
   private final List<Long> getMillis = new ArrayList<>();
 
@@ -66,11 +78,13 @@ final class StoreChecks {
       checkRangedGet();
       checkListing();
       checkReadAfterWrite();
+      checkLargeObject();
     } else {
       reportResult("semantics", Status.SKIPPED, "a permission is missing");
     }
     if (checkPermission(
-            "s3:DeleteObject", sendRequest(new StoreRequest.Delete(List.of(key, raceKey))))
+            "s3:DeleteObject",
+            sendRequest(new StoreRequest.Delete(List.of(key, raceKey, largeKey))))
         && canList
         && canGet) {
       StoreResult result = sendRequest(new StoreRequest.Get(key));
@@ -119,10 +133,49 @@ final class StoreChecks {
   }
 
   private List<String> listKeys(String startAfter) {
-    return sendRequest(new StoreRequest.ListKeys(raceKey, startAfter))
-            instanceof StoreResult.Listed page
-        ? page.keys()
-        : List.of();
+    List<String> keys = new ArrayList<>();
+    var request = new StoreRequest.ListKeys(raceKey, startAfter);
+    for (int pageCount = 0;
+        pageCount < MAX_PAGE_COUNT && sendRequest(request) instanceof StoreResult.Listed page;
+        pageCount++) {
+      keys.addAll(page.keys());
+      if (!page.isTruncated()) {
+        return keys;
+      }
+      request = request.continueAfter(page);
+    }
+    return List.of();
+  }
+
+  /** Nodes retry a refused upload for ever, so a gateway's body limit would block a recovery. */
+  private void checkLargeObject() {
+    var request =
+        new StoreRequest.Create(
+            largeKey,
+            ByteString.copyFrom(
+                Collections.nCopies(
+                    LARGE_OBJECT_MEBIBYTES, ByteString.copyFrom(new byte[1 << 20]))));
+    String expectation = "a PUT of %d MiB is accepted".formatted(LARGE_OBJECT_MEBIBYTES);
+    for (int attempt = 1; ; attempt++) {
+      String problem =
+          switch (connection.attemptRequest(request, LARGE_OBJECT_TIMEOUT).result()) {
+            case StoreResult.Indeterminate(String reason) -> reason;
+            case StoreResult.Refused(String reason) -> reason;
+            case StoreResult.Throttled _ -> "the store throttles it";
+            default -> "";
+          };
+      if (problem.isEmpty() || attempt == MAX_LARGE_OBJECT_ATTEMPTS) {
+        checkExpectation(
+            "large object",
+            problem.isEmpty(),
+            problem.isEmpty()
+                ? expectation
+                : "%s; remove any gateway's limit on request bodies: %s"
+                    .formatted(expectation, problem));
+        return;
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200).multipliedBy(attempt));
+    }
   }
 
   /** Overwrites and reads one object, and reports the latency of those requests. */

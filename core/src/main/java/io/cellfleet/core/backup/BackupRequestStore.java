@@ -32,7 +32,7 @@ public record BackupRequestStore(TaskScope scope, Bucket bucket) {
         });
   }
 
-  CompletableFuture<Optional<Versioned<BackupRequest>>> findRequest() {
+  public CompletableFuture<Optional<Versioned<BackupRequest>>> findRequest() {
     return bucket.find(KEY, BackupRequest.parser(), Priority.OWNERSHIP);
   }
 
