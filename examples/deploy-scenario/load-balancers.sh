@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Each function runs a load balancer in the foreground, on port $1 and for the nodes' ports $2...
-# Health checks and retries have their default settings.
+# Health checks and retries have their default settings, except where noted.
 
 run_haproxy() {
   run_haproxy_with_option 'option httpchk' "$@"
@@ -27,6 +27,7 @@ CONFIG
   exec haproxy -db -f haproxy.cfg
 }
 
+# By default, one refused connection excludes a node for 10 s, which is longer than its restart.
 run_nginx() {
   cat >nginx.conf <<CONFIG
 daemon off;
@@ -38,7 +39,7 @@ http {
   access_log off;
   $(printf '%s_temp_path nginx-temp; ' client_body proxy fastcgi scgi uwsgi)
   upstream cellfleet {
-    $(printf 'server 127.0.0.1:%s; ' "${@:2}")
+    $(printf 'server 127.0.0.1:%s max_fails=0; ' "${@:2}")
     keepalive 32;
   }
   server {
