@@ -289,6 +289,14 @@ public final class FleetNode implements Node {
     }
   }
 
+  /** Ends all activity at once, as a crash does. No pending future completes afterwards. */
+  public void close() {
+    if (incarnation != null) {
+      incarnation.scope().close();
+    }
+    scope.close();
+  }
+
   private void finishStop() {
     scope.close();
     stopped.complete(null);

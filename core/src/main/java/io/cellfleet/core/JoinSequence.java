@@ -11,6 +11,7 @@ import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.log.LogSelector;
 import io.cellfleet.core.membership.FleetDiscovery;
+import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.membership.StatusExchange;
 import io.cellfleet.core.recovery.ColdStart;
@@ -129,7 +130,10 @@ final class JoinSequence {
         });
   }
 
-  /** In a deploy, this node is about to receive all cells of one of its peers. */
+  /**
+   * In a deploy, this node is about to receive all cells of one of its peers. The preparation ends
+   * early if this node stops, or if no peer is left that could take cells meanwhile.
+   */
   private CompletableFuture<Void> prepareHeap() {
     double meanResidentBytes =
         membership.getMembers().stream()
@@ -137,8 +141,20 @@ final class JoinSequence {
             .filter(bytes -> bytes > 0)
             .average()
             .orElse(0);
-    return scope.bind(
-        () -> heap.prepareForState(Math.min((long) meanResidentBytes, config.memoryLimitBytes())));
+    long stateBytes = Math.min((long) meanResidentBytes, config.memoryLimitBytes());
+    var ended = new CompletableFuture<Void>();
+    scope.spawn(
+        scope
+            .bind(() -> heap.prepareForState(stateBytes, ended))
+            .thenRun(() -> ended.complete(null)));
+    scope.spawn(
+        scope
+            .waitUntil(() ->
+                ended.isDone()
+                    || state.isDraining()
+                    || membership.getMembers().stream().noneMatch(Member::isAcceptingShards))
+            .thenRun(() -> ended.complete(null)));
+    return ended;
   }
 
   private void fencePredecessor(String predecessor) {

@@ -15,7 +15,9 @@ import io.cellfleet.server.s3.S3ObjectStore;
 import io.cellfleet.server.trace.ProcessMonitor;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,9 @@ public record FleetNodeFactory(
     Function<BoundPorts, NodeConfig> configForPorts)
     implements NodeServer.NodeFactory {
   private static final Logger LOG = LoggerFactory.getLogger(FleetNodeFactory.class);
+
+  /** The process must exit in time even if the event loop is stuck. */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(200);
 
   @Override
   public NodeServer.HostedNode createNode(
@@ -55,12 +60,20 @@ public record FleetNodeFactory(
               LOG.error("Invariant violation; the node will rejoin", violation);
             },
             ProcessMonitor.getInstance(),
-            stateBytes ->
-                HeapPreallocator.prepareForState(stateBytes).thenRunAsync(() -> {}, loop));
+            (stateBytes, cancellation) ->
+                HeapPreallocator.prepareForState(stateBytes, cancellation)
+                    .thenRunAsync(() -> {}, loop));
+    var node =
+        new FleetNode(configForPorts.apply(ports), environment, store.getLocation().toString());
     return new NodeServer.HostedNode(
-        new FleetNode(configForPorts.apply(ports), environment, store.getLocation().toString()),
+        node,
         application,
         () -> {
+          // First, because the core would take the failures of closed services for its own errors.
+          CompletableFuture.runAsync(
+                  node::close, task -> NodeEventLoop.runOnLoop(loop.getNettyLoop(), task))
+              .completeOnTimeout(null, CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+              .join();
           executor.close();
           store.close();
         });

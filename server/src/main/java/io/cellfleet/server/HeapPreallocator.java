@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,8 +49,11 @@ public final class HeapPreallocator {
     });
   }
 
-  /** Grows the heap until it can hold {@code stateBytes} of cells, or until {@link #TIMEOUT}. */
-  static CompletableFuture<Void> prepareForState(long stateBytes) {
+  /**
+   * Grows the heap until it can hold {@code stateBytes} of cells, {@code cancellation} is done, or
+   * {@link #TIMEOUT}.
+   */
+  static CompletableFuture<Void> prepareForState(long stateBytes, Future<?> cancellation) {
     Runtime runtime = Runtime.getRuntime();
     double targetBytes =
         Math.min(HEAP_BYTES_PER_STATE_BYTE * stateBytes, MAX_HEAP_SHARE * runtime.maxMemory());
@@ -61,7 +65,9 @@ public final class HeapPreallocator {
     Queue<byte[]> retainedArrays = new ConcurrentLinkedQueue<>();
     Runnable allocation =
         () -> {
-          while (runtime.totalMemory() < targetBytes && System.nanoTime() - deadlineNanos < 0) {
+          while (runtime.totalMemory() < targetBytes
+              && !cancellation.isDone()
+              && System.nanoTime() - deadlineNanos < 0) {
             retainedArrays.add(new byte[ARRAY_BYTES]);
           }
         };

@@ -10,6 +10,8 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.spi.Heap;
+import io.cellfleet.core.spi.JvmMonitor;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.PeerAddress;
@@ -39,6 +41,7 @@ public final class TestFleet {
     public long dateOffsetSeconds;
 
     public ObjectStore store = environment.store;
+    public Heap heap = Heap.NONE;
 
     /** Sends a call of this node. A test replaces it to delay or lose calls. */
     public BiFunction<PeerAddress, PeerRequest, CompletableFuture<PeerResult>> transport =
@@ -82,7 +85,9 @@ public final class TestFleet {
                               timeout,
                               new PeerResult.Indeterminate("timeout"))),
                   (request, state) -> process.compute(() -> cellMethod.apply(request, state)),
-                  environment.invariantViolations::add));
+                  environment.invariantViolations::add,
+                  JvmMonitor.NONE,
+                  (stateBytes, cancellation) -> heap.prepareForState(stateBytes, cancellation)));
     }
 
     public TestNode start() {
