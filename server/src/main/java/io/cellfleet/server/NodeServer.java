@@ -2,6 +2,7 @@ package io.cellfleet.server;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cellfleet.core.Node;
 import io.cellfleet.core.spi.Clock;
@@ -62,6 +63,7 @@ public final class NodeServer implements AutoCloseable {
   /** From the start of shutdown. It leaves 10 s for the requests that were accepted last. */
   static final Duration DRAIN_DEADLINE = Duration.ofSeconds(26);
 
+  private static final Duration MAX_DETECTION_TIME = DRAIN_DEADLINE.minusSeconds(1);
   private static final Duration REQUEST_DEADLINE = Duration.ofMillis(36_500);
   private static final Duration STOP_DEADLINE = Duration.ofSeconds(38);
 
@@ -79,7 +81,8 @@ public final class NodeServer implements AutoCloseable {
   private final HttpServer adminServer;
   private final HttpServer cellServer;
   private final RefusalLog refusalLog;
-  private final ReadinessCheck readiness;
+  private final ReadinessCheck adminReadiness;
+  private final ReadinessCheck cellReadiness;
   private final HttpApi cellApi;
 
   /** Completes with {@link #cellApi} when the node has started, or is stopping. */
@@ -137,7 +140,8 @@ public final class NodeServer implements AutoCloseable {
             resultBudget,
             (_, _, _) -> {});
 
-    readiness = adminApi.getReadinessCheck();
+    adminReadiness = adminApi.getReadinessCheck();
+    cellReadiness = new ReadinessCheck(nodeFuture);
     refusalLog =
         new RefusalLog(
             loop,
@@ -175,6 +179,7 @@ public final class NodeServer implements AutoCloseable {
             resultBudget,
             ports);
     metrics = metricsFuture.join();
+    detector.setStoreDate(hosted.node()::getDateSeconds);
     nodeFuture.complete(hosted.node());
     ProcessMonitor process = ProcessMonitor.getInstance();
     LagProbe.startProbing(
@@ -185,7 +190,7 @@ public final class NodeServer implements AutoCloseable {
         });
     var tracer = new RequestTracer(loop, process, metrics::recordStages);
     cellApi =
-        readiness.addRoutes(
+        cellReadiness.addRoutes(
             new CellApi(hosted.node(), hosted.application(), loop, config.apiToken(), tracer));
   }
 
@@ -239,19 +244,24 @@ public final class NodeServer implements AutoCloseable {
   }
 
   /**
-   * A load balancer that polls the readiness stops sending by itself. Any other needs a refused
-   * connection, so only its open connections are waited for.
+   * A load balancer that polls the readiness stops sending by itself, but a silence does not show
+   * that it has noticed the stop. Any other needs a refused connection, so only its open
+   * connections are waited for.
    */
   private CompletableFuture<Void> drainAndServeRemainingTraffic() {
     availableCellApi.complete(cellApi);
-    cellServer.beginStop(/* awaitsNewConnections= */ readiness.isPolled());
+    cellServer.beginStop(
+        /* awaitsNewConnections= */ adminReadiness.isPolled() || cellReadiness.isPolled());
     CompletableFuture<Void> drained = hosted.node().drain();
     if (config.shutdownDelay().isZero()) {
       return drained;
     }
     var trafficCeased = new CompletableFuture<Void>();
     var delayElapsed = new CompletableFuture<Void>();
-    loop.schedule(config.shutdownDelay(), () -> delayElapsed.complete(null));
+    Duration detectionTime =
+        Comparators.min(cellReadiness.estimateDetectionTime(), MAX_DETECTION_TIME);
+    loop.schedule(
+        Comparators.max(config.shutdownDelay(), detectionTime), () -> delayElapsed.complete(null));
     return CompletableFuture.allOf(drained, delayElapsed)
         .thenRun(() -> pollTraffic(trafficCeased))
         .thenCompose(_ -> trafficCeased);

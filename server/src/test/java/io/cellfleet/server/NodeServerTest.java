@@ -274,6 +274,35 @@ final class NodeServerTest {
   }
 
   @Test
+  void servesUntilLoadBalancerHasNoticedStopOfIdleNode() throws Exception {
+    for (int index = 0; index < 2; index++) {
+      assertThat(fetchStatus(server.getCellAddress(), "OPTIONS /")).isEqualTo(200);
+    }
+    node.drained.complete(null);
+    long startNanos = System.nanoTime();
+
+    server.stopGracefully();
+
+    // Three of HAProxy's default checks.
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(6));
+  }
+
+  /** After a suspension that stopped the node's clocks, only the store's date shows its length. */
+  @Test
+  void runsNoRequestFromConnectionThatPredatesJumpOfStoreDate() throws IOException {
+    try (var client = new RawHttpClient(server.getCellAddress())) {
+      assertThat(client.sendRequest(COMMAND, "").readResponse().status()).isEqualTo(200);
+
+      node.dateSeconds = FakeNode.DATE_SECONDS + 200;
+
+      assertThat(client.sendRequest(COMMAND, "").readResponse().body()).contains("clock_step");
+      assertThat(node.clientRequests).hasSize(1);
+    }
+    await().until(() -> fetchStatus(server.getCellAddress(), COMMAND) == 200);
+  }
+
+  @Test
   void refusesConnectionsDespiteTrafficIfReadinessIsNotPolled() throws Exception {
     sendCommandsUntilRefused(startStopAfterChecks(1));
   }

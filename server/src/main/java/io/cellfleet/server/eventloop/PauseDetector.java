@@ -8,6 +8,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,12 +18,15 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A request that waited in a socket during such a pause may be older than its idempotency
  * record, so running it could apply a command twice. The wall clock is consulted too, because the
- * monotonic clock can stop while a machine is suspended. A false positive only costs retries.
+ * monotonic clock can stop while a machine is suspended. If both stop, the store's date shows the
+ * pause; a request that is dispatched before then gets its deadline from the old date. A false
+ * positive only costs retries.
  *
  * <p>Invariant: a request that arrived before the end of a pause is either never dispatched, or the
  * core dates it before that pause and so finds its deadline expired.
  *
- * <p>The event loop owns each instance; only {@link #addPauseHandler} is thread-safe.
+ * <p>The event loop owns each instance; only {@link #addPauseHandler} and {@link #setStoreDate} are
+ * thread-safe.
  */
 public final class PauseDetector implements Clock {
   /** Far above a garbage collection pause, and far below the 2-minute deduplication window. */
@@ -38,6 +42,8 @@ public final class PauseDetector implements Clock {
   private final long thresholdMillis;
   private final Clock monotonicClock;
   private final InstantSource wallClock;
+  private final StoreDateMonitor storeDateMonitor = new StoreDateMonitor();
+  private volatile LongSupplier storeDateSeconds = () -> 0;
   private long heartbeatNanos;
   private long heartbeatWallMillis;
   private long checkedNanos;
@@ -61,6 +67,11 @@ public final class PauseDetector implements Clock {
   /** Registers a {@code handler} that stops the input of its connections before it returns. */
   public void addPauseHandler(Runnable handler) {
     pauseHandlers.add(handler);
+  }
+
+  /** Sets the source of the date from which the core computes deadlines. */
+  public void setStoreDate(LongSupplier dateSeconds) {
+    storeDateSeconds = dateSeconds;
   }
 
   /**
@@ -93,8 +104,8 @@ public final class PauseDetector implements Clock {
   }
 
   /**
-   * Returns whether only the wall clock shows the latest pause, so that the node may have been
-   * running all along.
+   * Returns whether only the wall clock or the store shows the latest pause, so that the node may
+   * have been running all along.
    */
   boolean isClockStep() {
     return clockStep;
@@ -146,16 +157,19 @@ public final class PauseDetector implements Clock {
     checkedWallMillis = wallClock.millis();
     long monotonicElapsedMillis = (checkedNanos - heartbeatNanos) / 1_000_000;
     long wallElapsedMillis = checkedWallMillis - heartbeatWallMillis;
-    if (Math.max(monotonicElapsedMillis, wallElapsedMillis) > thresholdMillis) {
+    boolean storeDateJumped =
+        storeDateMonitor.observeDate(storeDateSeconds.getAsLong(), checkedNanos);
+    if (Math.max(monotonicElapsedMillis, wallElapsedMillis) > thresholdMillis || storeDateJumped) {
       pauseCount++;
       heartbeatNanos = checkedNanos;
       heartbeatWallMillis = checkedWallMillis;
       clockStep = monotonicElapsedMillis <= thresholdMillis;
       pauseHandlers.forEach(Runnable::run);
       LOG.warn(
-          "Gave up all connections after a pause or a clock step: monotonicElapsedMillis={} wallElapsedMillis={}",
+          "Gave up all connections after a pause or a clock step: monotonicElapsedMillis={} wallElapsedMillis={} storeDateJumped={}",
           monotonicElapsedMillis,
-          wallElapsedMillis);
+          wallElapsedMillis,
+          storeDateJumped);
     }
   }
 }

@@ -16,14 +16,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
 /**
- * Answers health checks on both listeners, and detects whether anything polls them.
+ * Answers the health checks on one listener, and detects whether anything polls them.
  *
  * <p>Not thread-safe. The event loop owns each instance.
  */
 public final class ReadinessCheck implements Route.PublicEndpoint {
-  /** Holds two checks at 30 s, the longest default interval of the usual load balancers. */
-  private static final Duration POLL_WINDOW = Duration.ofSeconds(65);
-
   /** The empty path is {@code /}, which most load balancers check by default. */
   private static final Set<String> CELL_LISTENER_PATHS = Set.of("", "/readyz");
 
@@ -32,10 +29,9 @@ public final class ReadinessCheck implements Route.PublicEndpoint {
       Set.of(HttpMethod.GET, HttpMethod.HEAD, HttpMethod.OPTIONS);
 
   private final Future<Node> nodeFuture;
-  private long lastSuccessNanos = System.nanoTime() - POLL_WINDOW.toNanos();
-  private long previousSuccessNanos = lastSuccessNanos;
+  private final HealthCheckHistory history = new HealthCheckHistory();
 
-  ReadinessCheck(Future<Node> nodeFuture) {
+  public ReadinessCheck(Future<Node> nodeFuture) {
     this.nodeFuture = nodeFuture;
   }
 
@@ -52,9 +48,13 @@ public final class ReadinessCheck implements Route.PublicEndpoint {
             : cellApi.findRoute(request);
   }
 
-  /** One success is not enough, because a script that waits for a node's start also gets one. */
   public boolean isPolled() {
-    return System.nanoTime() - previousSuccessNanos < POLL_WINDOW.toNanos();
+    return history.isPolled(System.nanoTime());
+  }
+
+  /** Returns how long the checks must fail until their sender stops using the node, or zero. */
+  public Duration estimateDetectionTime() {
+    return history.estimateDetectionTime(System.nanoTime());
   }
 
   @Override
@@ -63,8 +63,7 @@ public final class ReadinessCheck implements Route.PublicEndpoint {
       String state = nodeFuture.isDone() ? nodeFuture.resultNow().getReport().state() : "starting";
       return completedFuture(describeNotReady(state).toResponse());
     }
-    previousSuccessNanos = lastSuccessNanos;
-    lastSuccessNanos = System.nanoTime();
+    history.recordSuccess(System.nanoTime());
     return completedFuture(
         Responses.create(
             HttpResponseStatus.OK, AdminApi.PLAIN_TEXT, Unpooled.copiedBuffer("ok\n", UTF_8)));

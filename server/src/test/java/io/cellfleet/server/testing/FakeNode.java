@@ -53,6 +53,7 @@ public final class FakeNode implements Node {
   public volatile PeerAddress peerAddress;
   public volatile boolean mixedAppVersions;
   public volatile String fleetId = "fleet1";
+  public volatile long dateSeconds = DATE_SECONDS;
   public volatile long latestWaitedNanos;
   public volatile String state = "ready";
   public volatile List<String> gateReasons = List.of();
@@ -134,7 +135,7 @@ public final class FakeNode implements Node {
 
   @Override
   public long getDateSeconds() {
-    return DATE_SECONDS;
+    return dateSeconds;
   }
 
   @Override

@@ -1,0 +1,21 @@
+package io.cellfleet.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class HealthCheckHistoryTest {
+  @ParameterizedTest
+  @CsvSource({"100, 0", "0 100, 0", "96 98 100, 6500", "100 100, 6500", "89 90 95 100, 15500"})
+  void allowsThreeOfLongestRecentInterval(String checkSeconds, long expectedMillis) {
+    var history = new HealthCheckHistory();
+    for (String seconds : checkSeconds.split(" ", -1)) {
+      history.recordSuccess(Duration.ofSeconds(Long.parseLong(seconds)).toNanos());
+    }
+
+    assertThat(history.estimateDetectionTime(Duration.ofSeconds(101).toNanos()))
+        .hasMillis(expectedMillis);
+  }
+}
