@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
 import io.cellfleet.core.async.ConcurrencyLimiter;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.Pacer;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +69,7 @@ final class CopyWriter {
     this.pacer = new Pacer(scope, backup.maxBytesPerSecond());
     this.sourceLayers = new LayerStore(scope, backup.source(), Tuning.DEFAULT.blockBytes());
     this.targetLayers = new LayerStore(scope, target, Tuning.DEFAULT.blockBytes());
-    // This clock gets no date, so no idempotency record expires.
+    // This clock gets no date, so a merge expires no idempotency record.
     this.horizon = new ExpiryHorizon(scope, new StoreClock(scope), _ -> {});
     this.cut = cut;
     this.progressListener = backup.progressListener();
@@ -123,22 +125,59 @@ final class CopyWriter {
         });
   }
 
+  /**
+   * No node purges a backup. So if the shard has a deletion, the layers that {@link
+   * #copyLaterRecords} has written are merged with the older ones, and then deleted.
+   */
   private CompletableFuture<OwnershipRecord> copyLayers(
       ShardImage image, OwnershipRecord.Builder record) {
-    var content = new ShardContent(image.record().getLayersList(), List.of());
+    List<Layer> olderLayers = image.record().getLayersList();
     List<Layer> newerLayers = List.copyOf(record.getLayersList());
+    boolean hasDeletion = record.getPurgeDatesSecondsCount() > 0;
+    List<Layer> mergedLayers = hasDeletion ? newerLayers : List.of();
+    List<Layer> retainedLayers = hasDeletion ? List.of() : newerLayers;
+    var content =
+        new ShardContent(
+            Stream.concat(olderLayers.stream(), mergedLayers.stream()).toList(), List.of());
     return Futures.flatMapAll(
             content.splitRange(ShardId.of(image.record()).getHashRange(), BATCH_BYTES),
             range ->
                 copyBatch(
                     record,
                     LayerStore.countBytes(content.layers(), range),
-                    () -> content.readMerged(scope, sourceLayers, range, horizon, PRIORITY)))
+                    () -> readMerged(olderLayers, mergedLayers, range)))
+        .thenCompose(layers ->
+            target.deleteKeys(Lists.transform(mergedLayers, Layer::getKey)).thenApply(_ -> layers))
         .thenApply(layers -> {
           progress = progress.addShard(image.countBytes());
           progressListener.accept(progress);
-          return record.clearLayers().addAllLayers(layers).addAllLayers(newerLayers).build();
+          return record.clearLayers().addAllLayers(layers).addAllLayers(retainedLayers).build();
         });
+  }
+
+  /** {@code olderLayers} are in the source, and {@code newerLayers} in the target. */
+  private CompletableFuture<List<CellChange>> readMerged(
+      List<Layer> olderLayers, List<Layer> newerLayers, Range<Long> hashes) {
+    long horizonDateSeconds =
+        Math.max(0, backup.source().getEarliestSeconds() - ExpiryHorizon.RETENTION.toSeconds());
+    return new ShardContent(newerLayers, List.of())
+        .readMerged(scope, targetLayers, hashes, horizon, PRIORITY)
+        .thenCompose(newer ->
+            new ShardContent(olderLayers, newer)
+                .readMerged(scope, sourceLayers, hashes, horizon, PRIORITY))
+        .thenCompose(
+            changes -> scope.compute(() -> expireDeletedReplies(changes, horizonDateSeconds)));
+  }
+
+  /** A recent record must stay, since a repeat of its command could reach a fleet on the copy. */
+  private static List<CellChange> expireDeletedReplies(
+      List<CellChange> changes, long horizonDateSeconds) {
+    return changes.stream()
+        .flatMap(change ->
+            CellChanges.deletesCell(change)
+                ? CellChanges.mergeByCell(List.of(change), horizonDateSeconds).stream()
+                : Stream.of(change))
+        .toList();
   }
 
   private CompletableFuture<List<Layer>> copyBatch(

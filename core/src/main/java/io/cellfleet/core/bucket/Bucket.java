@@ -33,11 +33,13 @@ public final class Bucket {
   static final int DELETE_BATCH_SIZE = 25;
 
   private final TaskScope scope;
+  private final StoreClock clock;
   private final RequestSender sender;
   private final RangeReader ranges;
 
   public Bucket(TaskScope scope, ObjectStore store, StoreClock clock, Counters counters) {
     this.scope = scope;
+    this.clock = clock;
     this.sender = new RequestSender(scope, store, clock, counters);
     this.ranges = new RangeReader(scope, sender);
   }
@@ -45,6 +47,11 @@ public final class Bucket {
   /** Returns the layer below, for a caller that decides itself which results to retry. */
   public RequestSender getSender() {
     return sender;
+  }
+
+  /** Returns a time that has passed, by the store's responses so far. */
+  public long getEarliestSeconds() {
+    return clock.getEarliestSeconds();
   }
 
   /** Returns whether the store has recently throttled a write of this node. */

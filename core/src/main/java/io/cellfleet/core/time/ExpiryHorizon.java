@@ -20,7 +20,7 @@ import java.util.function.Consumer;
  */
 public final class ExpiryHorizon {
   /** The promised two minutes, plus the time that a repeat may spend in sockets and queues. */
-  private static final Duration RETENTION = Duration.ofSeconds(170);
+  public static final Duration RETENTION = Duration.ofSeconds(170);
 
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(5);
 

@@ -12,19 +12,25 @@ import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.proto.BackupRequest;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.RecordedSchema;
+import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.core.state.CellState;
+import io.cellfleet.core.state.Transaction;
 import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupTest {
   private final TestEnvironment source = new TestEnvironment(1);
@@ -143,6 +149,58 @@ class BackupTest {
 
     assertThat(target.store.objects).isEmpty();
     assertThat(backup.exceptionNow()).hasMessageContaining("deleted or replaced");
+  }
+
+  @Test
+  void omitsStateOfCellThatWasDeletedAfterItsCheckpoint() {
+    writeAndDeleteCell(/* result= */ "");
+
+    assertThat(backUpAndReadCopy()).doesNotContain("secret");
+  }
+
+  @Test
+  void omitsExpiredResultOfDeletedCell() {
+    writeAndDeleteCell("secret result");
+    source.scope.spawn(node.stop());
+    source.loop.runFor(Duration.ofMinutes(4));
+
+    assertThat(backUpAndReadCopy()).doesNotContain("secret");
+  }
+
+  /** Without the record, a repeat that reached a fleet on the copy would create the cell again. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void omitsRecentResultOfDeletedCell() {
+    writeAndDeleteCell("secret result");
+
+    assertThat(backUpAndReadCopy()).doesNotContain("secret");
+  }
+
+  private void writeAndDeleteCell(String result) {
+    source.cellMethod =
+        _ ->
+            new ExecutionResult.Returned(
+                ByteString.copyFromUtf8(result),
+                Map.of(
+                    ByteString.copyFromUtf8("key"),
+                    Optional.of(ByteString.copyFromUtf8("secret state"))));
+    writeCell();
+    source.loop.runFor(Duration.ofMinutes(1));
+    var deletion = new Transaction(CellState.EMPTY.data());
+    deletion.allowWrites();
+    deletion.deleteCell();
+    var deleted = new ExecutionResult.Returned(ByteString.EMPTY, deletion.takeMutations());
+    source.cellMethod = _ -> deleted;
+    writeCell();
+    source.loop.runFor(Duration.ofSeconds(1));
+  }
+
+  /** Returns the bodies of all objects of a new copy. */
+  private String backUpAndReadCopy() {
+    var backup = startBackup(source.scope);
+    source.loop.runFor(Duration.ofSeconds(15));
+    var _ = backup.resultNow();
+    return ByteString.copyFrom(target.store.objects.values()).toStringUtf8();
   }
 
   private boolean isPauseRequested() {
