@@ -75,6 +75,39 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void statusFailsForNodeOfEarlierReleaseThatHasNoLease() {
+    addRoute("/v1/fleet", 200, NodeJson.encodeFleet("", List.of(createNode("", "starting", ""))));
+
+    CommandResult result = runCommand(environment, "status");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.stderr()).contains("has not joined the fleet");
+  }
+
+  @Test
+  void statusOfDrainedNodeShowsUnknownGateLightTrafficAndNoRowOfRejoinedNode() {
+    var node = createNode("n1", "drained", "v1");
+    node.putObject("gauges")
+        .put("owner_command_responses", 1)
+        .put("owner_command_p99_microseconds", 40_000);
+    addRoute(
+        "/v1/fleet",
+        200,
+        """
+        {"servedBy": "n1", "nodes": [%s], "failures": [
+          {"nodeId": "n2", "incarnation": "i2", "appVersion": "v1", "zone": "b",
+           "startDateSeconds": 1, "failureDateSeconds": 90, "rejoined": true}]}
+        """
+            .formatted(node));
+    addRoute("/v1/fleet/rollout-gate", 503, "{\"reasons\": [\"Node n1 is not ready\"]}");
+
+    assertThat(runCommand(environment, "status").stdout())
+        .contains("Rollout gate: unknown", "and has rejoined")
+        .containsIgnoringWhitespaces("<1 40 ms")
+        .doesNotContainPattern("n2 +failed +v1");
+  }
+
+  @Test
   void statusUsesFallbackAddressAndFailsWhenNodeIsUnreachable() throws IOException {
     addFleet("unreachable");
     addRoute("/v1/fleet/rollout-gate", 200, OPEN_GATE);

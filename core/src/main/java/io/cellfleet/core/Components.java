@@ -365,7 +365,7 @@ final class Components {
           isolation.startTimers();
           eventLoop.startTimers();
           activity.startTimers();
-          history.startDates().inheritVersionDate(config.appVersion(), membership.getMembers());
+          scope.spawn(history.inheritFromPeers(config.appVersion(), membership, peers));
           rollUps.startTimers();
           logHost.startTimers();
 
@@ -459,6 +459,7 @@ final class Components {
             moves,
             history,
             activity,
+            eventLoop,
             commitLog,
             memory,
             evictor,

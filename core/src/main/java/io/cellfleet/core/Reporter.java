@@ -6,6 +6,7 @@ import io.cellfleet.core.activity.ActivityMonitor;
 import io.cellfleet.core.activity.MoveHistory;
 import io.cellfleet.core.activity.ProcessHistory;
 import io.cellfleet.core.async.Counters;
+import io.cellfleet.core.async.EventLoopMonitor;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.checkpoint.CellLoader;
@@ -53,6 +54,7 @@ final class Reporter {
   private final MoveHistory moves;
   private final ProcessHistory history;
   private final ActivityMonitor activity;
+  private final EventLoopMonitor eventLoop;
   private final CommitLog commitLog;
   private final MemoryBudget memory;
   private final CellEvictor evictor;
@@ -76,6 +78,7 @@ final class Reporter {
       MoveHistory moves,
       ProcessHistory history,
       ActivityMonitor activity,
+      EventLoopMonitor eventLoop,
       CommitLog commitLog,
       MemoryBudget memory,
       CellEvictor evictor,
@@ -95,6 +98,7 @@ final class Reporter {
     this.moves = moves;
     this.history = history;
     this.activity = activity;
+    this.eventLoop = eventLoop;
     this.commitLog = commitLog;
     this.memory = memory;
     this.evictor = evictor;
@@ -114,6 +118,7 @@ final class Reporter {
         "lease_age_milliseconds",
         state.getReportedState() == NodeState.STARTING ? 0 : lease.getAge().toMillis());
     gauges.put("pending_requests", (long) router.getPendingRequestCount());
+    gauges.put("pending_request_age_milliseconds", router.getOldestRequestAge().toMillis());
     gauges.put("pending_loads", (long) loader.getPendingLoadCount());
     gauges.put("uncommitted_bytes", commitLog.getPendingBytes());
     gauges.put("commit_lag_milliseconds", commitLog.getCommitLag().toMillis());
@@ -137,6 +142,7 @@ final class Reporter {
     NodeReport report = buildReport();
     return describeLease(lease.getPublishedLease())
         .setState(report.state())
+        .setResumedFromPause(eventLoop.hasResumedWithin(LeaseKeeper.OVERDUE_AGE))
         .setOwnedShardCount(report.ownedShards().size())
         .setResidentCellCount(report.residentCellCount())
         .setResidentBytes(report.residentBytes())
@@ -150,7 +156,11 @@ final class Reporter {
         .build();
   }
 
+  /** Returns no node before the join has ended, since the view of the fleet is incomplete. */
   CompletableFuture<List<NodeDescription>> describeFleet() {
+    if (!state.isJoined()) {
+      return completedFuture(List.of());
+    }
     if (fleet.isDone()
         && scope.hasElapsed(fleetRefreshNanos, membership.scaleInterval(FLEET_REFRESH_INTERVAL))) {
       fleetRefreshNanos = scope.readNanos();
@@ -186,7 +196,8 @@ final class Reporter {
 
   private CompletableFuture<NodeDescription> describePeer(Member peer) {
     NodeDescription unreachable = describeLease(peer.getLease()).setState("unreachable").build();
-    return peer.isReachable()
+    // A peer also counts as unreachable after a call that it could not answer without the store.
+    return !peer.isGone()
         ? peers
             .sendControl(peer, PeerRequest.newBuilder().setDescribeNode(true))
             .thenApply(

@@ -84,7 +84,7 @@ final class VersionedFleet {
             .setMethod("getValue")
             .build();
     run.fleet
-        .pickProcess(NodeProcess::isReady)
+        .pickProcess(NodeProcess::isRunning)
         .ifPresent(
             process -> submitCall(process, node -> node.handleClientRequest(request), _ -> {}));
     run.queue.schedule(10 * Nanos.MILLISECOND, this::sendQuery);

@@ -57,8 +57,14 @@ public final class AdminClient {
   }
 
   FleetView getFleet() {
-    return JsonMapper.shared()
-        .treeToValue(parseResult(sendRequest("GET", "/v1/fleet"), "nodes"), FleetView.class);
+    FleetView fleet =
+        JsonMapper.shared()
+            .treeToValue(parseResult(sendRequest("GET", "/v1/fleet"), "nodes"), FleetView.class);
+    // A node of an earlier release answers without a name until the store has accepted its lease.
+    if (fleet.servedBy().isEmpty()) {
+      throw new CommandException("the node at %s has not joined the fleet".formatted(baseUrl));
+    }
+    return fleet;
   }
 
   /** Waits until the node owns no shard, and returns its report. */

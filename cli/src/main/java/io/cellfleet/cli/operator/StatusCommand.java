@@ -41,7 +41,7 @@ public final class StatusCommand implements Runnable {
             + formatWarnings(fleet)
             + formatVersions(nodes)
             + "\n"
-            + formatRolloutGate(gate));
+            + formatRolloutGate(gate, fleet));
 
     List<String> unreachable =
         nodes.stream().filter(node -> !node.isReachable()).map(FleetView.Node::nodeId).toList();
@@ -91,23 +91,20 @@ public final class StatusCommand implements Runnable {
                   Output.escapeText(node.appVersion()),
                   Output.escapeText(node.zone())));
       if (node.isReachable()) {
-        long commandRate = node.getGauge("owner_command_rate");
+        long p99Micros = node.getGauge("owner_command_p99_microseconds");
         row.add(node.ownedShardCount());
         row.add(node.residentCellCount());
         row.add(
             Output.formatBytes(node.residentBytes())
                 + " / "
                 + Output.formatBytes(node.memoryLimitBytes()));
-        row.add(commandRate + node.getGauge("owner_query_rate"));
-        row.add(
-            commandRate == 0
-                ? "-"
-                : node.getGauge("owner_command_p99_microseconds") / 1_000 + " ms");
+        row.add(formatRequestRate(node));
+        row.add(p99Micros == 0 ? "-" : p99Micros / 1_000 + " ms");
       }
       table.addRow(row.toArray());
     }
     for (FleetView.Failure failure : fleet.failures()) {
-      if (fleet.findNode(failure.nodeId()).isEmpty()) {
+      if (!failure.rejoined() && fleet.findNode(failure.nodeId()).isEmpty()) {
         table.addRow(
             failure.nodeId(),
             "failed",
@@ -116,6 +113,15 @@ public final class StatusCommand implements Runnable {
       }
     }
     return table.toString();
+  }
+
+  /** The gauges of the rates are rounded down. */
+  private static String formatRequestRate(FleetView.Node node) {
+    long rate = node.getGauge("owner_command_rate") + node.getGauge("owner_query_rate");
+    return rate == 0
+            && node.getGauge("owner_command_responses") + node.getGauge("owner_query_responses") > 0
+        ? "<1"
+        : Long.toString(rate);
   }
 
   private static String formatVersions(List<FleetView.Node> nodes) {
@@ -128,7 +134,10 @@ public final class StatusCommand implements Runnable {
         .collect(Collectors.joining(", ", "Nodes: ", ""));
   }
 
-  private static String formatRolloutGate(RolloutGate gate) {
+  private static String formatRolloutGate(RolloutGate gate, FleetView fleet) {
+    if (!gate.open() && !fleet.isServedByReadyNode()) {
+      return "Rollout gate: unknown, because %s is not ready".formatted(fleet.servedBy());
+    }
     return gate.open()
         ? "Rollout gate: open"
         : "Rollout gate: closed\n  " + String.join("\n  ", gate.reasons());

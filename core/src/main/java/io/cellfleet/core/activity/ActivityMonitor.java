@@ -24,6 +24,10 @@ import org.HdrHistogram.Histogram;
 public final class ActivityMonitor {
   private static final Duration WINDOW = Duration.ofSeconds(2);
   private static final int SAMPLE_PERIOD = 7;
+
+  /** The first requests of a window are all counted, because a sample would miss light traffic. */
+  private static final int UNSAMPLED_REQUEST_COUNT = 100;
+
   private static final int HOT_CELL_COUNT = 5;
   private static final int SIGNIFICANT_DIGITS = 2;
 
@@ -55,8 +59,10 @@ public final class ActivityMonitor {
   public void recordRequest(CellId cell, boolean command, long arrivalNanos) {
     (command ? commandMicros : queryMicros)
         .recordValue(Math.max(0, scope.readNanos() - arrivalNanos) / 1_000);
-    if (sampler.nextInt(SAMPLE_PERIOD) == 0) {
+    if (commandMicros.getTotalCount() + queryMicros.getTotalCount() <= UNSAMPLED_REQUEST_COUNT) {
       sampleCounts.merge(cell, 1, Integer::sum);
+    } else if (sampler.nextInt(SAMPLE_PERIOD) == 0) {
+      sampleCounts.merge(cell, SAMPLE_PERIOD, Integer::sum);
     }
   }
 
@@ -107,8 +113,7 @@ public final class ActivityMonitor {
                 HotCell.newBuilder()
                     .setType(entry.getKey().type())
                     .setId(entry.getKey().id())
-                    .setRequestsPerSecond(
-                        (long) entry.getValue() * SAMPLE_PERIOD / WINDOW.toSeconds())
+                    .setRequestsPerSecond(Math.ceilDiv(entry.getValue(), WINDOW.toSeconds()))
                     .build())
             .toList();
     sampleCounts.clear();
@@ -117,6 +122,7 @@ public final class ActivityMonitor {
 
   private void publishGauges(String kind, Histogram micros) {
     gauges.put("owner_" + kind + "_rate", micros.getTotalCount() / WINDOW.toSeconds());
+    gauges.put("owner_" + kind + "_responses", micros.getTotalCount());
     gauges.put("owner_" + kind + "_p50_microseconds", micros.getValueAtPercentile(50));
     gauges.put("owner_" + kind + "_p99_microseconds", micros.getValueAtPercentile(99));
     micros.reset();

@@ -3,6 +3,7 @@ package io.cellfleet.core.activity;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.NodeFailure;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -12,6 +13,9 @@ import java.util.function.LongSupplier;
 public final class FailureHistory {
   private static final int MAX_FAILURES = 64;
   private static final long MAX_AGE_SECONDS = 3_600;
+  private static final Comparator<NodeFailure> START_ORDER =
+      Comparator.comparingLong(NodeFailure::getStartDateSeconds)
+          .thenComparingLong(NodeFailure::getFailureDateSeconds);
 
   private final LongSupplier dateSeconds;
   private final SequencedMap<String, NodeFailure> failuresByNodeId = new LinkedHashMap<>();
@@ -27,8 +31,7 @@ public final class FailureHistory {
           lease.getNodeId(), (_, failure) -> failure.toBuilder().setRejoined(true).build());
       return;
     }
-    failuresByNodeId.putLast(
-        lease.getNodeId(),
+    addFailure(
         NodeFailure.newBuilder()
             .setNodeId(lease.getNodeId())
             .setIncarnation(lease.getIncarnation())
@@ -37,6 +40,27 @@ public final class FailureHistory {
             .setStartDateSeconds(lease.getStartDateSeconds())
             .setFailureDateSeconds(dateSeconds.getAsLong())
             .build());
+  }
+
+  /**
+   * Combines two reports on one node id into the first report of the latest incarnation's failure.
+   * Start dates have a resolution of one second, so the failure dates break a tie.
+   */
+  public static NodeFailure mergeReports(NodeFailure first, NodeFailure second) {
+    if (!first.getIncarnation().equals(second.getIncarnation())) {
+      return START_ORDER.compare(first, second) > 0 ? first : second;
+    }
+    return first.toBuilder()
+        .setFailureDateSeconds(
+            Math.min(first.getFailureDateSeconds(), second.getFailureDateSeconds()))
+        .setRejoined(first.getRejoined() || second.getRejoined())
+        .build();
+  }
+
+  void addFailure(NodeFailure failure) {
+    NodeFailure known = failuresByNodeId.get(failure.getNodeId());
+    failuresByNodeId.putLast(
+        failure.getNodeId(), known == null ? failure : mergeReports(known, failure));
     if (failuresByNodeId.size() > MAX_FAILURES) {
       failuresByNodeId.pollFirstEntry();
     }

@@ -1,7 +1,13 @@
 package io.cellfleet.core.activity;
 
 import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.membership.Member;
+import io.cellfleet.core.membership.Membership;
+import io.cellfleet.core.membership.PeerClient;
+import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.time.StoreClock;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
 
 /** What a node remembers for operators and for the rollout gate across all of its incarnations. */
 public record ProcessHistory(
@@ -11,5 +17,22 @@ public record ProcessHistory(
         new StartDates(),
         new MethodStatistics(scope::readNanos),
         new FailureHistory(clock::getDateSeconds));
+  }
+
+  /** Is called when an incarnation has joined. The oldest peer has seen the most failures. */
+  public CompletableFuture<Void> inheritFromPeers(
+      String appVersion, Membership membership, PeerClient peers) {
+    startDates.inheritVersionDate(appVersion, membership.getMembers());
+    return membership.listMembers(Member::isReachable).stream()
+        .min(Comparator.comparingLong(member -> member.getLease().getStartDateSeconds()))
+        .map(oldest ->
+            peers
+                .sendControl(oldest, PeerRequest.newBuilder().setDescribeNode(true))
+                .thenAccept(response ->
+                    response
+                        .getDescription()
+                        .getRecentFailuresList()
+                        .forEach(failures::addFailure)))
+        .orElseGet(() -> CompletableFuture.completedFuture(null));
   }
 }

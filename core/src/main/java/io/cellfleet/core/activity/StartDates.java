@@ -41,7 +41,7 @@ public final class StartDates {
   }
 
   /** Skips unreachable peers, because the leases of a fleet that has crashed are still live. */
-  public void inheritVersionDate(String appVersion, Collection<Member> peers) {
+  void inheritVersionDate(String appVersion, Collection<Member> peers) {
     for (Member peer : peers) {
       if (peer.isReachable() && peer.getLease().getAppVersion().equals(appVersion)) {
         versionDateSeconds = Math.min(versionDateSeconds, getVersionDateSeconds(peer));

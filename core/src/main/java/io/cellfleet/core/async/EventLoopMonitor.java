@@ -12,8 +12,12 @@ public final class EventLoopMonitor {
 
   private static final Duration OVERLOAD_TTL = Duration.ofSeconds(2);
 
+  private static final Duration MIN_PAUSE = Duration.ofSeconds(1);
+
   private final TaskScope scope;
   private long overloadNanos;
+  private long probeNanos;
+  private long resumeNanos;
 
   /** The longest delay since the last probe. */
   private long longestDelayNanos;
@@ -32,16 +36,25 @@ public final class EventLoopMonitor {
     return !scope.hasElapsed(overloadNanos, OVERLOAD_TTL);
   }
 
+  /** Returns whether the process has resumed from a long pause within the last {@code period}. */
+  public boolean hasResumedWithin(Duration period) {
+    return scope.hasElapsed(probeNanos, MIN_PAUSE) || !scope.hasElapsed(resumeNanos, period);
+  }
+
   /** Notes that a task has waited {@code delayNanos} for the event loop. */
   public void recordDelay(long delayNanos) {
     longestDelayNanos = Math.max(longestDelayNanos, delayNanos);
   }
 
   private void scheduleProbe() {
-    long dueNanos = scope.readNanos() + PROBE_INTERVAL.toNanos();
+    probeNanos = scope.readNanos();
+    long dueNanos = probeNanos + PROBE_INTERVAL.toNanos();
     scope.schedule(
         PROBE_INTERVAL,
         () -> {
+          if (scope.hasElapsed(probeNanos, MIN_PAUSE)) {
+            resumeNanos = scope.readNanos();
+          }
           recordDelay(scope.readNanos() - dueNanos);
           lateProbeCount = longestDelayNanos >= MAX_DELAY.toNanos() ? lateProbeCount + 1 : 0;
           longestDelayNanos = 0;

@@ -65,6 +65,10 @@ public final class PendingList<T> {
     return size;
   }
 
+  public @Nullable T peekFirst() {
+    return sentinel.next.element;
+  }
+
   /** Returns a copy of the elements. */
   public List<T> listElements() {
     List<T> elements = new ArrayList<>(size);

@@ -125,6 +125,11 @@ public final class Router {
     return pendingRequests.getSize();
   }
 
+  public Duration getOldestRequestAge() {
+    PendingRequest oldest = pendingRequests.peekFirst();
+    return Duration.ofNanos(oldest == null ? 0 : scope.readNanos() - oldest.arrivalNanos);
+  }
+
   /** Answers every pending request, because the incarnation has ended. */
   public void failPendingRequests(CellResponse error) {
     pendingRequests.listElements().forEach(pending -> pending.completeWithResponse(error));

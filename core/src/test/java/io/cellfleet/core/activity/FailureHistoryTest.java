@@ -38,6 +38,11 @@ class FailureHistoryTest {
 
   private void recordDeparture(String nodeId, LeaseState state, String fencedBy) {
     history.recordDeparture(
-        Lease.newBuilder().setNodeId(nodeId).setState(state).setFencedBy(fencedBy).build());
+        Lease.newBuilder()
+            .setIncarnation("i" + dateSeconds)
+            .setNodeId(nodeId)
+            .setState(state)
+            .setFencedBy(fencedBy)
+            .build());
   }
 }

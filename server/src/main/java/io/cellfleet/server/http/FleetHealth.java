@@ -1,13 +1,12 @@
 package io.cellfleet.server.http;
 
+import io.cellfleet.core.activity.FailureHistory;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.proto.NodeFailure;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -15,19 +14,14 @@ import java.util.stream.Collectors;
 final class FleetHealth {
   private static final int MAX_NAMED_NODES = 5;
 
-  /** The greatest is the first observation of the latest incarnation's failure. */
-  private static final Comparator<NodeFailure> REPORT_ORDER =
-      Comparator.comparingLong(NodeFailure::getStartDateSeconds)
-          .thenComparing(NodeFailure::getFailureDateSeconds, Comparator.reverseOrder());
-
   private FleetHealth() {}
 
-  /** Returns one failure per node id. A node that has just joined has seen none itself. */
+  /** Returns one failure per node id. */
   static List<NodeFailure> mergeFailures(List<NodeDescription> nodes) {
     Map<String, NodeFailure> byNodeId = new TreeMap<>();
     for (NodeDescription node : nodes) {
       for (NodeFailure failure : node.getRecentFailuresList()) {
-        byNodeId.merge(failure.getNodeId(), failure, BinaryOperator.maxBy(REPORT_ORDER));
+        byNodeId.merge(failure.getNodeId(), failure, FailureHistory::mergeReports);
       }
     }
     return List.copyOf(byNodeId.values());
@@ -36,8 +30,7 @@ final class FleetHealth {
   /** Describes the conditions that make requests fail and that the fleet cannot repair itself. */
   static List<String> listProblems(List<NodeDescription> nodes) {
     List<String> problems = new ArrayList<>();
-    // A node that answers is running, so only the store or the path to it prevents a renewal.
-    List<String> lapsed = listNodeIds(nodes, node -> node.getState().equals("lease_lapsed"));
+    List<String> lapsed = listNodeIds(nodes, FleetHealth::isStoreUnavailable);
     if (!lapsed.isEmpty()) {
       problems.add(
           "The store is unavailable to %d of %d nodes, which cannot renew their leases: %s"
@@ -46,6 +39,11 @@ final class FleetHealth {
     addDamage(problems, nodes, "damaged_shards", "Damaged shards");
     addDamage(problems, nodes, "failed_recoveries", "Recoveries blocked by damaged objects");
     return problems;
+  }
+
+  /** Unless the node was paused, only the store or the path to it prevents a renewal. */
+  static boolean isStoreUnavailable(NodeDescription node) {
+    return node.getState().equals("lease_lapsed") && !node.getResumedFromPause();
   }
 
   private static void addDamage(

@@ -30,7 +30,9 @@ final class FleetJson {
           .put("zone", failure.getZone())
           .put("startDateSeconds", failure.getStartDateSeconds())
           .put("failureDateSeconds", failure.getFailureDateSeconds())
-          .put("rejoined", nodes.stream().anyMatch(node -> isSuccessor(node, failure)));
+          .put(
+              "rejoined",
+              failure.getRejoined() || nodes.stream().anyMatch(node -> isSuccessor(node, failure)));
     }
     return fleet.toString();
   }
@@ -44,6 +46,7 @@ final class FleetJson {
     json.put("nodeId", node.getNodeId())
         .put("incarnation", node.getIncarnation())
         .put("state", node.getState())
+        .put("storeUnavailable", FleetHealth.isStoreUnavailable(node))
         .put("appVersion", node.getAppVersion())
         .put("zone", node.getZone())
         .put("startDateSeconds", node.getStartDateSeconds())

@@ -262,6 +262,58 @@ final class DashboardTest {
   }
 
   @Test
+  void omitsRowOfNodeThatHasRejoinedAndThenStopped() {
+    var failure = NodeFailure.newBuilder().setNodeId("node-5").setIncarnation("fenced");
+    setFleet(
+        5,
+        nodes -> {
+          nodes.get(2).addRecentFailures(failure);
+          nodes.get(3).addRecentFailures(failure.setRejoined(true));
+        });
+    signIn(TOKEN);
+
+    waitForText("#alerts .warning", "Failed and rejoined: node-5");
+    assertThat(getText("#nodes")).contains("node-4").doesNotContain("node-5");
+  }
+
+  @Test
+  void doesNotBlameStoreForLeaseThatLapsedInPause() {
+    setFleet(6, nodes -> nodes.get(3).setState("lease_lapsed").setResumedFromPause(true));
+    signIn(TOKEN);
+
+    waitForText("#nodes tbody tr", "node-3 lease lapsed");
+    assertThat(getText("#alerts")).isEmpty();
+  }
+
+  @Test
+  void showsGateAsUnknownIfNoReadyNodeAnswers() {
+    listeners.forEach(listener -> listener.node.gateReasons = List.of("The node is not ready"));
+    setFleet(6, nodes -> nodes.subList(0, 2).forEach(node -> node.setState("drained")));
+    signIn(TOKEN);
+
+    waitForText("#gate-reasons", "Open the page of another node");
+    waitForText("#gate-state", "unknown");
+  }
+
+  @Test
+  void showsLightTrafficAndWaitingRequests() {
+    setFleet(
+        1,
+        nodes ->
+            nodes
+                .getFirst()
+                .putGauges("owner_command_rate", 0)
+                .putGauges("owner_command_responses", 1)
+                .putGauges("pending_requests", 6)
+                .putGauges("pending_request_age_milliseconds", 7_500));
+    signIn(TOKEN);
+
+    waitForText("#charts", "0.5 commands");
+    waitForText("#charts", "– commands – queries 7,500 ms longest wait");
+    waitForText("#hot-cells", "Waiting requests: 6");
+  }
+
+  @Test
   void marksDataStaleWhileRequestIsPendingAndLeavesGapInCharts() {
     signIn(TOKEN);
     waitForText("#connection", "Live");

@@ -8,6 +8,7 @@ const HISTORY_MS = 120_000;
  * arrive that far apart, and a shorter window would show none between them.
  */
 const RATE_SNAPSHOT_COUNT = 12;
+const GAUGE_WINDOW_SECONDS = 2;
 const ERROR_STATUSES = [429, 500, 503, 504];
 
 const snapshots = [];
@@ -15,7 +16,11 @@ const snapshots = [];
 let segmentIndex = 0;
 
 const sumGauge = (name) => (nodes) => sumValues(nodes, (node) => node.gauges[name]);
-const findMaxMillis = (name) => (nodes) => Math.max(...nodes.map((node) => node.gauges[name] ?? 0)) / 1000;
+const findMaxGauge = (nodes, name) => Math.max(...nodes.map((node) => node.gauges[name] ?? 0));
+const findMaxMillis = (name) => (nodes) => findMaxGauge(nodes, name) / 1000;
+const sumRequestRate = (kind) => (nodes) => sumValues(nodes, (node) => computeRequestRate(node, kind));
+/** A latency of 0 means that there was no request to measure. */
+const formatLatency = (millis) => (millis > 0 ? formatMillis(millis) : "–");
 const sumRate = (name) => (nodes) => sumValues(nodes, (node) => computeRate(node, name));
 
 /** Compares within one incarnation, because a restart resets a node's counters. */
@@ -26,22 +31,27 @@ function computeRate(node, name) {
   return (1000 * (node.counters[name] - first.counters.get(node.incarnation)[name])) / (last.timeMs - first.timeMs);
 }
 
+/** The rate gauge is rounded down, which hides light traffic. Earlier releases report no count. */
+export const computeRequestRate = (node, kind) =>
+  (node.gauges[`owner_${kind}_responses`] / GAUGE_WINDOW_SECONDS || node.gauges[`owner_${kind}_rate`]) ?? 0;
+
 /** Errors count at the node that the client called, because a request may reach no owner. */
 export const computeErrorRate = (node) => sumValues(ERROR_STATUSES, (status) => computeRate(node, `responses_${status}`));
 
 const charts = [
   createChart("Requests per second", formatRate, [
-    { label: "commands", className: "series-0", getValue: sumGauge("owner_command_rate") },
-    { label: "queries", className: "series-1", getValue: sumGauge("owner_query_rate") },
+    { label: "commands", className: "series-0", getValue: sumRequestRate("command") },
+    { label: "queries", className: "series-1", getValue: sumRequestRate("query") },
     {
       label: "errors",
       className: "error",
       getValue: (nodes) => sumValues(nodes, computeErrorRate),
     },
   ]),
-  createChart("p99 latency of the slowest owner", formatMillis, [
+  createChart("p99 latency of the slowest owner", formatLatency, [
     { label: "commands", className: "series-0", getValue: findMaxMillis("owner_command_p99_microseconds") },
     { label: "queries", className: "series-1", getValue: findMaxMillis("owner_query_p99_microseconds") },
+    { label: "longest wait", className: "warning", getValue: (nodes) => findMaxGauge(nodes, "pending_request_age_milliseconds") },
   ]),
   createChart("Store requests per second", formatRate, [
     { label: "writes", className: "series-0", getValue: sumRate("store_completed_writes") },

@@ -47,12 +47,12 @@ function markStale() {
 function renderSnapshot({ servedBy, nodes, failures, problems, gate }) {
   const liveNodeIds = new Set(nodes.map((node) => node.nodeId));
   const failedNodes = failures
-    .filter((failure) => !liveNodeIds.has(failure.nodeId))
+    .filter((failure) => !failure.rejoined && !liveNodeIds.has(failure.nodeId))
     .map((failure) => ({ ...failure, state: "failed", gauges: {}, counters: {}, hotCells: [], recentMoves: [] }));
   const allNodes = [...nodes, ...failedNodes].sort((a, b) => compareText(a.nodeId, b.nodeId));
   updateCharts(nodes);
   renderAlerts(problems, failures);
-  renderGate(gate);
+  renderGate(gate, nodes.find((node) => node.nodeId === servedBy));
   renderOverview(nodes);
   renderFleetMap(allNodes);
   updateTables(allNodes);
@@ -80,9 +80,12 @@ function createFailureAlerts(className, title, failures) {
   return names.length > 0 ? [createElement("li", className, `${title}: ${names.join(", ")}${suffix}`)] : [];
 }
 
-function renderGate({ open, reasons }) {
-  setBadge("gate-state", open ? "ok" : "warning", open ? "open" : "closed");
-  const lines = open ? ["The next node may be drained."] : reasons;
+/** A node that is not ready does not evaluate the gate. */
+function renderGate({ open, reasons }, servingNode) {
+  const unknown = !open && servingNode.state !== "ready";
+  setBadge("gate-state", open ? "ok" : "warning", unknown ? "unknown" : open ? "open" : "closed");
+  const closedLines = unknown ? [`${servingNode.nodeId} is not ready. Open the page of another node.`] : reasons;
+  const lines = open ? ["The next node may be drained."] : closedLines;
   getElement("gate-reasons").replaceChildren(...lines.map((line) => createElement("li", "", line)));
 }
 

@@ -1,7 +1,7 @@
 // The tables of nodes, shard moves and hot cells.
 
-import { computeErrorRate } from "./charts.js";
-import { compareText, createElement, formatBytes, formatCount, formatMillis, formatRate, formatTime } from "./format.js";
+import { computeErrorRate, computeRequestRate } from "./charts.js";
+import { compareText, createElement, formatBytes, formatCount, formatMillis, formatRate, formatTime, sumValues } from "./format.js";
 
 const MAX_NODE_ROWS = 100;
 const MAX_LIST_ROWS = 8;
@@ -18,7 +18,7 @@ export const getStateClass = (node) => (hasDamage(node) ? "error" : (STATE_CLASS
 
 export function describeState(node) {
   if (node.state === "failed") return `failed at ${formatTime(node.failureDateSeconds)}`;
-  const state = node.state === "lease_lapsed" ? "store unavailable" : node.state;
+  const state = (node.storeUnavailable ?? node.state === "lease_lapsed") ? "store unavailable" : node.state.replace("_", " ");
   return hasDamage(node) ? `${state}, damaged data` : state;
 }
 
@@ -66,7 +66,7 @@ const NODE_COLUMNS = [
   createNodeColumn("Shards", (node) => node.ownedShardCount),
   createNodeColumn("Cells", (node) => node.residentCellCount),
   createNodeColumn("Memory", (node) => node.residentBytes / node.memoryLimitBytes, renderMemory),
-  createNodeColumn("Requests/s", (node) => node.gauges.owner_command_rate + node.gauges.owner_query_rate),
+  createNodeColumn("Requests/s", (node) => computeRequestRate(node, "command") + computeRequestRate(node, "query"), formatRate),
   createNodeColumn("Errors/s", computeErrorRate, (rate) => createElement("span", rate > 0 ? "badge error" : "", formatRate(rate))),
   createLatencyColumn("Command p50", "owner_command_p50_microseconds"),
   createLatencyColumn("Command p99", "owner_command_p99_microseconds"),
@@ -112,6 +112,8 @@ function renderHotCells() {
   const paused = !selection.isCollapsed && hotCellTable.body.contains(selection.anchorNode);
   document.getElementById("hot-cells-paused").hidden = !paused;
   if (paused) return;
+  const pendingCount = sumValues(nodes, (node) => node.gauges.pending_requests);
+  hotCellTable.emptyMessage = pendingCount > 0 ? `Waiting requests: ${formatCount(pendingCount)}` : "No requests";
   const hotCells = nodes.flatMap((node) => node.hotCells.map((cell) => ({ ...cell, owner: node.nodeId })));
   renderRows(hotCellTable, hotCells.sort((a, b) => b.requestsPerSecond - a.requestsPerSecond).slice(0, MAX_LIST_ROWS));
 }
