@@ -33,6 +33,15 @@ class RolloutGateTest {
   }
 
   @Test
+  void reportsMethodThatOverloadsCanary() {
+    NodeProcess canary =
+        fleet.addNode("v2", CellError.newBuilder().setKind(ErrorKind.OVERLOADED).build());
+    fleet.runSeconds(40);
+
+    assertThat(checkGate(canary, "v2").regressions()).anyMatch(reason -> reason.contains("429"));
+  }
+
+  @Test
   void staysClosedAfterAllOldNodesHaveRejoinedButPassesRollback() {
     NodeProcess canary = fleet.addNode("v2", EXCEPTION);
     fleet.initialNodes.forEach(fleet::pauseAndRejoin);

@@ -30,7 +30,9 @@ public final class MethodStatistics {
   private static final int SLOT_COUNT = 1_024;
   private static final int MAX_METHOD_COUNT = 1_024;
 
-  /** For this long after its first response, a node's latency reflects the JIT compiler. */
+  /**
+   * For this long after its first response, a node's latency and overload reflect the JIT compiler.
+   */
   private static final Duration WARM_UP_PERIOD = Duration.ofSeconds(20);
 
   /** The owner's version lacks the method, or the method's earlier calls block its workers. */
@@ -40,7 +42,8 @@ public final class MethodStatistics {
   private enum Outcome {
     SUCCESS,
     REJECTION,
-    FAILURE
+    FAILURE,
+    OVERLOAD
   }
 
   private static final class MethodRecord {
@@ -84,8 +87,12 @@ public final class MethodStatistics {
     MethodRecord record = findOrCreateRecord(request);
     if (record != null) {
       record.countsByOutcome[outcome.ordinal()]++;
-      record.durationNanos += durationNanos;
       long servingMillis = NANOSECONDS.toMillis(nowNanos - firstResponseNanos);
+      if (outcome != Outcome.OVERLOAD) {
+        record.durationNanos += durationNanos;
+      } else if (servingMillis < WARM_UP_PERIOD.toMillis()) {
+        return;
+      }
       int bucket = Long.SIZE - Long.numberOfLeadingZeros(NANOSECONDS.toMillis(durationNanos));
       record.slots[Math.floorMod(cellHash, SLOT_COUNT)] =
           ((servingMillis + 1) << 16) | ((long) bucket << 8) | outcome.ordinal();
@@ -115,7 +122,7 @@ public final class MethodStatistics {
         .addAllMethods(
             streamRecords()
                 .map(record -> buildSample(record, startMillis))
-                .filter(sample -> sample.getCellCount() > 0)
+                .filter(sample -> sample.getCellCount() + sample.getOverloadCount() > 0)
                 .toList())
         .build();
   }
@@ -128,16 +135,19 @@ public final class MethodStatistics {
       long servingMillis = (slot >>> 16) - 1;
       if (servingMillis >= startMillis) {
         outcomeCounts[(byte) slot]++;
-        if (servingMillis >= WARM_UP_PERIOD.toMillis()) {
+        if (servingMillis >= WARM_UP_PERIOD.toMillis()
+            && (byte) slot != Outcome.OVERLOAD.ordinal()) {
           int bucket = (byte) (slot >>> 8);
           latencyCounts[bucket]++;
           bucketCount = Math.max(bucketCount, bucket + 1);
         }
       }
     }
+    int overloadCount = outcomeCounts[Outcome.OVERLOAD.ordinal()];
     return MethodSample.newBuilder()
         .setName(record.type + "." + record.method)
-        .setCellCount(Arrays.stream(outcomeCounts).sum())
+        .setCellCount(Arrays.stream(outcomeCounts).sum() - overloadCount)
+        .setOverloadCount(overloadCount)
         .setRejectionCount(outcomeCounts[Outcome.REJECTION.ordinal()])
         .setFailureCount(outcomeCounts[Outcome.FAILURE.ordinal()])
         .addAllLatencyCounts(Arrays.stream(latencyCounts, 0, bucketCount).boxed().toList())
@@ -155,6 +165,7 @@ public final class MethodStatistics {
     return switch (response.getError().getKind()) {
       case CELL_FAILED -> Outcome.FAILURE;
       case INVALID_ARGUMENT, TOO_LARGE -> Outcome.REJECTION;
+      case OVERLOADED -> Outcome.OVERLOAD;
       case UNAVAILABLE ->
           METHOD_FAILURE_CODES.contains(response.getError().getCode()) ? Outcome.FAILURE : null;
       default -> null;

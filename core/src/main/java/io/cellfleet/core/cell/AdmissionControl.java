@@ -40,6 +40,11 @@ public final class AdmissionControl {
     if (exhausted != null) {
       CellResponse refusal = CellErrors.buildOverloadResponse(exhausted);
       activity.countResponse(refusal);
+      activity.recordResponse(
+          invocation.request(),
+          invocation.attempt().getCellHash(),
+          refusal,
+          invocation.arrivalNanos());
       invocation.refuse(refusal);
       return false;
     }

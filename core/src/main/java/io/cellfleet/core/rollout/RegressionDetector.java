@@ -10,9 +10,10 @@ import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
 /**
- * Finds the methods that fail, reject or are slow for more cells in one version than in another.
+ * Finds the methods that fail, reject, are overloaded or are slow for more cells in one version
+ * than in another.
  *
- * <p>All three use {@link Proportion#computePValue}. Its hypothesis tolerates an odds ratio, since
+ * <p>All four use {@link Proportion#computePValue}. Its hypothesis tolerates an odds ratio, since
  * large samples would otherwise make any small difference between two sets of cells significant.
  * See {@code journal/version-comparison.md}.
  */
@@ -47,6 +48,7 @@ final class RegressionDetector {
           .compareOutcome("is rejected", MethodSample::getRejectionCount, LOAD_DEPENDENT_ODDS_RATIO)
           .ifPresent(regressions::add);
       comparison.compareLatency().ifPresent(regressions::add);
+      comparison.compareOverload().ifPresent(regressions::add);
     }
     return regressions;
   }
@@ -81,6 +83,15 @@ final class RegressionDetector {
           : Optional.empty();
     }
 
+    /** Only a majority counts, because a few busy cells or one busy node also cause 429. */
+    Optional<String> compareOverload() {
+      return isMajority(countOverloads(candidate))
+              && baseline.stream().allMatch(MethodSample::hasOverloadCount)
+          ? compareProportions(
+              "gets status 429", RegressionDetector::countOverloads, LOAD_DEPENDENT_ODDS_RATIO)
+          : Optional.empty();
+    }
+
     private Optional<String> compareProportions(
         String symptom, Function<List<MethodSample>, Proportion> counter, double oddsRatio) {
       Proportion actual = counter.apply(candidate);
@@ -94,6 +105,12 @@ final class RegressionDetector {
 
   private static boolean isMajority(Proportion proportion) {
     return 2 * proportion.eventCount() > proportion.sampleSize();
+  }
+
+  /** The latencies cover the other responses of the same period. */
+  private static Proportion countOverloads(List<MethodSample> samples) {
+    int overloadCount = samples.stream().mapToInt(MethodSample::getOverloadCount).sum();
+    return new Proportion(overloadCount, overloadCount + countFromBucket(samples, 0).sampleSize());
   }
 
   private static Proportion countFromBucket(List<MethodSample> samples, int firstBucket) {

@@ -35,6 +35,7 @@ class MethodStatisticsTest {
                 .setCellCount(3)
                 .setFailureCount(1)
                 .setRejectionCount(1)
+                .setOverloadCount(0)
                 .build());
   }
 
@@ -48,6 +49,20 @@ class MethodStatisticsTest {
     assertThat(buildSample(Duration.ofMinutes(1)).getCellCount()).isEqualTo(2);
     assertThat(buildSample(Duration.ofMinutes(1)).getLatencyCountsList())
         .containsExactly(0, 0, 0, 1);
+  }
+
+  @Test
+  void samplesOverloadOnlyAfterWarmUp() {
+    recordResponse(1, buildReply(false));
+    recordResponse(2, buildError(ErrorKind.OVERLOADED));
+    nowNanos += Duration.ofSeconds(30).toNanos();
+    recordResponse(3, buildError(ErrorKind.OVERLOADED));
+
+    MethodSample sample = buildSample(Duration.ofMinutes(1));
+
+    assertThat(sample.getOverloadCount()).isEqualTo(1);
+    assertThat(sample.getCellCount()).isEqualTo(1);
+    assertThat(sample.getLatencyCountsList()).isEmpty();
   }
 
   @Test
