@@ -13,8 +13,7 @@ while the total was 1. The manual's alternative, a query, was wrong too: 20 of 2
 Remembering the keys of unknown outcomes would have kept the exceptions of a key's first use, but misses a repeat by another process.
 A separate method for repeats would have left existing programs wrong.
 
-A proxy's own 408, 499 or 2xx is now an unknown outcome too, since it can follow the forwarding. A proxy that repeats a POST by itself and
-returns the node's refusal of the second try leaves no trace in the response, so the manual forbids that.
+A proxy's own 408, 499 or 2xx is now an unknown outcome too, since it can follow the forwarding.
 
 **Test.** `FleetClientTest.keepsOutcomeUnknownWhenRepeatIsRefused` and `reportsUnknownOutcomeForStatusOfProxy`, which failed before.
 

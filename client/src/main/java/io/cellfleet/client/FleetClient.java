@@ -64,7 +64,7 @@ public final class FleetClient implements AutoCloseable {
   }
 
   <T> Reply<T> sendRequest(CellReference cell, CellRequest request, Class<T> resultType) {
-    var decoder = new ReplyDecoder<>(request, resultType);
+    var decoder = new ReplyDecoder<>(request, resultType, router::isNodeAddress);
     CompletableFuture<Outcome> call = startCall(cell, request, decoder);
     try {
       return decoder.decodeReply(call.get());
@@ -79,7 +79,7 @@ public final class FleetClient implements AutoCloseable {
 
   <T> CompletableFuture<Reply<T>> sendRequestAsync(
       CellReference cell, CellRequest request, Class<T> resultType) {
-    var decoder = new ReplyDecoder<>(request, resultType);
+    var decoder = new ReplyDecoder<>(request, resultType, router::isNodeAddress);
     CompletableFuture<Outcome> call = startCall(cell, request, decoder);
     CompletableFuture<Reply<T>> reply =
         call.handleAsync(

@@ -42,6 +42,12 @@ public final class OwnerRouter implements AutoCloseable {
     return new RequestSelector(RouteTable.computeCellHash(type, id));
   }
 
+  /** Returns false for an address that may be a proxy's. */
+  boolean isNodeAddress(InetSocketAddress address) {
+    return directory.getRoutes().table().nodes().stream()
+        .anyMatch(node -> node.address().equals(address));
+  }
+
   @Override
   public void close() {
     directory.close();

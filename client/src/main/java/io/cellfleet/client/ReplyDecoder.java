@@ -6,6 +6,7 @@ import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -16,15 +17,25 @@ import tools.jackson.databind.JsonNode;
 final class ReplyDecoder<T> {
   private final CellRequest request;
   private final Class<T> resultType;
+  private final Predicate<InetSocketAddress> isNodeAddress;
   private final List<Attempt> attempts = new ArrayList<>(1);
+  private boolean mayBeRepeatedByProxy;
 
-  ReplyDecoder(CellRequest request, Class<T> resultType) {
+  ReplyDecoder(
+      CellRequest request, Class<T> resultType, Predicate<InetSocketAddress> isNodeAddress) {
+    this.isNodeAddress = isNodeAddress;
     this.request = request;
     this.resultType = resultType;
   }
 
   void recordAttempt(Attempt attempt) {
     attempts.add(attempt);
+    // A proxy may have lost one node's answer, and have sent the request on to a node that refused.
+    mayBeRepeatedByProxy |=
+        attempt.outcome() instanceof Response response
+            && response.isRetryable()
+            && attempt.endpoint() != null
+            && !isNodeAddress.test(attempt.endpoint());
   }
 
   Reply<T> decodeReply(Outcome outcome) {
@@ -41,7 +52,8 @@ final class ReplyDecoder<T> {
       throw failure;
     }
     // Any other refusal records no idempotency key, so it does not stop a delayed earlier attempt.
-    boolean mayBeApplied = attempts.stream().anyMatch(ReplyDecoder::mayBeApplied);
+    boolean mayBeApplied =
+        mayBeRepeatedByProxy || attempts.stream().anyMatch(ReplyDecoder::mayBeApplied);
     throw mayBeApplied || request.mayBeRepeat ? wrapIfCommand(failure, mayBeApplied) : failure;
   }
 

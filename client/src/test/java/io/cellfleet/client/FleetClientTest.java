@@ -80,6 +80,7 @@ class FleetClientTest {
     "504, io.cellfleet.client.OutcomeUnknownException"
   })
   void mapsStatusToException(int status, Class<? extends CellException> expectedType) {
+    node.setRoutes(node.formatRoute("a", "s"));
     node.setResponses(createProblem(status, "some_code"));
 
     assertThatThrownBy(this::sendCommandWithoutRetry)
@@ -95,6 +96,7 @@ class FleetClientTest {
   @ParameterizedTest
   @ValueSource(ints = {401, 409, 422, 429, 500, 503})
   void keepsOutcomeUnknownWhenRepeatIsRefused(int status) {
+    node.setRoutes(node.formatRoute("a", "s"));
     node.setResponses(createProblem(status, "some_code"));
 
     try (FleetClient sender =
@@ -118,6 +120,14 @@ class FleetClientTest {
         .hasCauseInstanceOf(CellFailedException.class)
         .isInstanceOfSatisfying(
             OutcomeUnknownException.class, e -> assertThat(e.mayBeAppliedByThisCall()).isTrue());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {421, 429, 503})
+  void reportsUnknownOutcomeForRefusalThroughSeedThatMayRepeatRequests(int status) {
+    node.setResponses(createProblem(status, "some_code"));
+
+    assertThatThrownBy(this::sendCommandWithoutRetry).isInstanceOf(OutcomeUnknownException.class);
   }
 
   @Test

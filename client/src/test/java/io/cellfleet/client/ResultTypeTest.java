@@ -110,6 +110,6 @@ class ResultTypeTest {
     var request = CellRequest.createQuery("cart", "alice", "getItem", Map.of());
     var response =
         new Outcome.Response(200, 7, 3, "a", false, false, false, "", body.replace('\'', '"'));
-    return new ReplyDecoder<>(request, resultType).decodeReply(response).value();
+    return new ReplyDecoder<>(request, resultType, _ -> true).decodeReply(response).value();
   }
 }
