@@ -31,6 +31,9 @@ final class RetryLimitingStore implements ObjectStore {
     final Stopwatch stopwatch;
     int failureCount;
 
+    /** The store's {@code foundCount} at the latest failure. */
+    long foundCount;
+
     Attempts(Ticker ticker) {
       stopwatch = Stopwatch.createStarted(ticker);
     }
@@ -40,6 +43,7 @@ final class RetryLimitingStore implements ObjectStore {
   private final ObjectStore delegate;
   private final BucketLocation location;
   private final Map<StoreRequest, Attempts> unresolvedRequests = new HashMap<>();
+  private long foundCount;
   private Duration retryTimeout = FIRST_RESPONSE_TIMEOUT;
 
   RetryLimitingStore(ObjectStore delegate, BucketLocation location, Ticker ticker) {
@@ -60,6 +64,16 @@ final class RetryLimitingStore implements ObjectStore {
         .thenApply(response -> {
           if (!(response.result() instanceof StoreResult.Indeterminate)) {
             retryTimeout = RETRY_TIMEOUT;
+          }
+          if (response.result() instanceof StoreResult.Found) {
+            foundCount++;
+          } else if (request instanceof StoreRequest.GetRange
+              && response.result() instanceof StoreResult.Indeterminate) {
+            // While other reads succeed, the core itself ends this one and reports a damaged layer.
+            if (attempts.foundCount != foundCount) {
+              attempts.stopwatch.reset().start();
+            }
+            attempts.foundCount = foundCount;
           }
           if (!isTransient(response.result())) {
             unresolvedRequests.remove(request);

@@ -3,6 +3,7 @@ package io.cellfleet.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
@@ -52,6 +53,38 @@ class RetryLimitingStoreTest {
 
     assertThat(listings).noneMatch(CompletableFuture::isCompletedExceptionally);
     assertThat(reads.getLast().exceptionNow()).hasMessageContaining("key=shards/s0");
+  }
+
+  @Test
+  void failsRangedReadOnlyOnceNoOtherReadSucceeds() {
+    var unreadable = new StoreRequest.GetRange("layers/unreadable", 0, 1);
+    var store =
+        new RetryLimitingStore(
+            (request, _, _) ->
+                CompletableFuture.completedFuture(
+                    new StoreResponse(
+                        request.equals(unreadable)
+                            ? new StoreResult.Indeterminate("closed")
+                            : new StoreResult.Found(ByteString.EMPTY, "etag"),
+                        0)),
+            BucketLocation.parse("s3://bucket"),
+            new Ticker() {
+              @Override
+              public long read() {
+                return nowNanos;
+              }
+            });
+    Function<StoreRequest, CompletableFuture<StoreResponse>> sendLater =
+        request -> {
+          nowNanos += Duration.ofMinutes(1).toNanos();
+          return store.send(request, ObjectStore.Pool.GENERAL, Duration.ZERO);
+        };
+
+    for (int round = 0; round < 5; round++) {
+      assertThat(sendLater.apply(new StoreRequest.Get("shards/s"))).isCompleted();
+      assertThat(sendLater.apply(unreadable)).isCompleted();
+    }
+    assertThat(sendLater.apply(unreadable)).isCompletedExceptionally();
   }
 
   @ParameterizedTest
