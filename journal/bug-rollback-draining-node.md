@@ -1,0 +1,18 @@
+# "Rolled back" was reported while a node went on to run the new version
+
+**Found by** an independent model tester of deploys.
+
+**Symptom.** The restart command failed while the restart continued. The rollback skipped the node, which then became ready with
+the new version.
+
+**Cause.** A node was skipped by its version alone, although it was draining and about to exit. A surge had the same mistake:
+after a failed `stop`, it stopped the successor of a node that was exiting.
+
+**Fix.** A draining or drained node is restarted whatever its version. A rollback restarts every node whose command failed; a
+ready one comes last, since its command may fail again. After a failed `stop`, a surge replaces the successor instead of stopping
+it.
+
+**Test.** `RolloutCommandTest.rollbackRestartsNodeWhoseCommandHasFailedAfterAllOthers`,
+`restartsDrainingNodeThatReportsTargetVersion` and `surgeRollbackReplacesNodeThatDrainsAfterFailedStop`, which failed before.
+
+**Cost.** One needless restart if the command had no effect. In a surge, that case can leave one extra node of the old version.
