@@ -25,7 +25,7 @@ spec:
       terminationGracePeriodSeconds: 45
       # The Service would otherwise set CELLFLEET_PORT, which cellfleet reads as a flag.
       enableServiceLinks: false
-      # Pods on one host share a clock, so a pod's witness must run on another host.
+      # Prefers separate hosts, so that the loss of one takes few pods.
       topologySpreadConstraints:
         - topologyKey: kubernetes.io/hostname
           maxSkew: 1
