@@ -24,6 +24,11 @@ final class MinioServer implements Closeable {
   private final URI endpoint;
 
   MinioServer(Path directory) throws IOException {
+    this(directory, Map.of());
+  }
+
+  /** {@code settings} are further environment variables. */
+  MinioServer(Path directory, Map<String, String> settings) throws IOException {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       endpoint = URI.create("http://127.0.0.1:" + socket.getLocalPort());
     }
@@ -50,6 +55,7 @@ final class MinioServer implements Closeable {
                 "off",
                 "MINIO_CALLHOME_ENABLE",
                 "off"));
+    builder.environment().putAll(settings);
     process =
         builder
             .directory(directory.toFile())

@@ -1,0 +1,92 @@
+package io.cellfleet.server;
+
+import static io.cellfleet.server.testing.RawHttpClient.ANY_PORT;
+import static io.cellfleet.server.testing.RawHttpClient.fetchResponse;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The example's nginx configuration, in front of two servers that only answer 200. */
+final class LoadBalancerConfigTest {
+  private final List<HttpServer> backends = new ArrayList<>();
+  private Process nginx;
+
+  @AfterEach
+  void stopServers() {
+    backends.forEach(backend -> backend.stop(0));
+    if (nginx != null) {
+      nginx.destroyForcibly().onExit().join();
+    }
+  }
+
+  @Test
+  void failsNoRequestWhileTwoNodesRestartInTurn(@TempDir Path directory) throws Exception {
+    assumeTrue(
+        new ProcessBuilder("bash", "-c", "hash nginx").start().waitFor() == 0
+            || "true".equals(System.getenv("CI")),
+        "nginx is not on PATH");
+    backends.add(startBackend(ANY_PORT));
+    backends.add(startBackend(ANY_PORT));
+    InetSocketAddress address = startNginx(directory);
+
+    for (int index = 0; index < backends.size(); index++) {
+      InetSocketAddress backendAddress = backends.get(index).getAddress();
+      backends.get(index).stop(0);
+      for (int requestIndex = 0; requestIndex < 4; requestIndex++) {
+        assertThat(fetchResponse(address, "GET /", "").status()).isEqualTo(200);
+      }
+      backends.set(index, startBackend(backendAddress));
+    }
+  }
+
+  private InetSocketAddress startNginx(Path directory) throws IOException {
+    InetSocketAddress address;
+    try (var socket = new ServerSocket(0, 1, ANY_PORT.getAddress())) {
+      address = (InetSocketAddress) socket.getLocalSocketAddress();
+    }
+    nginx =
+        new ProcessBuilder(
+                "bash",
+                "-c",
+                "source \"$0\" && run_nginx %d %d %d"
+                    .formatted(
+                        address.getPort(),
+                        backends.getFirst().getAddress().getPort(),
+                        backends.getLast().getAddress().getPort()),
+                Path.of("../examples/deploy-scenario/load-balancers.sh").toRealPath().toString())
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("nginx.log").toFile())
+            .start();
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .ignoreExceptions()
+        .until(() -> fetchResponse(address, "GET /", "").status() == 200);
+    return address;
+  }
+
+  private static HttpServer startBackend(InetSocketAddress address) throws IOException {
+    HttpServer backend = HttpServer.create(address, 0);
+    backend.createContext(
+        "/",
+        exchange -> {
+          exchange.getResponseHeaders().add("Connection", "close");
+          exchange.sendResponseHeaders(200, -1);
+          exchange.close();
+        });
+    backend.start();
+    return backend;
+  }
+}
