@@ -1,6 +1,6 @@
 /*
- * Two nodes on a bucket and two on a copy of it, which is synchronized again at any time. Nodes
- * read leases, call each other with a lease's secret, and vouch for their proven peers.
+ * Two nodes on a bucket and two on a copy of it, and leases are copied between them at any time.
+ * Nodes read leases, race to create a key, call each other with a lease's secret, and vouch for their proven peers.
  *
  * A set of nodes is a bit mask. To know a node's lease is to know its secret.
  *
@@ -12,7 +12,9 @@ mtype:variant = {
   TRUST_ANY_CALLER,         /* Knowledge of the own secret proves a caller whose lease is unknown. */
   SEND_LEASE_BEFORE_PROOF,  /* A caller passes its lease to a peer that is not yet proven. */
   VOUCH_FOR_UNPROVEN,       /* A node vouches for every lease that it knows. */
-  STORE_INTRODUCTION_KEY    /* The key that admits a vouched caller is in the stored lease. */
+  STORE_INTRODUCTION_KEY,   /* The key that admits a vouched caller is in the stored lease. */
+  SKIP_RACE,                /* Knowledge of each other's secret proves two nodes. */
+  TRUST_PROOF_REQUEST       /* A request for proof proves a caller whose lease is known. */
 };
 
 #define BIT(node) (1 << (node))
@@ -38,11 +40,14 @@ active [16] proctype pair() {
        known_keys[caller] =
          known_keys[caller] | (VARIANT == STORE_INTRODUCTION_KEY -> BIT(target) : 0);
        ADD_PROVEN(caller, (VARIANT == TRUST_STORED_LEASE -> BIT(target) : 0)) }
-  /* The caller authenticates, and the target answers with the caller's secret. */
-  :: d_step { CAN_CALL && ((known_leases[target] & BIT(caller)) || VARIANT == TRUST_ANY_CALLER) ->
+  /* The target answers with the caller's secret. Only in one bucket does the race have a loser. */
+  :: d_step { CAN_CALL && (known_leases[target] & BIT(caller)) ->
+       ADD_PROVEN(target, (VARIANT == TRUST_PROOF_REQUEST -> BIT(caller) : 0));
+       ADD_PROVEN(caller, (BUCKET(caller) == BUCKET(target) || VARIANT == SKIP_RACE -> BIT(target) : 0)) }
+  /* Any other request is sent only to a proven peer, and so proves its caller. */
+  :: d_step { CAN_CALL && ((proven[caller] & BIT(target)) && (known_leases[target] & BIT(caller)) ||
+                           VARIANT == TRUST_ANY_CALLER) ->
        ADD_PROVEN(target, BIT(caller)) }
-  :: d_step { CAN_CALL && (proven[target] & known_leases[target] & BIT(caller)) ->
-       ADD_PROVEN(caller, BIT(target)) }
   /* The caller introduces itself with its lease. */
   :: d_step { CAN_CALL && ((known_keys[caller] & BIT(target)) || VARIANT == SEND_LEASE_BEFORE_PROOF) ->
        known_leases[target] = known_leases[target] | BIT(caller);
@@ -59,5 +64,6 @@ active proctype synchronization() {
   do
   :: stored_leases[1] = stored_leases[1] | 1
   :: stored_leases[1] = stored_leases[1] | 2
+  :: stored_leases[0] = stored_leases[0] | 4
   od
 }

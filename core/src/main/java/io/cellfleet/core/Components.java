@@ -43,6 +43,7 @@ import io.cellfleet.core.log.LogSelector;
 import io.cellfleet.core.log.RollUpWriter;
 import io.cellfleet.core.log.SealedLogs;
 import io.cellfleet.core.log.WriterElection;
+import io.cellfleet.core.membership.BucketChallenger;
 import io.cellfleet.core.membership.FleetDiscovery;
 import io.cellfleet.core.membership.IsolationDetector;
 import io.cellfleet.core.membership.Member;
@@ -163,12 +164,21 @@ final class Components {
     var membership = new Membership(scope, leases, incarnation);
     membership.addStatusListener(status -> identity.adoptIfSmaller(status.getFleetId()));
     var deletions = new DeletionQueue(scope, clock, bucket);
-    var peers = new PeerClient(scope, environment.transport(), membership, address.secret());
+    var challenger = new BucketChallenger(scope, bucket, initialLease);
+    membership.addStatusListener(status -> challenger.addToken(status.getBucketToken()));
+    var peers =
+        new PeerClient(scope, environment.transport(), membership, challenger, address.secret());
     var authorizer = new PeerAuthorizer(scope, membership);
     var discovery = new FleetDiscovery(scope, membership, peers);
     var routes = new RouteTable();
     var statuses =
-        new StatusExchange(scope, membership, peers, lease, this::buildStatus, routes::updateRoute);
+        new StatusExchange(
+            scope,
+            membership,
+            peers,
+            lease,
+            () -> buildStatus().setBucketToken(challenger.getToken()),
+            routes::updateRoute);
     var recoveryFailures = new RecoveryFailures(membership, statuses);
     var isolation =
         new IsolationDetector(scope, clock, membership, lease, recoveryFailures::hasFailure);
@@ -426,6 +436,8 @@ final class Components {
             detector,
             claimer,
             coldStart,
+            peers,
+            horizon,
             clock,
             bucket,
             environment.heap(),
@@ -473,6 +485,8 @@ final class Components {
             lease,
             membership,
             authorizer,
+            challenger,
+            horizon,
             discovery,
             routes,
             statuses,

@@ -13,14 +13,18 @@ import io.cellfleet.core.log.LogSelector;
 import io.cellfleet.core.membership.FleetDiscovery;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
+import io.cellfleet.core.membership.PeerClient;
 import io.cellfleet.core.membership.StatusExchange;
+import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.recovery.ColdStart;
 import io.cellfleet.core.recovery.FailureDetector;
 import io.cellfleet.core.recovery.LateObjectSweeper;
 import io.cellfleet.core.recovery.ShardClaimer;
 import io.cellfleet.core.routing.RouteTable;
 import io.cellfleet.core.spi.Heap;
+import io.cellfleet.core.time.ExpiryHorizon;
 import io.cellfleet.core.time.StoreClock;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -45,6 +49,8 @@ final class JoinSequence {
   private final FailureDetector detector;
   private final ShardClaimer claimer;
   private final ColdStart coldStart;
+  private final PeerClient peers;
+  private final ExpiryHorizon horizon;
   private final StoreClock clock;
   private final Bucket bucket;
   private final Heap heap;
@@ -66,6 +72,8 @@ final class JoinSequence {
       FailureDetector detector,
       ShardClaimer claimer,
       ColdStart coldStart,
+      PeerClient peers,
+      ExpiryHorizon horizon,
       StoreClock clock,
       Bucket bucket,
       Heap heap,
@@ -85,6 +93,8 @@ final class JoinSequence {
     this.detector = detector;
     this.claimer = claimer;
     this.coldStart = coldStart;
+    this.peers = peers;
+    this.horizon = horizon;
     this.clock = clock;
     this.bucket = bucket;
     this.heap = heap;
@@ -124,10 +134,21 @@ final class JoinSequence {
               .forEach(member -> clock.confirmJump(member.getStatus().getCellDateSeconds()));
           identity.generateIfAbsent(
               lease.getPublishedLease().getStartDateSeconds(), lease.getIncarnation());
+          requestExpirySamples();
           state.markJoined();
           startTimers.run();
           statuses.announceChange();
         });
+  }
+
+  private void requestExpirySamples() {
+    membership.listMembers(member -> member.isReachable() && !member.isJoining()).stream()
+        .min(Comparator.comparingLong(member -> member.getLease().getStartDateSeconds()))
+        .ifPresent(oldest ->
+            scope.spawn(
+                peers
+                    .sendControl(oldest, PeerRequest.newBuilder().setExpirySamples(true))
+                    .thenAccept(response -> horizon.importSamples(response.getExpirySamples()))));
   }
 
   /**

@@ -13,6 +13,7 @@ import io.cellfleet.core.health.PeerObserver;
 import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.log.LogHost;
 import io.cellfleet.core.log.SealedLogs;
+import io.cellfleet.core.membership.BucketChallenger;
 import io.cellfleet.core.membership.FleetDiscovery;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.membership.PeerAuthorizer;
@@ -24,6 +25,7 @@ import io.cellfleet.core.proto.SealedLogQuery;
 import io.cellfleet.core.recovery.ClaimPrefetcher;
 import io.cellfleet.core.recovery.PeerProber;
 import io.cellfleet.core.routing.RouteTable;
+import io.cellfleet.core.time.ExpiryHorizon;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -39,6 +41,8 @@ final class PeerRequestDispatcher {
   private final LeaseKeeper lease;
   private final Membership membership;
   private final PeerAuthorizer authorizer;
+  private final BucketChallenger challenger;
+  private final ExpiryHorizon horizon;
   private final FleetDiscovery discovery;
   private final RouteTable routes;
   private final StatusExchange statuses;
@@ -59,6 +63,8 @@ final class PeerRequestDispatcher {
       LeaseKeeper lease,
       Membership membership,
       PeerAuthorizer authorizer,
+      BucketChallenger challenger,
+      ExpiryHorizon horizon,
       FleetDiscovery discovery,
       RouteTable routes,
       StatusExchange statuses,
@@ -75,6 +81,8 @@ final class PeerRequestDispatcher {
     this.lease = lease;
     this.membership = membership;
     this.authorizer = authorizer;
+    this.challenger = challenger;
+    this.horizon = horizon;
     this.discovery = discovery;
     this.routes = routes;
     this.statuses = statuses;
@@ -179,6 +187,11 @@ final class PeerRequestDispatcher {
                       .addAllRecords(logHost.fenceClient(request.getFenceLogClient()))));
       // The caller then confirms its reads through the bucket.
       case CONFIRM_OWNER -> completedFuture(response.setConfirmed(false));
+      case BUCKET_CHALLENGE ->
+          challenger
+              .answerChallenge(request.getBucketChallenge())
+              .thenApply(response::setBucketChallenge);
+      case EXPIRY_SAMPLES -> completedFuture(response.setExpirySamples(horizon.exportSamples()));
       case LEASE_QUERY ->
           completedFuture(response.setLeases(discovery.findLeases(request.getLeaseQuery())));
       case DESCRIBE_NODE -> completedFuture(response.setDescription(reporter.describeNode()));

@@ -28,6 +28,10 @@ public final class ConcurrencyLimiter {
     return enqueueTask(weight, task, waiters::addFirst);
   }
 
+  public boolean isIdle() {
+    return runningWeight == 0 && waiters.isEmpty();
+  }
+
   private <T> CompletableFuture<T> enqueueTask(
       long weight, Supplier<CompletableFuture<T>> task, Consumer<Waiter> enqueue) {
     var waiter = new Waiter(weight, new CompletableFuture<>());

@@ -59,8 +59,8 @@ record CommandEvaluator(
   }
 
   /**
-   * A new incarnation expires no record for as long as the retention lasts. Meanwhile it has room
-   * for the previous owner's records beside its own.
+   * An incarnation that starts without a peer expires no record for as long as the retention lasts.
+   * Meanwhile it has room for the previous owner's records beside its own.
    */
   private boolean hasRoomForRecord(CellState state) {
     long limitBytes = config.getMaxReplyBytes();

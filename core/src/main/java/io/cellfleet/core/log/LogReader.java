@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /**
  * Reads one log from the bucket: its highest data slot, and the slots that this one names as its
@@ -93,6 +94,7 @@ public final class LogReader {
   public CompletableFuture<LogContent> readUnsealedBatches() {
     return readWrittenLog()
         .thenCompose(written -> findExtent(written.getFloorSlot()))
+        .thenCompose(this::addUnlistedSlots)
         .thenCompose(this::readBatches);
   }
 
@@ -156,6 +158,19 @@ public final class LogReader {
         .thenCompose(
             keys -> findFirstDataSlot(keys.reversed().stream().map(LogKeys::parseSlot).toList(), 1))
         .thenApply(dataSlot -> new Extent(floorSlot, dataSlot.orElse(floorSlot)));
+  }
+
+  /**
+   * Extends {@code listed} by the slots that the writer could have used next. MinIO omits a damaged
+   * object from its listings, and only a request for that key reveals it.
+   */
+  CompletableFuture<Extent> addUnlistedSlots(Extent listed) {
+    List<Long> slots =
+        LongStream.rangeClosed(listed.lastSlot() + 1, listed.lastSlot() + log.getWindow())
+            .boxed()
+            .toList();
+    return findFirstDataSlot(slots.reversed(), slots.size())
+        .thenApply(dataSlot -> new Extent(listed.floorSlot(), dataSlot.orElse(listed.lastSlot())));
   }
 
   /** A listing does not tell seals from data, so this reads {@code batchSize} slots at a time. */

@@ -156,7 +156,7 @@ public final class LogSealer {
                 .findExtent(written.getFloorSlot())
                 .thenCompose(extent ->
                     written.getClosed()
-                        ? completedFuture(extent)
+                        ? reader.addUnlistedSlots(extent)
                         : sealAfter(extent.lastSlot(), 1)));
   }
 

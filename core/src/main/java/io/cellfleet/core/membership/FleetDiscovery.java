@@ -104,7 +104,7 @@ public final class FleetDiscovery {
     list.getProvenIncarnationsMap()
         .forEach((incarnation, introductionKey) -> {
           Member member = membership.findMember(incarnation);
-          if (member != null) {
+          if (member != null && !member.foreign) {
             member.proven = true;
             member.introductionKey = introductionKey;
           }

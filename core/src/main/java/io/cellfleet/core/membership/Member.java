@@ -21,6 +21,9 @@ public final class Member {
   /** Whether the peer is known to use the same bucket; see {@link PeerAuthorizer}. */
   boolean proven;
 
+  /** Whether the peer is known to use another bucket; see {@link BucketChallenger}. */
+  boolean foreign;
+
   long introductionKey;
   long renewalSeenNanos;
   boolean stalled;

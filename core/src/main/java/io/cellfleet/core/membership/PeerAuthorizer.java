@@ -3,6 +3,7 @@ package io.cellfleet.core.membership;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.proto.PeerRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,7 +15,8 @@ import org.slf4j.LoggerFactory;
  * nothing. Two nodes share a bucket if each knows the secret of the other's lease, because the
  * lease of a node on the copy is not in the original. The transport has checked that a caller knows
  * this node's secret, and this class looks for the caller's lease. {@link PeerClient} obtains the
- * same proof before it calls a peer.
+ * same proof before it calls a peer. If the two buckets are synchronized, both leases are in both.
+ * So a caller counts as proven only with its first request after the {@link BucketChallenger}.
  *
  * <p>Invariant: leases and introduction keys pass only between proven peers. A caller that has this
  * node's introduction key therefore costs no read of the bucket.
@@ -39,14 +41,21 @@ public final class PeerAuthorizer {
       membership.addUnknownLease(request.getSenderLease());
     }
     String sender = request.getSender();
-    return membership.discoverIncarnation(sender).thenApply(_ -> recordProof(sender));
+    return membership
+        .discoverIncarnation(sender)
+        .thenApply(_ -> recordProof(sender, isProofRequest(request)));
   }
 
-  private boolean recordProof(String sender) {
+  private static boolean isProofRequest(PeerRequest request) {
+    return request.hasBucketChallenge()
+        || request.getLeaseQuery().getIncarnationsList().equals(List.of(request.getSender()));
+  }
+
+  private boolean recordProof(String sender, boolean proofRequest) {
     Member member = membership.findMember(sender);
     if (member != null) {
-      member.proven = true;
-      return true;
+      member.proven |= !proofRequest && !member.foreign;
+      return proofRequest || !member.foreign;
     }
     boolean known = membership.isKnown(sender);
     if (!known && scope.hasElapsed(warningNanos, WARNING_INTERVAL)) {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.proto.BucketChallenge;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseQuery;
 import io.cellfleet.core.proto.NodeStatus;
@@ -16,6 +17,7 @@ import io.cellfleet.core.spi.PeerTransport;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Sends typed requests to peers, and records in {@link Membership} whether they answer.
  *
  * <p>Invariant: a peer receives nothing but a request for proof until it has shown that it knows
- * the secret of this node's lease; see {@link PeerAuthorizer}. Without that proof it is
- * unreachable.
+ * the secret of this node's lease; see {@link PeerAuthorizer}. It must also pass the {@link
+ * BucketChallenger}. Without that proof it is unreachable.
  */
 public final class PeerClient {
   /** The timeout of a small request that the peer answers without waiting for anything. */
@@ -45,11 +47,17 @@ public final class PeerClient {
   private final PeerTransport transport;
 
   private final Membership membership;
+  private final BucketChallenger challenger;
   private final ByteString ownSecret;
   private final Map<String, CompletableFuture<PeerResult>> proofRequests = new HashMap<>();
 
   public PeerClient(
-      TaskScope scope, PeerTransport transport, Membership membership, ByteString ownSecret) {
+      TaskScope scope,
+      PeerTransport transport,
+      Membership membership,
+      BucketChallenger challenger,
+      ByteString ownSecret) {
+    this.challenger = challenger;
     this.scope = scope;
     this.transport = transport;
 
@@ -182,27 +190,50 @@ public final class PeerClient {
         target.getLease().getProtocolRevision() > 0
             ? completedFuture(null)
             : callWithoutProof(
-                    target, PeerRequest.newBuilder().setStatus(NodeStatus.getDefaultInstance()))
+                    target,
+                    PeerRequest.newBuilder().setStatus(NodeStatus.getDefaultInstance()),
+                    CONTROL_TIMEOUT)
                 .thenCompose(_ -> scope.sleep(LEASE_READ_DELAY));
     LeaseQuery.Builder query =
         LeaseQuery.newBuilder().addIncarnations(membership.getOwnIncarnation());
     return leaseRead
-        .thenCompose(_ -> callWithoutProof(target, PeerRequest.newBuilder().setLeaseQuery(query)))
-        .thenApply(result -> {
-          target.proven |=
+        .thenCompose(_ ->
+            callWithoutProof(
+                target, PeerRequest.newBuilder().setLeaseQuery(query), CONTROL_TIMEOUT))
+        .thenCompose(result -> {
+          boolean knowsSecret =
               result instanceof PeerResult.Answered(ByteString response)
                   && parseResponse(response).getLeases().getLeasesList().stream()
                       .anyMatch(lease -> lease.getSecret().equals(ownSecret));
-          return result;
+          if (!knowsSecret || target.foreign) {
+            return completedFuture(result);
+          }
+          return challenger
+              .verifyPeer(target, challenge -> sendChallenge(target, challenge))
+              .thenApply(verified -> {
+                target.proven |= verified && !target.foreign;
+                return result;
+              });
         });
   }
 
+  private CompletableFuture<Optional<PeerResponse>> sendChallenge(
+      Member target, BucketChallenge challenge) {
+    return callWithoutProof(
+            target,
+            PeerRequest.newBuilder().setBucketChallenge(challenge),
+            challenge.hasRaceId() ? BucketChallenger.TIMEOUT : CONTROL_TIMEOUT)
+        .thenApply(result ->
+            result instanceof PeerResult.Answered(ByteString response)
+                ? Optional.of(parseResponse(response))
+                : Optional.empty());
+  }
+
   private CompletableFuture<PeerResult> callWithoutProof(
-      Member target, PeerRequest.Builder request) {
+      Member target, PeerRequest.Builder request, Duration timeout) {
     ByteString bytes = addHeader(target, request).toByteString();
     return scope.bind(() ->
-        transport.call(
-            target.getAddress(), PeerTransport.Channel.INTERACTIVE, bytes, CONTROL_TIMEOUT));
+        transport.call(target.getAddress(), PeerTransport.Channel.INTERACTIVE, bytes, timeout));
   }
 
   private static PeerResponse parseResponse(ByteString response) {

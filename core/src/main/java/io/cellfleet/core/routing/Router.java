@@ -121,6 +121,14 @@ public final class Router {
     return pending.response;
   }
 
+  /**
+   * Returns whether the known owner of {@code cellHash} is a live peer that has stopped answering.
+   */
+  public boolean isOwnerUnreachable(long cellHash) {
+    Member owner = membership.findMember(routes.findRoute(cellHash).getOwner());
+    return owner != null && !owner.isReachable();
+  }
+
   public int getPendingRequestCount() {
     return pendingRequests.getSize();
   }

@@ -1,6 +1,8 @@
 package io.cellfleet.core.time;
 
 import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.proto.ExpirySample;
+import io.cellfleet.core.proto.ExpirySamples;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -81,6 +83,35 @@ public final class ExpiryHorizon {
   public void observePeerTime(long earliestSeconds) {
     unsampledPeerSeconds = Math.max(unsampledPeerSeconds, earliestSeconds);
     peerSeconds = Math.max(peerSeconds, earliestSeconds);
+  }
+
+  public ExpirySamples exportSamples() {
+    ExpirySamples.Builder exported = ExpirySamples.newBuilder();
+    for (Sample sample : samples) {
+      exported
+          .addSamplesBuilder()
+          .setAgeMillis(Duration.ofNanos(scope.readNanos() - sample.nanos()).toMillis())
+          .setEarliestSeconds(sample.earliestSeconds());
+    }
+    return exported.build();
+  }
+
+  /**
+   * Continues the window of a peer, unless this node has begun its own. Otherwise no record would
+   * expire, and no deleted cell be erased, while the owners of a shard keep being replaced.
+   */
+  public void importSamples(ExpirySamples imported) {
+    if (samples.isEmpty()) {
+      for (ExpirySample sample : imported.getSamplesList()) {
+        long earliestSeconds = sample.getEarliestSeconds();
+        samples.add(
+            new Sample(
+                scope.readNanos() - Duration.ofMillis(sample.getAgeMillis()).toNanos(),
+                Math.min(earliestSeconds, clock.getDateSeconds()),
+                earliestSeconds,
+                /* peerSeconds= */ 0));
+      }
+    }
   }
 
   /**

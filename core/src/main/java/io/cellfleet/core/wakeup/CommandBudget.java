@@ -3,12 +3,14 @@ package io.cellfleet.core.wakeup;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.async.ConcurrencyLimiter;
 import io.cellfleet.core.proto.CellResponse;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Bounds the unanswered commands that a node has built for alarms and messages. Each counts as its
- * argument plus an overhead. All other work stays in its cell's state.
+ * Bounds the unanswered commands that a node has built for alarms, or for messages. Each counts as
+ * its argument plus an overhead. All other work stays in its cell's state.
  *
  * <p>A {@link Page} gets a fraction of the free bytes, so pages shrink as the node gets busier, and
  * some bytes remain for the next cell. The node's event loop owns each instance.
@@ -20,6 +22,10 @@ final class CommandBudget {
   private static final int PAGES_PER_NODE = 8;
 
   private static final int PAGES_PER_CELL = 2;
+
+  /** It takes this many slow receivers to delay the commands of all others. */
+  private static final int RECEIVERS_PER_PAGE = 4;
+
   private static final int MAX_IN_FLIGHT_COMMANDS_PER_CELL = 128;
 
   /** Limits one selection. Its commands must be submitted before the next page is opened. */
@@ -57,11 +63,11 @@ final class CommandBudget {
 
     /** Reserves the command's bytes until it is answered, and calls {@code send} in its turn. */
     CompletableFuture<CellResponse> submitCommand(
-        ByteString argument, Supplier<CompletableFuture<CellResponse>> send) {
+        long receiverHash, ByteString argument, Supplier<CompletableFuture<CellResponse>> send) {
       long bytes = measureCommand(argument);
       addFreeBytes(-bytes);
       return cellLimiter
-          .submit(1, () -> nodeLimiter.submit(bytes, send))
+          .submit(1, () -> submitToReceiver(receiverHash, bytes, send))
           .whenComplete((_, _) -> addFreeBytes(bytes));
     }
 
@@ -73,6 +79,7 @@ final class CommandBudget {
 
   private final long maxPageBytes;
   private final ConcurrencyLimiter nodeLimiter;
+  private final Map<Long, ConcurrencyLimiter> receiverLimiters = new HashMap<>();
   private long freeBytes;
 
   CommandBudget(long capacityBytes) {
@@ -83,6 +90,20 @@ final class CommandBudget {
 
   Share createShare() {
     return new Share();
+  }
+
+  private CompletableFuture<CellResponse> submitToReceiver(
+      long receiverHash, long bytes, Supplier<CompletableFuture<CellResponse>> send) {
+    ConcurrencyLimiter limiter =
+        receiverLimiters.computeIfAbsent(
+            receiverHash, _ -> new ConcurrencyLimiter(maxPageBytes / RECEIVERS_PER_PAGE));
+    return limiter
+        .submit(bytes, () -> nodeLimiter.submit(bytes, send))
+        .whenComplete((_, _) -> {
+          if (limiter.isIdle()) {
+            receiverLimiters.remove(receiverHash, limiter);
+          }
+        });
   }
 
   private static long measureCommand(ByteString argument) {

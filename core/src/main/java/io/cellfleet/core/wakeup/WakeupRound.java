@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import io.cellfleet.core.cell.CellErrors;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellError;
+import io.cellfleet.core.proto.CellRequestOrBuilder;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.state.Alarms;
@@ -37,7 +38,8 @@ final class WakeupRound {
     }
   }
 
-  private final CommandBudget.Share budget;
+  private final CommandBudget.Share alarmBudget;
+  private final CommandBudget.Share messageBudget;
   private final Alarm firstAlarm;
 
   /** Passed on to the next round. */
@@ -66,16 +68,24 @@ final class WakeupRound {
   private long readVersion = Long.MAX_VALUE;
   private long nextAlarmDateSeconds = Long.MAX_VALUE;
 
-  WakeupRound(CommandBudget.Share budget, long firstReceiverHash) {
-    this(budget, Alarm.getDefaultInstance(), firstReceiverHash, new ArrayList<>());
+  WakeupRound(
+      CommandBudget.Share alarmBudget, CommandBudget.Share messageBudget, long firstReceiverHash) {
+    this(
+        alarmBudget,
+        messageBudget,
+        Alarm.getDefaultInstance(),
+        firstReceiverHash,
+        new ArrayList<>());
   }
 
   private WakeupRound(
-      CommandBudget.Share budget,
+      CommandBudget.Share alarmBudget,
+      CommandBudget.Share messageBudget,
       Alarm firstAlarm,
       long firstReceiverHash,
       List<SlowReceivers> slowReceivers) {
-    this.budget = budget;
+    this.alarmBudget = alarmBudget;
+    this.messageBudget = messageBudget;
     this.slowReceivers = slowReceivers;
     this.firstAlarm = firstAlarm;
     this.nextFirstAlarm = firstAlarm;
@@ -84,14 +94,14 @@ final class WakeupRound {
 
   WakeupRound createNextRound() {
     Alarm first = failedAlarms.isEmpty() ? Alarm.getDefaultInstance() : nextFirstAlarm;
-    var next = new WakeupRound(budget, first, firstReceiverHash, slowReceivers);
+    var next = new WakeupRound(alarmBudget, messageBudget, first, firstReceiverHash, slowReceivers);
     next.pageRepeated = pageRepeated;
     next.defectiveAlarms.addAll(Sets.intersection(defectiveAlarms, failedAlarms));
     return next;
   }
 
-  CommandBudget.Share getBudget() {
-    return budget;
+  CommandBudget.Share getBudget(CellRequestOrBuilder command) {
+    return command.hasAlarmName() ? alarmBudget : messageBudget;
   }
 
   boolean isTruncated() {
@@ -166,7 +176,7 @@ final class WakeupRound {
     if (failedAlarms.size() >= MAX_FAILURES) {
       return selected;
     }
-    CommandBudget.Page page = budget.openPage();
+    CommandBudget.Page page = alarmBudget.openPage();
     int limit = failedAlarms.size() + page.getRemainingCount() + 1;
     nextFirstAlarm = Alarm.getDefaultInstance();
     for (Alarm alarm : Alarms.listDueAlarms(state.data(), dateSeconds, firstAlarm, limit)) {
@@ -192,7 +202,7 @@ final class WakeupRound {
     if (failedReceiverHashes.size() >= MAX_FAILURES || Outbox.countBytes(state.data()) == 0) {
       return queues;
     }
-    CommandBudget.Page page = budget.openPage();
+    CommandBudget.Page page = messageBudget.openPage();
     addQueues(state, firstReceiverHash, Long.MAX_VALUE, page, queues);
     addQueues(state, 0, firstReceiverHash, page, queues);
     if (page.getRemainingCount() == 0) {

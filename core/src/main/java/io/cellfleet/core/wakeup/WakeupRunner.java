@@ -47,6 +47,12 @@ public final class WakeupRunner {
               "The cell's state cannot be read at the moment")
           .getError();
 
+  private static final CellResponse NOT_SENT =
+      CellErrors.buildResponse(
+          ErrorKind.UNAVAILABLE,
+          "owner_unavailable",
+          "The receiver's owner does not answer, or earlier commands for the receiver have taken too long");
+
   /** Routes a command under one wakeup's deadline and concurrency limit. */
   private interface CommandSender {
     CompletableFuture<CellResponse> sendCommand(CellRequest.Builder command);
@@ -94,12 +100,7 @@ public final class WakeupRunner {
         command ->
             messageGate
                 .awaitAdmission(command)
-                .thenCompose(_ ->
-                    round
-                        .getBudget()
-                        .submitCommand(
-                            command.getArgument(),
-                            () -> router.routeRequest(command.build(), deadline)));
+                .thenCompose(_ -> submitCommand(command.build(), deadline, round));
     return access
         .readConfirmedState(cell, generation, deadline)
         .thenCompose(state -> {
@@ -109,6 +110,23 @@ public final class WakeupRunner {
           }
           return sendDueCommands(cell, state.get(), round, sender);
         });
+  }
+
+  /**
+   * A command that cannot succeed fails without delay, so that it holds no budget of the others.
+   */
+  private CompletableFuture<CellResponse> submitCommand(
+      CellRequest command, long deadline, WakeupRound round) {
+    long receiverHash = CellId.computeHash(command.getType(), command.getId());
+    return round
+        .getBudget(command)
+        .submitCommand(
+            receiverHash,
+            command.getArgument(),
+            () ->
+                clock.getDateSeconds() > deadline || router.isOwnerUnreachable(receiverHash)
+                    ? completedFuture(NOT_SENT)
+                    : router.routeRequest(command, deadline));
   }
 
   private CompletableFuture<List<CellError>> sendDueCommands(

@@ -66,7 +66,11 @@ public final class WakeupScheduler {
   private final StoreClock clock;
   private final OwnedShards shards;
   private final WakeupRunner runner;
-  private final CommandBudget budget;
+
+  /** Separate, so that messages that wait for their receivers delay no alarm. */
+  private final CommandBudget alarmBudget;
+
+  private final CommandBudget messageBudget;
   private final BooleanSupplier enabled;
   private final Counters counters;
 
@@ -93,7 +97,8 @@ public final class WakeupScheduler {
     this.clock = clock;
     this.shards = shards;
     this.runner = runner;
-    this.budget = new CommandBudget(limits.wakeupBytes());
+    this.alarmBudget = new CommandBudget(limits.wakeupBytes());
+    this.messageBudget = new CommandBudget(limits.wakeupBytes());
     this.enabled = enabled;
     this.counters = counters;
   }
@@ -132,7 +137,10 @@ public final class WakeupScheduler {
   private void startFirstWakeup(CellId cell) {
     // With a random start, failing receivers hide no others even if every round is a first one.
     var round =
-        new WakeupRound(budget.createShare(), scope.getRandom().nextLong(1L << CellId.HASH_BITS));
+        new WakeupRound(
+            alarmBudget.createShare(),
+            messageBudget.createShare(),
+            scope.getRandom().nextLong(1L << CellId.HASH_BITS));
     firstWakeupCount++;
     scope.spawn(startRound(cell, round, 0).thenRun(() -> firstWakeupCount--));
   }

@@ -16,6 +16,7 @@ import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.RollUp;
 import io.cellfleet.core.proto.Segment;
 import io.cellfleet.core.proto.WrittenLog;
+import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.testing.ReadMeter;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.util.List;
@@ -102,5 +103,25 @@ class LogReaderTest {
                 .setChange(CellChange.newBuilder().setData(data)))
         .build()
         .toByteString();
+  }
+
+  @Test
+  void readsNewestSegmentThatListingOmits() {
+    String newestKey = LogKeys.getSlotKey(LOG, SLOT_COUNT);
+    environment.store.handler =
+        request -> {
+          StoreResult result = environment.store.applyRequest(request);
+          return result instanceof StoreResult.Listed listed
+              ? new StoreResult.Listed(
+                  listed.keys().stream().filter(key -> !key.equals(newestKey)).toList(), "")
+              : result;
+        };
+
+    LogContent content =
+        environment.loop.awaitResult(
+            new LogReader(bucket, new LeaseStore(environment.scope, bucket), LOG, Priority.RECOVERY)
+                .readUnsealedBatches());
+
+    assertThat(listSequences(content, "lagging")).hasSize(SLOT_COUNT);
   }
 }

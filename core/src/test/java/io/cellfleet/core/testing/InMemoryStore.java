@@ -33,7 +33,7 @@ public final class InMemoryStore implements ObjectStore {
   private final ManualEventLoop scheduler;
   private final RandomGenerator random;
 
-  InMemoryStore(ManualEventLoop scheduler, RandomGenerator random) {
+  public InMemoryStore(ManualEventLoop scheduler, RandomGenerator random) {
     this.scheduler = scheduler;
     this.random = random;
   }

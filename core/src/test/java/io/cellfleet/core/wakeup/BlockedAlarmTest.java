@@ -1,6 +1,7 @@
 package io.cellfleet.core.wakeup;
 
 import static io.cellfleet.core.testing.TestFleet.buildCommand;
+import static io.cellfleet.core.testing.TestFleet.buildQuery;
 import static io.cellfleet.core.testing.TestFleet.buildWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,10 +12,12 @@ import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.state.Alarms;
+import io.cellfleet.core.state.Outbox;
 import io.cellfleet.core.state.Transaction;
 import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
@@ -24,8 +27,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -128,6 +134,71 @@ class BlockedAlarmTest {
     assertThat(firedNames).containsExactly("alarm0");
   }
 
+  @Test
+  void firesAlarmAndDeliversMessageBesideMessagesForUnreachableOwner() {
+    fleet.cellMethod = this::runMethod;
+    TestNode sender = fleet.startNode("sender");
+    TestNode receiver = fleet.startNode("receiver");
+    fleet.startNode("other");
+    fleet.runSeconds(90);
+    Map<String, List<String>> idsByOwner =
+        IntStream.range(0, 1_500)
+            .mapToObj(index -> "cell" + index)
+            .collect(
+                Collectors.groupingBy(
+                    id -> sender.sendRequest(buildQuery(id)).getReply().getOwnerNodeId()));
+    List<String> senderIds = idsByOwner.get("sender");
+    String receiverIncarnation = receiver.getIncarnation();
+    sender.transport =
+        (address, request) ->
+            address.incarnation().equals(receiverIncarnation)
+                ? new CompletableFuture<>()
+                : fleet.deliverCall(address, request);
+    for (int index = 0; index < 300; index++) {
+      var _ =
+          sender.node.handleClientRequest(
+              buildMessages(senderIds.get(index), 20, idsByOwner.get("receiver").get(index))
+                  .build());
+    }
+    fleet.runSeconds(20);
+
+    sender.sendRequest(buildAlarms(senderIds.get(300), 1, 0));
+    sender.sendRequest(buildMessages(senderIds.get(301), 1, idsByOwner.get("other").getFirst()));
+    fleet.runSeconds(3);
+
+    assertThat(firedNames).containsExactlyInAnyOrder("alarm0", "message");
+  }
+
+  @Test
+  void firesAlarmAndDeliversMessageBesideMessagesForSlowReceiver() {
+    FleetNode node =
+        environment.startNode(
+            1L << 30,
+            (request, state) ->
+                request.getId().equals("slow")
+                    ? environment
+                        .scope
+                        .sleep(Duration.ofMillis(100))
+                        .thenApply(_ -> new ExecutionResult.Returned(ByteString.EMPTY, Map.of()))
+                    : environment.loop.compute(() -> runMethod(request, state)));
+    for (int index = 0; index < 40; index++) {
+      var _ = node.handleClientRequest(buildMessages("cell" + index, 5, "slow").build());
+    }
+    fleet.runSeconds(5);
+
+    var _ = node.handleClientRequest(buildAlarms("id", 1, 0).build());
+    var _ = node.handleClientRequest(buildMessages("sender", 1, "fast").build());
+    fleet.runSeconds(3);
+
+    assertThat(firedNames).containsExactlyInAnyOrder("alarm0", "message");
+  }
+
+  private static CellRequest.Builder buildMessages(String id, int count, String receiverId) {
+    return buildCommand(id)
+        .setMethod("sendMessages")
+        .setArgument(ByteString.copyFromUtf8(count + " " + receiverId));
+  }
+
   private CellRequest.Builder buildAlarms(String id, int count, long delaySeconds) {
     return buildCommand(id)
         .setMethod("setAlarms")
@@ -141,6 +212,20 @@ class BlockedAlarmTest {
     transaction.allowWrites();
     if (request.hasAlarmName()) {
       firedNames.add(request.getAlarmName());
+    } else if (request.hasDelivery()) {
+      firedNames.add("message");
+    } else if (request.getMethod().equals("sendMessages")) {
+      List<String> words = Splitter.on(' ').splitToList(request.getArgument().toStringUtf8());
+      for (int index = 0; index < Integer.parseInt(words.getFirst()); index++) {
+        Outbox.addMessage(
+            transaction,
+            OutboxEntry.newBuilder()
+                .setType("type")
+                .setId(words.getLast())
+                .setMethod("handle")
+                .setArgument(
+                    ByteString.copyFrom(new byte[words.getLast().equals("slow") ? 200_000 : 0])));
+      }
     } else if (request.getMethod().equals("setAlarms")) {
       List<String> words = Splitter.on(' ').splitToList(request.getArgument().toStringUtf8());
       for (int index = 0; index < Integer.parseInt(words.getFirst()); index++) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.config.MessageLimits;
 import io.cellfleet.core.proto.Alarm;
+import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.spi.ExecutionResult;
@@ -69,7 +70,13 @@ class WakeupRoundTest {
     for (int cellIndex = 0; cellIndex < 256; cellIndex++) {
       WakeupRound round = createRound();
       for (List<OutboxEntry> queue : round.selectQueues(state)) {
-        var _ = round.getBudget().submitCommand(queue.getFirst().getArgument(), () -> response);
+        var _ =
+            round
+                .getBudget(CellRequest.getDefaultInstance())
+                .submitCommand(
+                    Outbox.getReceiverHash(queue.getFirst()),
+                    queue.getFirst().getArgument(),
+                    () -> response);
         commandCount++;
       }
     }
@@ -80,7 +87,7 @@ class WakeupRoundTest {
   }
 
   private WakeupRound createRound() {
-    return new WakeupRound(budget.createShare(), 1L << 61);
+    return new WakeupRound(budget.createShare(), budget.createShare(), 1L << 61);
   }
 
   private static CellState createOutbox(int receiverCount) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.lease.LeaseStore;
+import io.cellfleet.core.membership.BucketChallenger;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.membership.PeerClient;
 import io.cellfleet.core.proto.Lease;
@@ -67,7 +68,12 @@ class ReadRevocationTest {
             "recoverer");
     var peers =
         new PeerClient(
-            environment.scope, environment.services.transport(), membership, ByteString.EMPTY);
+            environment.scope,
+            environment.services.transport(),
+            membership,
+            new BucketChallenger(
+                environment.scope, environment.createBucket(), Lease.getDefaultInstance()),
+            ByteString.EMPTY);
     Lease fenced =
         Lease.newBuilder()
             .setIncarnation("owner")

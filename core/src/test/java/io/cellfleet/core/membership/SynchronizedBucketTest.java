@@ -1,0 +1,91 @@
+package io.cellfleet.core.membership;
+
+import static io.cellfleet.core.testing.TestFleet.buildCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.testing.InMemoryStore;
+import io.cellfleet.core.testing.TestEnvironment;
+import io.cellfleet.core.testing.TestFleet;
+import io.cellfleet.core.testing.TestFleet.TestNode;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A node on a copy of the fleet's bucket, while the two are synchronized in both directions. */
+class SynchronizedBucketTest {
+  private final TestFleet fleet = new TestFleet();
+  private final TestEnvironment environment = fleet.environment;
+
+  @AfterEach
+  void checkInvariants() {
+    assertThat(environment.invariantViolations).isEmpty();
+  }
+
+  @Test
+  void nodeOnCopyGetsNoShardOfOriginalFleet() {
+    TestNode original = fleet.startNode("original");
+    fleet.startNode("peer");
+    fleet.runSeconds(30);
+    var copy = new InMemoryStore(environment.loop, environment.random);
+    copy.objects.putAll(environment.store.objects);
+    Set<String> originalLeaseKeys = Set.copyOf(copy.objects.subMap("leases/", "leases0").keySet());
+    // Each lease reaches the other bucket at once, renewals included, and other objects after 500
+    // ms.
+    environment.scope.repeat(
+        Duration.ofMillis(20),
+        () -> {
+          originalLeaseKeys.forEach(
+              key -> copy.objects.put(key, environment.store.objects.get(key)));
+          copy.objects
+              .subMap("leases/", "leases0")
+              .forEach((key, lease) -> {
+                if (!originalLeaseKeys.contains(key)) {
+                  environment.store.objects.putIfAbsent(key, lease);
+                }
+              });
+        });
+    copy.handler =
+        request -> {
+          if (request instanceof StoreRequest.Create create && create.key().startsWith("probes/")) {
+            environment.scope.schedule(
+                Duration.ofMillis(500), () -> environment.store.applyRequest(request));
+          }
+          return copy.applyRequest(request);
+        };
+    TestNode staging = fleet.createNode("staging", 1L << 30);
+    staging.store = copy;
+    staging.start();
+
+    fleet.runSeconds(60);
+
+    assertThat(
+            IntStream.range(0, 100)
+                .mapToObj(index ->
+                    original.sendRequest(buildCommand("cell" + index)).getReply().getOwnerNodeId()))
+        .containsOnly("original", "peer");
+  }
+
+  @Test
+  void nodeThatJoinsNeedsOneRaceAndLeavesNoObject() {
+    for (int index = 0; index < 6; index++) {
+      fleet.startNode("node" + index);
+    }
+    Set<String> racedKeys = new HashSet<>();
+    environment.store.handler =
+        request -> {
+          if (request instanceof StoreRequest.Create create && create.key().startsWith("probes/")) {
+            racedKeys.add(create.key());
+          }
+          return environment.store.applyRequest(request);
+        };
+
+    assertThat(fleet.startNode("joining").node.isReady()).isTrue();
+
+    assertThat(racedKeys).as("the start-up check and one race").hasSize(2);
+    assertThat(environment.store.objects.subMap("probes/", "probes0")).isEmpty();
+  }
+}
