@@ -1,5 +1,6 @@
 package io.cellfleet.simulator.fault;
 
+import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.simulator.environment.Choice;
 import io.cellfleet.simulator.environment.FaultKind;
 import io.cellfleet.simulator.environment.FaultScope;
@@ -268,7 +269,7 @@ public final class FaultInjector {
             .filter(process -> process.getIncarnation().isPresent())
             .count();
     if (insideCount > 1
-        && insideCount > findProcesses(outside).stream().filter(NodeProcess::isReady).count()) {
+        && insideCount > findProcesses(outside).stream().filter(this::isReadyAndUnfenced).count()) {
       findProcesses(outside).forEach(process -> process.getFaults().startFault(kind, 1).run());
     }
     endActions.add(
@@ -278,6 +279,17 @@ public final class FaultInjector {
                     100 * Nanos.MILLISECOND,
                     () -> markAffectedProcesses(kind, inside, outside, endActions))
             ::cancel);
+  }
+
+  /** A fenced node has no vote, although it is ready until it learns of the fence. */
+  private boolean isReadyAndUnfenced(NodeProcess process) {
+    return process.isReady()
+        && process
+            .getIncarnation()
+            .flatMap(
+                incarnation -> FenceNotificationFaults.findLease(world, "leases/" + incarnation))
+            .filter(lease -> lease.getState() == LeaseState.LIVE)
+            .isPresent();
   }
 
   private List<NodeProcess> findProcesses(List<String> nodeIds) {

@@ -63,6 +63,10 @@ final class FenceNotificationFaults {
   }
 
   Optional<Lease> findLease(String key) {
+    return findLease(world, key);
+  }
+
+  static Optional<Lease> findLease(World world, String key) {
     return Optional.ofNullable(world.bucket().getObjects(key).get(key))
         .map(stored -> Frames.decode(key, stored.body(), Lease.parser()));
   }
