@@ -2,6 +2,7 @@ package io.cellfleet.core.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.StateSnapshot;
@@ -40,6 +41,16 @@ public final class Transaction {
   private final StateSnapshot snapshot;
   private final NavigableMap<ByteString, Optional<ByteString>> mutations = new TreeMap<>(KEY_ORDER);
   private final LongConsumer sizeListener;
+
+  /**
+   * Disjoint runs of snapshot keys that all have a mutation, from the first key to the last. Scans
+   * find and then skip them, so that a loop which scans and removes takes linear time.
+   */
+  private final NavigableMap<ByteString, ByteString> mutatedRuns = new TreeMap<>(KEY_ORDER);
+
+  /** The mutations that are not deletions. Null until a scan needs it. */
+  private @Nullable NavigableMap<ByteString, ByteString> writtenEntries;
+
   private boolean writable;
   private boolean cellDeleted;
   private long bufferedBytes;
@@ -97,6 +108,7 @@ public final class Transaction {
   public void deleteCell() {
     writeKey(SystemKeys.RANGE_TOMBSTONE, ByteString.EMPTY);
     mutations.tailMap(SystemKeys.RANGE_TOMBSTONE, false).clear();
+    writtenEntries = null;
     cellDeleted = true;
   }
 
@@ -118,6 +130,9 @@ public final class Transaction {
     sizeListener.accept(total);
     bufferedBytes = total;
     mutations.put(key, value);
+    if (writtenEntries != null) {
+      writtenEntries.compute(key, (_, _) -> value.orElse(null));
+    }
   }
 
   private static long measureEntry(ByteString key, Optional<ByteString> value) {
@@ -130,18 +145,57 @@ public final class Transaction {
       return snapshot.scanFrom(fromKey);
     }
     Iterator<Map.Entry<ByteString, ByteString>> unchanged =
-        isDeletedWithCell(fromKey)
-            ? Collections.emptyIterator()
-            : Iterators.filter(
-                snapshot.scanFrom(fromKey),
-                entry ->
-                    !mutations.containsKey(entry.getKey()) && !isDeletedWithCell(entry.getKey()));
-    Iterator<Map.Entry<ByteString, ByteString>> written =
-        Iterators.transform(
-            Iterators.filter(
-                mutations.tailMap(fromKey).entrySet().iterator(),
-                entry -> entry.getValue().isPresent()),
-            entry -> Map.entry(entry.getKey(), entry.getValue().orElseThrow()));
-    return Iterators.mergeSorted(List.of(unchanged, written), Map.Entry.comparingByKey(KEY_ORDER));
+        isDeletedWithCell(fromKey) ? Collections.emptyIterator() : new UnchangedEntries(fromKey);
+    return Iterators.mergeSorted(
+        List.of(unchanged, getWrittenEntries().tailMap(fromKey).entrySet().iterator()),
+        Map.Entry.comparingByKey(KEY_ORDER));
+  }
+
+  private NavigableMap<ByteString, ByteString> getWrittenEntries() {
+    if (writtenEntries == null) {
+      var entries = new TreeMap<ByteString, ByteString>(KEY_ORDER);
+      mutations.forEach((key, value) -> value.ifPresent(bytes -> entries.put(key, bytes)));
+      writtenEntries = entries;
+    }
+    return writtenEntries;
+  }
+
+  /** The entries of the snapshot that this transaction has neither written nor deleted. */
+  private final class UnchangedEntries extends AbstractIterator<Map.Entry<ByteString, ByteString>> {
+    private Iterator<Map.Entry<ByteString, ByteString>> entries;
+
+    UnchangedEntries(ByteString fromKey) {
+      entries = snapshot.scanFrom(fromKey);
+    }
+
+    @Override
+    protected Map.@Nullable Entry<ByteString, ByteString> computeNext() {
+      ByteString runStart = null;
+      while (entries.hasNext()) {
+        Map.Entry<ByteString, ByteString> entry = entries.next();
+        if (isDeletedWithCell(entry.getKey())) {
+          break;
+        }
+        if (!mutations.containsKey(entry.getKey())) {
+          return entry;
+        }
+        Map.Entry<ByteString, ByteString> run = skipRun(entry.getKey());
+        runStart = runStart == null ? run.getKey() : runStart;
+        mutatedRuns.put(runStart, run.getValue());
+      }
+      return endOfData();
+    }
+
+    /** Removes and returns the run that contains {@code key}, and continues after its last key. */
+    private Map.Entry<ByteString, ByteString> skipRun(ByteString key) {
+      Map.Entry<ByteString, ByteString> run = mutatedRuns.floorEntry(key);
+      if (run == null || KEY_ORDER.compare(run.getValue(), key) < 0) {
+        return Map.entry(key, key);
+      }
+      mutatedRuns.remove(run.getKey());
+      entries = snapshot.scanFrom(run.getValue());
+      var _ = entries.next();
+      return run;
+    }
   }
 }
