@@ -262,6 +262,9 @@ public final class FleetNode implements Node {
             config, environment, clock, counters, identity, history, this::handleIncarnationEnd);
     incarnation = next;
     counters.increment(Counters.Event.INCARNATIONS_STARTED);
+    if (config.schema().getMembersCount() == 0) {
+      ApplicationCheck.watchForApplication(next.membership(), () -> scope.spawn(drain()));
+    }
     if (drainRequested) {
       scope.spawn(drain());
     }

@@ -14,6 +14,8 @@ import io.cellfleet.core.proto.LeaseState;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Refuses to start a node that shares no cell type with the running fleet, because it would take
@@ -22,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
  * @param cellTypes the starting node's cell types
  */
 public record ApplicationCheck(TaskScope scope, LeaseStore leases, List<String> cellTypes) {
+  private static final Logger logger = LoggerFactory.getLogger(ApplicationCheck.class);
+
   /** Incarnation ids are random, so the first ones of a listing are a sample of the fleet. */
   private static final int MAX_LEASE_COUNT = 8;
 
@@ -35,6 +39,22 @@ public record ApplicationCheck(TaskScope scope, LeaseStore leases, List<String> 
             sample.isEmpty() || sample.stream().anyMatch(this::sharesCellType)
                 ? completedFuture(null)
                 : failIfRenewed(sample));
+  }
+
+  /**
+   * For a node without an application, which may have joined before the first node with one. Runs
+   * {@code drain} when such a node joins, so that only nodes with the application own shards.
+   */
+  public static void watchForApplication(Membership membership, Runnable drain) {
+    membership.addArrivalListener(lease -> {
+      if (lease.getCellTypesCount() > 0) {
+        logger.warn(
+            "Draining, because node {} has the cell types {} and this node has no application; restart it with --app",
+            lease.getNodeId(),
+            lease.getCellTypesList());
+        drain.run();
+      }
+    });
   }
 
   /** The leases of a fleet that has crashed are live too, until a new node fences them. */

@@ -64,6 +64,7 @@ public final class Membership {
   private final List<Consumer<Lease>> departureListeners = new ArrayList<>();
   private final List<Consumer<NodeStatus>> statusListeners = new ArrayList<>();
   private final List<Consumer<Member>> fenceListeners = new ArrayList<>();
+  private final List<Consumer<Lease>> arrivalListeners = new ArrayList<>();
   private long lastDrainNanos;
 
   public Membership(TaskScope scope, LeaseStore leases, String ownIncarnation) {
@@ -76,6 +77,11 @@ public final class Membership {
   /** Calls {@code listener} with each incarnation that ends, stalls or changes its reachability. */
   public void addListener(Consumer<String> listener) {
     listeners.add(listener);
+  }
+
+  /** Calls {@code listener} with the lease of each peer that becomes a member. */
+  public void addArrivalListener(Consumer<Lease> listener) {
+    arrivalListeners.add(listener);
   }
 
   /** Calls {@code listener} with each new status of a member. */
@@ -195,9 +201,12 @@ public final class Membership {
     if (lease.getState() == LeaseState.LIVE) {
       Member member = members.computeIfAbsent(incarnation, _ -> new Member(lease));
       member.lease = Member.summarizeLease(lease);
-      ring.put(incarnation, member);
+      boolean arrived = ring.put(incarnation, member) == null;
       if (lease.getProtocolRevision() < PROTOCOL_REVISION) {
         olderIncarnations.add(incarnation);
+      }
+      if (arrived) {
+        arrivalListeners.forEach(listener -> listener.accept(lease));
       }
       return;
     }

@@ -43,6 +43,24 @@ class ApplicationCheckTest {
   }
 
   @Test
+  void nodeWithoutApplicationDrainsWhenNodeWithOneJoins() {
+    var node = new FleetNode(TestEnvironment.createConfig(), environment.services);
+    assertThat(runLoop(node.start())).isCompleted();
+    assertThat(node.isReady()).isTrue();
+
+    Lease.Builder lease = Lease.newBuilder().setIncarnation("peer").addCellTypes("account");
+    assertThat(
+            runLoop(
+                CompletableFuture.allOf(
+                    leases.writeLease(lease, null, Priority.OWNERSHIP),
+                    leases.createMarker("peer"))))
+        .isCompleted();
+    environment.loop.runFor(Duration.ofMinutes(2));
+
+    assertThat(node.getReport().state()).isIn("draining", "drained");
+  }
+
+  @Test
   void ignoresMissingLeaseAndLeaseOfCrashedNode() {
     Lease.Builder lease = Lease.newBuilder().setIncarnation("crashed").addCellTypes("account");
     CompletableFuture<Void> writes =
