@@ -89,7 +89,8 @@ record ScalarCodec(
                   Syntax.NUMBER_OR_STRING,
                   "a decimal with an exponent within ±%d and a length of at most %d"
                       .formatted(ScalarParsers.MAX_DECIMAL_SCALE, ScalarParsers.MAX_DECIMAL_LENGTH),
-                  Map.of("type", "number"),
+                  // Without a format, openapi-generator's Go client rounds to a float32.
+                  Map.of("type", "number", "format", "double"),
                   ScalarParsers::parseDecimal,
                   BigDecimal.ZERO,
                   List.of(new BigDecimal("9.95"))),

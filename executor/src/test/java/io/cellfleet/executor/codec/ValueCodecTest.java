@@ -206,4 +206,10 @@ class ValueCodecTest {
         .isLessThan(500);
     assertThat(actual).isEqualTo(expected);
   }
+
+  @Test
+  void describesDecimalWithAFormatThatNoGeneratorMapsToAFloat() {
+    assertThat(new SchemaRegistry().describeType(BigDecimal.class))
+        .isEqualTo(Map.of("type", "number", "format", "double"));
+  }
 }

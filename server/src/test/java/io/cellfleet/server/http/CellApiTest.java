@@ -251,6 +251,9 @@ final class CellApiTest extends HttpServerFixture {
         .isEqualTo(
             "{'properties':{'quantity':{'format':'int32','minimum':1,'type':'integer'},"
                 + "'sku':{'type':'string'}},'required':['sku'],'type':'object'}");
+    // A rejection has a type, and a generated client refuses an undeclared member.
+    assertThat(document.at("/components/schemas/cellfleet.Problem/properties").propertyNames())
+        .contains("type", "title", "status", "detail", "code", "retryable");
     assertThat(document.findValuesAsString("$ref"))
         .isNotEmpty()
         .allMatch(reference -> document.at(reference.substring(1)).isObject());

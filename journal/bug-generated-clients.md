@@ -1,0 +1,23 @@
+# Generated clients rounded decimals and could not decode rejections
+
+**Found by** an independent model tester of clients.
+
+**Symptom.** A Go client from openapi-generator 7.14 stored 131072.01 as 131072.02, and failed on each 409 with `unknown field "type"`.
+
+**Cause.** The OpenAPI document gave `BigDecimal` no format, and its problem schema lacked the `type` member of a rejection.
+
+**Fix.** The member is declared, and the format is `double`. These are the types that the generator chose:
+
+| Schema | Go | Java | C# |
+| --- | --- | --- | --- |
+| `number`, also with the format `decimal` | `float32` | `BigDecimal` | `decimal` |
+| `number` with the format `double` | `float64` | `Double` | `double` |
+| `string` with the format `decimal` | `float64` | `BigDecimal` | `decimal` |
+| No type | `interface{}` | `Object` | `Object` |
+
+The third is false for results, which are JSON numbers, and quoting those would break existing clients. So no schema is exact everywhere, and the second has
+the smallest worst case.
+
+**Test.** `ValueCodecTest.describesDecimalWithAFormatThatNoGeneratorMapsToAFloat` and `CellApiTest.describesCommandsAndQueriesInOpenApi`. Neither runs the generator.
+
+**Cost.** A Java or C# client that is generated anew keeps 15 digits instead of all, unless it maps the format to a decimal type.
