@@ -143,8 +143,9 @@ public final class TestFleet {
         "%s is a @Handler, which only an alarm or message can call",
         method);
     CellRequest.Builder request = method.createRequest(cellId, argument);
-    ByteString result =
-        executeRequest(request.setIdempotencyKey(request.getCommand() ? idempotencyKey : ""));
+    request.setIdempotencyKey(request.getCommand() ? idempotencyKey : "");
+    RequestSizes.checkRequest(request);
+    ByteString result = executeRequest(request);
     return new ValueCodec<>(method.getResultType()).decodeValue(result, "result");
   }
 

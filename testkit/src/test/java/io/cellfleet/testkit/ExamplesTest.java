@@ -27,6 +27,22 @@ class ExamplesTest {
   private final TestCell<Calendar> calendar = fleet.getCell(Calendar.class, "room");
 
   @Test
+  void refusesRequestsThatAreTooLargeForANode() {
+    var addition = new Cart.Addition("tea", 1, Optional.empty());
+    cart.withIdempotencyKey("k".repeat(256)).callMethod(Cart::addItem, addition);
+
+    assertThatThrownBy(
+            () -> cart.withIdempotencyKey("k".repeat(257)).callMethod(Cart::addItem, addition))
+        .hasMessageContaining("idempotency key has 257 bytes");
+    assertThatThrownBy(() ->
+            cart.callMethod(
+                Cart::addItem, new Cart.Addition("tea", 1, Optional.of("n".repeat(2 << 20)))))
+        .hasMessageContaining("request body");
+    assertThatThrownBy(() -> cart.callMethod(Cart::getItem, new Cart.Sku("s".repeat(16 << 10))))
+        .hasMessageContaining("request line");
+  }
+
+  @Test
   void replaysRejectionUntilItsIdempotencyKeyExpires() {
     TestCell<Cart> retrying = cart.withIdempotencyKey("key");
     assertThatThrownBy(() -> retrying.callMethod(Cart::startCheckout, ORDER_ID))

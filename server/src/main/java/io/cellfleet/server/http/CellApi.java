@@ -16,6 +16,7 @@ import io.cellfleet.executor.Application;
 import io.cellfleet.executor.CellMethod;
 import io.cellfleet.executor.MethodKind;
 import io.cellfleet.executor.Names;
+import io.cellfleet.executor.RequestLimits;
 import io.cellfleet.executor.codec.PercentEncoding;
 import io.cellfleet.server.trace.RequestTracer;
 import io.cellfleet.server.trace.TraceParent;
@@ -41,7 +42,7 @@ public final class CellApi implements HttpApi {
   private static final String PREVIOUS_FLEET_PARAMETER = "previousFleetId=";
   private static final Splitter SEGMENT_SPLITTER = Splitter.on('/');
 
-  private static final int MAX_IDEMPOTENCY_KEY_BYTES = 256;
+  private static final int MAX_IDEMPOTENCY_KEY_BYTES = RequestLimits.MAX_IDEMPOTENCY_KEY_BYTES;
 
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
   private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");

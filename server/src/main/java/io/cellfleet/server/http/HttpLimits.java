@@ -2,6 +2,7 @@ package io.cellfleet.server.http;
 
 import io.cellfleet.core.cell.RequestDeadline;
 import io.cellfleet.core.config.Tuning;
+import io.cellfleet.executor.RequestLimits;
 import io.cellfleet.server.eventloop.ConnectionLimits;
 import java.time.Duration;
 
@@ -31,7 +32,7 @@ public record HttpLimits(
    */
   public static final HttpLimits DEFAULT =
       new HttpLimits(
-          2 << 20,
+          RequestLimits.MAX_BODY_BYTES,
           Math.clamp(2048L * Runtime.getRuntime().availableProcessors(), 8192, 16_384),
           Math.clamp(Runtime.getRuntime().maxMemory() / 16, 8L << 20, 256L << 20),
           Duration.ofSeconds(20),

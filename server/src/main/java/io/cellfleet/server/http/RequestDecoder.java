@@ -1,5 +1,6 @@
 package io.cellfleet.server.http;
 
+import io.cellfleet.executor.RequestLimits;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -14,7 +15,7 @@ import java.util.List;
  * <p>Not thread-safe. The connection's I/O loop owns each instance.
  */
 final class RequestDecoder extends HttpRequestDecoder {
-  private static final int MAX_LINE_BYTES = 16 << 10;
+  private static final int MAX_LINE_BYTES = RequestLimits.MAX_LINE_BYTES;
   private static final int MAX_HEADER_BYTES = 16 << 10;
 
   /** The objects that represent one header field, which may have only two bytes of text. */
