@@ -49,7 +49,10 @@ record CellType(
       Names.checkName(name);
       MethodHandle constructor = findConstructor(cellClass);
       var scanner = new StateScanner(cellClass, classFiles);
-      List<StateDeclaration> states = scanner.findStates();
+      List<StateDeclaration> states =
+          scanner.findStates().stream()
+              .filter(state -> !state.conditional() || isValidState(state))
+              .toList();
       states.forEach(CellType::checkState);
       checkStaticFields(cellClass);
       Map<String, CellMethod> methods = findMethods(name, cellClass, constructor);

@@ -116,6 +116,7 @@ class SchemaCheckTest {
           openMap("x", A.class); openMap("y", B.class) => openMap("y", B.class) // @Replaces("c.x[String]") |
           context.sendMessage(id, Other::run) => openMap("x", A.class) |
           openMap(id, Long.class) => openMap(id, String.class) // @Replaces("c.*[String]") |
+          String name = ""; if (id.isEmpty()) name = "x"; if (!name.isEmpty()) openMap(name, A.class) |
           openMap("x y", A.class) | invalid name 'x y'
           openMap(id, Object.class) | unsupported type java.lang.Object
           openMap("x", A.class) => openMap("y", A.class) | c.x[String] was removed

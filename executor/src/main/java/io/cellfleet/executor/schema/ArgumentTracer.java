@@ -64,7 +64,14 @@ final class ArgumentTracer {
   }
 
   /** The producers of the traced arguments, as seen within the method that {@code call} calls. */
-  private record Step(CallSite call, List<AbstractInsnNode> producers) {}
+  private record Step(CallSite call, List<AbstractInsnNode> producers, boolean conditional) {}
+
+  /**
+   * One producer per argument.
+   *
+   * @param conditional whether branches offer other producers, so that these may never be passed
+   */
+  record Arguments(List<AbstractInsnNode> producers, boolean conditional) {}
 
   private final CallGraph graph;
   private final Map<MethodCode, Frame<SourceValue>[]> frames = new HashMap<>();
@@ -74,29 +81,31 @@ final class ArgumentTracer {
   }
 
   /** Returns each possible combination of producers, with one per argument of {@code call}. */
-  Set<List<AbstractInsnNode>> traceArguments(CallSite call) {
+  Set<Arguments> traceArguments(CallSite call) {
     List<AbstractInsnNode> parameters =
         IntStream.range(0, Type.getArgumentCount(call.instruction().desc))
             .<AbstractInsnNode>mapToObj(Parameter::new)
             .toList();
-    Set<List<AbstractInsnNode>> results = new HashSet<>();
-    traceStep(new Step(call, parameters), new HashSet<>(), results);
+    Set<Arguments> results = new HashSet<>();
+    traceStep(new Step(call, parameters, false), new HashSet<>(), results);
     return results;
   }
 
-  private void traceStep(Step step, Set<Step> visited, Set<List<AbstractInsnNode>> results) {
+  private void traceStep(Step step, Set<Step> visited, Set<Arguments> results) {
     if (!visited.add(step)) {
       return;
     }
-    for (List<AbstractInsnNode> producers : substituteParameters(step)) {
+    Set<List<AbstractInsnNode>> combinations = substituteParameters(step);
+    boolean conditional = step.conditional() || combinations.size() > 1;
+    for (List<AbstractInsnNode> producers : combinations) {
       MethodCode method = step.call().caller();
       boolean hasParameter = producers.stream().anyMatch(Parameter.class::isInstance);
       if (!hasParameter || graph.hasUnknownCaller(method)) {
-        results.add(producers);
+        results.add(new Arguments(producers, conditional));
       }
       if (hasParameter) {
         for (CallSite caller : graph.listCallers(method)) {
-          traceStep(new Step(caller, producers), visited, results);
+          traceStep(new Step(caller, producers, conditional), visited, results);
         }
       }
     }

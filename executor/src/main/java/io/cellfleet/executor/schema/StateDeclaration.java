@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name the state's name, with {@link #WILDCARD} for each computed part
  * @param keyType null for a value
+ * @param conditional whether these are one of several alternatives, and so may never be passed
  */
-public record StateDeclaration(String name, @Nullable Class<?> keyType, Class<?> valueType) {
+public record StateDeclaration(
+    String name, @Nullable Class<?> keyType, Class<?> valueType, boolean conditional) {
   public static final String WILDCARD = "*";
 }

@@ -1,6 +1,7 @@
 package io.cellfleet.executor.schema;
 
 import io.cellfleet.executor.codec.StoredTypes;
+import io.cellfleet.executor.schema.ArgumentTracer.Arguments;
 import java.lang.reflect.ParameterizedType;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -88,34 +89,44 @@ public final class StateScanner {
   }
 
   private List<StateDeclaration> resolveStates(
-      Function<String, List<List<AbstractInsnNode>>> argumentsByMethod) {
+      Function<String, List<Arguments>> argumentsByMethod) {
     List<StateDeclaration> states = new ArrayList<>();
-    for (List<AbstractInsnNode> arguments : argumentsByMethod.apply("openValue")) {
-      for (Class<?> valueType : resolveValueTypes(arguments.get(1))) {
-        states.add(new StateDeclaration(resolveName(arguments.get(0)), null, valueType));
+    for (Arguments arguments : argumentsByMethod.apply("openValue")) {
+      for (Class<?> valueType : resolveValueTypes(arguments.producers().get(1))) {
+        states.add(
+            new StateDeclaration(
+                resolveName(arguments.producers().get(0)),
+                null,
+                valueType,
+                arguments.conditional()));
       }
     }
-    for (List<AbstractInsnNode> arguments : argumentsByMethod.apply("openMap")) {
-      for (Class<?> keyType : resolveKeyTypes(arguments.get(1))) {
-        for (Class<?> valueType : resolveValueTypes(arguments.get(2))) {
-          states.add(new StateDeclaration(resolveName(arguments.get(0)), keyType, valueType));
+    for (Arguments arguments : argumentsByMethod.apply("openMap")) {
+      for (Class<?> keyType : resolveKeyTypes(arguments.producers().get(1))) {
+        for (Class<?> valueType : resolveValueTypes(arguments.producers().get(2))) {
+          states.add(
+              new StateDeclaration(
+                  resolveName(arguments.producers().get(0)),
+                  keyType,
+                  valueType,
+                  arguments.conditional()));
         }
       }
     }
     return List.copyOf(states);
   }
 
-  private List<List<AbstractInsnNode>> traceCalls(String methodName) {
+  private List<Arguments> traceCalls(String methodName) {
     return graph.listCalls(methodName).stream()
         .filter(call -> call.instruction().owner.equals(CallGraph.CELL_CONTEXT))
         .flatMap(call -> tracer.traceArguments(call).stream())
         .toList();
   }
 
-  private List<List<AbstractInsnNode>> traceCallsAndReferences(String methodName) {
-    List<List<AbstractInsnNode>> calls = new ArrayList<>(traceCalls(methodName));
+  private List<Arguments> traceCallsAndReferences(String methodName) {
+    List<Arguments> calls = new ArrayList<>(traceCalls(methodName));
     if (graph.hasContextMethodReference(methodName)) {
-      calls.add(Collections.nCopies(3, UNKNOWN_PRODUCER));
+      calls.add(new Arguments(Collections.nCopies(3, UNKNOWN_PRODUCER), false));
     }
     return calls;
   }
