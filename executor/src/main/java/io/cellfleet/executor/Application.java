@@ -11,6 +11,7 @@ import io.cellfleet.executor.schema.SchemaBuilder;
 import io.cellfleet.executor.schema.TriggerTarget;
 import java.io.Serializable;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,25 @@ public final class Application {
       }
     }
     return new Application(types);
+  }
+
+  /**
+   * Loads the same classes again, and runs the static initializers of {@code initializedNames}.
+   *
+   * @throws ApplicationLoadException if one of them fails, or the classes are not from JARs
+   */
+  Application reloadClasses(Collection<String> initializedNames) {
+    if (!(getClassLoader(types.keySet().iterator().next())
+        instanceof ApplicationClassLoader loader)) {
+      throw new ApplicationLoadException("The cell classes were not loaded from JARs");
+    }
+    ApplicationClassLoader copy = loader.createCopy();
+    List<Class<?>> cellClasses =
+        types.values().stream()
+            .<Class<?>>map(type -> copy.initializeClass(type.cellClass().getName()))
+            .toList();
+    initializedNames.forEach(copy::initializeClass);
+    return fromClasses(cellClasses);
   }
 
   /**

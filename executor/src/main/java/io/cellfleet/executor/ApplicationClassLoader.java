@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Loads application classes with cancellation checks inserted. Thread-safe.
  *
  * <p>An application sees the JDK, the cell API and its own JARs, so its libraries cannot conflict
- * with those of the server. The loader lives as long as the process.
+ * with those of the server.
  *
  * <p>Invariant: classes and resources come from the JARs that the node started with, although their
  * first use can follow a deploy's replacement of those files.
@@ -42,17 +42,21 @@ final class ApplicationClassLoader extends URLClassLoader {
   /**
    * The class files of the listed JARs by entry name, complete before the first class is loaded.
    */
-  private final Map<String, byte[]> classFiles = new HashMap<>();
+  private final Map<String, byte[]> classFiles;
 
-  private final ApplicationResources resources = new ApplicationResources();
+  private final ApplicationResources resources;
 
-  private ApplicationClassLoader() {
-    super("application", new URL[0], getPlatformClassLoader());
+  private ApplicationClassLoader(
+      URL[] urls, Map<String, byte[]> classFiles, ApplicationResources resources) {
+    super("application", urls, getPlatformClassLoader());
+    this.classFiles = classFiles;
+    this.resources = resources;
   }
 
   /** Returns the initialized classes in {@code jars} that are annotated with {@link Cell}. */
   static List<Class<?>> loadCellClasses(List<Path> jars) {
-    ApplicationClassLoader loader = new ApplicationClassLoader();
+    var loader =
+        new ApplicationClassLoader(new URL[0], new HashMap<>(), new ApplicationResources());
     Set<String> classNames = new LinkedHashSet<>();
     for (Path jar : jars) {
       try {
@@ -66,6 +70,11 @@ final class ApplicationClassLoader extends URLClassLoader {
       }
     }
     return classNames.stream().<Class<?>>map(loader::initializeClass).toList();
+  }
+
+  /** Returns a loader of the same JARs that has loaded no class yet. */
+  ApplicationClassLoader createCopy() {
+    return new ApplicationClassLoader(getURLs(), classFiles, resources);
   }
 
   /** Adds the class files of {@code file}, and returns the names of its cell classes. */
@@ -91,7 +100,7 @@ final class ApplicationClassLoader extends URLClassLoader {
         .anyMatch(annotation -> annotation.className().equalsString(Cell.class.descriptorString()));
   }
 
-  private Class<?> initializeClass(String name) {
+  Class<?> initializeClass(String name) {
     try (var _ = new ContextClassLoaderScope(this)) {
       return Class.forName(name, true, this);
     } catch (ClassNotFoundException | LinkageError e) {

@@ -37,7 +37,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
       Failure.EXECUTOR_CLOSED.createResult("The node is shutting down");
 
   private final Application application;
-  private final TransactionRunner runner;
+  private final ApplicationReloader reloader;
   private final ScheduledExecutorService eventLoop;
   private final ResultBudget budget;
   private final ExecutionLimits limits;
@@ -49,6 +49,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
   private StuckWorkers stuckWorkers = new StuckWorkers();
   private boolean tickScheduled;
   private volatile boolean closed;
+  private volatile TransactionRunner runner;
 
   /**
    * Creates an executor that is called on, and completes on, the single-threaded {@code eventLoop}.
@@ -63,7 +64,8 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
       ScheduledExecutorService eventLoop,
       ResultBudget budget,
       ExecutionLimits limits) {
-    runner = new TransactionRunner(application, ApplicationExecutor::logException);
+    reloader = new ApplicationReloader(application, reloaded -> runner = createRunner(reloaded));
+    runner = createRunner(application);
     this.application = application;
     this.eventLoop = eventLoop;
     this.budget = budget;
@@ -75,6 +77,10 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
         new WorkerPool(
             eventLoop,
             (invocation, result) -> submitTask(() -> finishInvocation(invocation, result)));
+  }
+
+  private TransactionRunner createRunner(Application loaded) {
+    return new TransactionRunner(loaded, ApplicationExecutor::logException, reloader::tryRecover);
   }
 
   @Override
@@ -244,7 +250,15 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
     tickScheduled = false;
     scheduleTick();
     Watchdog.Report report = watchdog.countTick(System.nanoTime());
-    report.violations().forEach(this::abortInvocation);
+    report
+        .violations()
+        .forEach((invocation, result) -> {
+          if (invocation.getMethodResult().isPresent()) {
+            completeInvocation(invocation, result);
+          } else {
+            abortInvocation(invocation, result);
+          }
+        });
     report.unresponsiveScopes().forEach(quarantine::extendScope);
     stuckWorkers = report.stuckWorkers();
     if (!report.unresponsiveScopes().isEmpty()) {

@@ -9,6 +9,7 @@ import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.state.Transaction;
 import io.cellfleet.executor.codec.Json;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * Runs a method as a transaction on the calling thread, and converts its outcome to a result.
@@ -23,10 +24,20 @@ public final class TransactionRunner {
 
   private final Application application;
   private final BiConsumer<CellRequest, Throwable> exceptionListener;
+  private final Predicate<Throwable> recovery;
 
   /** {@code exceptionListener} receives everything that a method throws, rejections included. */
   public TransactionRunner(
       Application application, BiConsumer<CellRequest, Throwable> exceptionListener) {
+    this(application, exceptionListener, _ -> false);
+  }
+
+  /** {@code recovery} returns whether the node is removing the cause of what a method threw. */
+  TransactionRunner(
+      Application application,
+      BiConsumer<CellRequest, Throwable> exceptionListener,
+      Predicate<Throwable> recovery) {
+    this.recovery = recovery;
     this.application = application;
     this.exceptionListener = exceptionListener;
   }
@@ -51,12 +62,19 @@ public final class TransactionRunner {
       ByteString body = method.invokeMethod(context, request, transaction, meter);
       result = new ExecutionResult.Returned(body, transaction.takeMutations());
     } catch (Throwable thrown) {
+      if (thrown instanceof VirtualMachineError || thrown instanceof LinkageError) {
+        WorkerThread.markTainted();
+      }
       if (context.isTimeRefused()) {
         return TIME_UNAVAILABLE;
       }
       exceptionListener.accept(request, thrown);
-      if (thrown instanceof OutOfMemoryError && meter.isContended()) {
+      if (thrown instanceof HeapGuard.SharedShortageError
+          || (thrown instanceof OutOfMemoryError && meter.isContended())) {
         return Failure.RESULTS_OVERLOADED;
+      }
+      if (recovery.test(thrown)) {
+        return describeFailure(Failure.METHOD_BLOCKED, thrown, request);
       }
       result = convertThrowable(thrown, request);
     }

@@ -44,7 +44,7 @@ final class Watchdog {
    * The outcome of a tick.
    *
    * @param slowCount the number of invocations that have been running since the previous tick
-   * @param violations the invocations to cancel, each with its result
+   * @param violations the invocations to complete, each with its result
    * @param unresponsiveScopes the scopes whose code is still running although it was cancelled
    * @param stuckWorkers the workers of that code, once it has had the time to stop
    */
@@ -116,6 +116,10 @@ final class Watchdog {
       if (!invocation.getFuture().isDone()) {
         checkLimits(invocation, usage, worker)
             .ifPresent(result -> violations.put(invocation, result));
+      } else if (worker != null && !invocation.isCancelled()) {
+        // A later command of a batch that has been answered. Its result is discarded, but an error
+        // at an arbitrary instruction could corrupt a library's state, so only a limit ends it.
+        checkRunning(invocation, usage, worker).ifPresent(_ -> invocation.cancelExecution());
       } else if (worker != null) {
         // Cell code may have caught the previous interrupt and blocked again.
         invocation.cancelExecution();

@@ -11,6 +11,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,9 @@ final class WorkerPool {
 
   /** {@link ApplicationExecutor} bounds the number of invocations, and so this queue. */
   private final Queue<Invocation> runQueue = new ConcurrentLinkedQueue<>();
+
+  /** Invocations that their bulkhead has admitted, and whose worker has then retired. */
+  private final Queue<Invocation> startedQueue = new ConcurrentLinkedQueue<>();
 
   private final ThreadPoolExecutor threads =
       new ThreadPoolExecutor(
@@ -106,17 +110,41 @@ final class WorkerPool {
   }
 
   private void drainRunQueue() {
-    Invocation invocation;
-    while (!threads.isShutdown() && (invocation = runQueue.poll()) != null) {
-      Bulkhead bulkhead =
-          bulkheadsByType.computeIfAbsent(invocation.getCell().type(), _ -> new Bulkhead());
-      Invocation next = bulkhead.startOrQueue(invocation) ? invocation : null;
-      while (next != null && !threads.isShutdown()) {
-        resultHandler.accept(next, next.runOnWorker());
-        releaseQuerySlot(next);
-        next = bulkhead.finishInvocation(next);
+    while (!threads.isShutdown()) {
+      Invocation invocation = startedQueue.poll();
+      if (invocation == null) {
+        invocation = runQueue.poll();
+        if (invocation == null) {
+          return;
+        }
+        if (!getBulkhead(invocation).startOrQueue(invocation)) {
+          continue;
+        }
+      }
+      runInvocations(invocation);
+    }
+  }
+
+  /** Runs {@code first}, and then those that wait for its slot in the bulkhead. */
+  private void runInvocations(Invocation first) {
+    Bulkhead bulkhead = getBulkhead(first);
+    Invocation next = first;
+    while (next != null && !threads.isShutdown()) {
+      resultHandler.accept(next, next.runOnWorker());
+      releaseQuerySlot(next);
+      next = bulkhead.finishInvocation(next);
+      if (WorkerThread.isTainted()) {
+        if (next != null) {
+          startedQueue.add(next);
+        }
+        threads.execute(this::drainRunQueue);
+        throw new WorkerThread.RetirementError();
       }
     }
+  }
+
+  private Bulkhead getBulkhead(Invocation invocation) {
+    return bulkheadsByType.computeIfAbsent(invocation.getCell().type(), _ -> new Bulkhead());
   }
 
   private void releaseQuerySlot(Invocation invocation) {
@@ -155,7 +183,9 @@ final class WorkerPool {
       threads.setCorePoolSize(size);
       threads.setMaximumPoolSize(size);
     }
-    runQueue.stream().limit(size).forEach(_ -> threads.execute(this::drainRunQueue));
+    Stream.concat(startedQueue.stream(), runQueue.stream())
+        .limit(size)
+        .forEach(_ -> threads.execute(this::drainRunQueue));
   }
 
   /** Interrupts the workers and discards queued and later invocations. Any thread may call it. */

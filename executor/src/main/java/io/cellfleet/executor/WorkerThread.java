@@ -4,27 +4,67 @@ package io.cellfleet.executor;
 public final class WorkerThread extends Thread {
   private static final long STACK_BYTES = 1 << 20;
 
+  private final HeapGuard heapGuard = new HeapGuard();
+
   /** Separate from the interrupt status, which cell code can clear. */
   private volatile boolean cancelled;
+
+  /** Whether an error may have skipped the code that resets a library's {@code ThreadLocal}. */
+  private boolean tainted;
+
+  /** Ends a worker, which its pool then replaces. */
+  static final class RetirementError extends Error {
+    private static final long serialVersionUID = 1;
+  }
 
   WorkerThread(Runnable task) {
     super(null, task, "cell-worker", STACK_BYTES);
     setDaemon(true);
   }
 
-  /** Throws an {@link Error} if the calling thread runs an invocation that has been cancelled. */
-  public static void checkCancellation() {
-    if (currentThread() instanceof WorkerThread worker && worker.cancelled) {
-      abortInvocation();
+  @Override
+  public void run() {
+    try {
+      super.run();
+    } catch (RetirementError _) {
+      // The thread ends with its thread-local variables.
     }
   }
 
-  private static void abortInvocation() {
+  /** Notes that cell code on the calling thread was ended at an arbitrary instruction. */
+  static void markTainted() {
+    if (currentThread() instanceof WorkerThread worker) {
+      worker.tainted = true;
+    }
+  }
+
+  static boolean isTainted() {
+    return currentThread() instanceof WorkerThread worker && worker.tainted;
+  }
+
+  /**
+   * Throws an {@link Error} if the calling thread runs an invocation that has been cancelled, or
+   * that the {@link HeapGuard} stops.
+   */
+  public static void checkCancellation() {
+    if (currentThread() instanceof WorkerThread worker) {
+      if (worker.cancelled) {
+        worker.abortInvocation();
+      }
+      worker.heapGuard.countCheck();
+    }
+  }
+
+  private void abortInvocation() {
     // An error in a static initializer would make that class unusable for every other cell.
     boolean initializingClass =
         StackWalker.getInstance()
             .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("<clinit>")));
-    if (!initializingClass) {
+    if (initializingClass) {
+      // The watchdog cancels again at its next tick. A stack walk at each check would be too slow.
+      cancelled = false;
+    } else {
+      tainted = true;
       throw new InvocationAbortedError();
     }
   }
@@ -38,5 +78,6 @@ public final class WorkerThread extends Thread {
   void clearCancellation() {
     cancelled = false;
     var _ = interrupted();
+    heapGuard.resetCall();
   }
 }

@@ -1,0 +1,48 @@
+package io.cellfleet.executor;
+
+import io.cellfleet.api.Cell;
+import io.cellfleet.api.CellContext;
+import io.cellfleet.api.Query;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** Has one method for each way in which cell code can use the whole heap. */
+@Cell("heap")
+public record HeapFillingCell(CellContext context) {
+  public record Count(long count) {}
+
+  @Query
+  public Count retainSmallArrays() {
+    return new Count(retainArrays(1000, Integer.MAX_VALUE));
+  }
+
+  @Query
+  public Count retainLargeArrays() {
+    return new Count(retainArrays(200_000, Integer.MAX_VALUE));
+  }
+
+  @Query
+  public Count discardArrays() {
+    long count = 0;
+    while (count < 10_000) {
+      count += retainArrays(100_000, 100);
+    }
+    return new Count(count);
+  }
+
+  @Query
+  public Count retainWithinJdk() {
+    return new Count(
+        new ConcurrentLinkedQueue<>(Collections.nCopies(Integer.MAX_VALUE, "")).size());
+  }
+
+  private static int retainArrays(int length, int count) {
+    List<byte[]> arrays = new ArrayList<>();
+    while (arrays.size() < count) {
+      arrays.add(new byte[length]);
+    }
+    return arrays.size();
+  }
+}

@@ -1,0 +1,54 @@
+package io.cellfleet.executor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellfleet.core.proto.CellRequest;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Runs one call on a small heap, without a watchdog. If the JVM itself has to refuse an allocation,
+ * it could as well have refused one of the node's.
+ */
+class HeapGuardTest {
+  private static final String GUARD_MESSAGE = "the node's heap is nearly full";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"retainSmallArrays", "retainLargeArrays"})
+  void stopsCallBeforeTheHeapIsFull(String method) throws Exception {
+    assertThat(runMethod(method)).contains("cell_memory_exceeded", GUARD_MESSAGE);
+  }
+
+  @Test
+  void garbageFailsNoCall() throws Exception {
+    assertThat(runMethod("discardArrays")).isEqualTo("{'count':10000}");
+  }
+
+  @Test
+  @ExpectedToFail(value = "The JDK's code has no checks", withExceptions = AssertionError.class)
+  void stopsLoopWithinTheJdkBeforeTheHeapIsFull() throws Exception {
+    assertThat(runMethod("retainWithinJdk")).contains(GUARD_MESSAGE);
+  }
+
+  private String runMethod(String method) throws Exception {
+    return ChildJvm.runMain(HeapGuardTest.class, directory, method);
+  }
+
+  static void main(String[] arguments) throws Exception {
+    Path directory = Path.of(arguments[0]);
+    Path jar = TestJars.createJar(directory, HeapFillingCell.class.getName());
+    var runner = new TransactionRunner(Application.load(List.of(jar)), (_, _) -> {});
+    CellRequest request = CellRequest.newBuilder().setType("heap").setMethod(arguments[1]).build();
+    var call = new FutureTask<>(() -> runner.runTransaction(request, MemoryState.EMPTY));
+    new WorkerThread(call).start();
+    ChildJvm.writeResult(directory, TestHost.formatResult(call.get()));
+  }
+}
