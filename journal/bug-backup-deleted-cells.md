@@ -1,0 +1,21 @@
+# A backup kept cells that were deleted before it
+
+**Found by** an independent model tester of backups and upgrades.
+
+**Symptom.** 50 cells were deleted just before a backup. The copy's layers held the state of all 50, although `export` showed none.
+
+**Cause.** The backup copied the old layers beside the later changes that held the deletion, and expired no idempotency record. No node
+runs on a backup, so nothing purged it.
+
+**Fix.** In a shard with a deletion, the later changes are merged with the old layers. They are still copied first, because the source
+may drop them, and those temporary layers are then deleted. A deleted cell's records are dropped if they have expired by the store's
+date.
+
+**Still open.** The results of a deleted cell's commands of about the last 3 minutes stay in the copy. Without their records, a repeat
+that reached a fleet on the copy would apply again, and without their bodies it would get a wrong result.
+
+**Test.** `BackupTest.omitsStateOfCellThatWasDeletedAfterItsCheckpoint` and `omitsExpiredResultOfDeletedCell`, which failed before.
+`omitsRecentResultOfDeletedCell` is expected to fail. The tester's script finds the state of 0 of 50 cells, and 300 seeds of the
+simulator's `messaging` mode pass.
+
+**Cost.** The uncheckpointed changes of such a shard are written twice.
