@@ -181,7 +181,8 @@ final class Components {
             routes::updateRoute);
     var recoveryFailures = new RecoveryFailures(membership, statuses);
     var isolation =
-        new IsolationDetector(scope, clock, membership, lease, recoveryFailures::hasFailure);
+        new IsolationDetector(
+            scope, clock, membership, lease, recoveryFailures::hasFailure, this::isDraining);
 
     // Health.
     var eventLoop = new EventLoopMonitor(scope);
@@ -540,6 +541,10 @@ final class Components {
   private boolean isFleetDrained(Membership membership) {
     return state.getState() == NodeState.DRAINED
         && membership.getMembers().stream().allMatch(member -> member.getStatus().getDraining());
+  }
+
+  private boolean isDraining() {
+    return state.isDraining();
   }
 
   private boolean isReleasingShards() {

@@ -248,7 +248,7 @@ public final class Checkpointer {
                     .thenCompose(changes ->
                         finished.isDone() ? completedFuture(null) : writer.apply(changes));
     long sourceBytes = LayerStore.countBytes(content.layers(), hashes);
-    return sourceBytes == 0 ? merge.get() : memory.runBuffered(sourceBytes, merge);
+    return sourceBytes == 0 ? merge.get() : memory.runMerge(sourceBytes, merge);
   }
 
   /**

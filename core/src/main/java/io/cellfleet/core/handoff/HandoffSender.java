@@ -58,6 +58,9 @@ public final class HandoffSender {
 
   private static final int MAX_RECORDED_MOVES = 4;
 
+  /** After this many, as on a slow link, a shard moves without its resident cells. */
+  private static final int MAX_FAILED_TRANSFERS = 2;
+
   /** Each failed attempt would otherwise add a layer, which every later load has to read. */
   private static final int MAX_UNCOMPACTED_LAYERS = 6;
 
@@ -106,7 +109,11 @@ public final class HandoffSender {
             .toOffer()
             .setHandoffId(scope.getRandom().nextLong())
             .setShard(shard.getId().bits())
-            .setResidentBytes(scope.readNanos() < stateDeadlineNanos ? shard.getHeapBytes() : 0)
+            .setResidentBytes(
+                scope.readNanos() < stateDeadlineNanos
+                        && shard.getFailedTransferCount() < MAX_FAILED_TRANSFERS
+                    ? shard.getHeapBytes()
+                    : 0)
             .build();
     return shard.runExclusively(() ->
         checkpointIfLarge(shard)
@@ -149,10 +156,11 @@ public final class HandoffSender {
         .thenCompose(streamed ->
             streamed
                 ? commitHandoff(shard, target, offer, snapshot)
-                : cancelHandoff(target, offer));
+                : cancelHandoff(shard, target, offer));
   }
 
-  private CompletableFuture<Outcome> cancelHandoff(Member target, HandoffOffer offer) {
+  private CompletableFuture<Outcome> cancelHandoff(Shard shard, Member target, HandoffOffer offer) {
+    shard.countFailedTransfer();
     cancelReservation(target, offer);
     return completedFuture(new Outcome.Refused(0));
   }

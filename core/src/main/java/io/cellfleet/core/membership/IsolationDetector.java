@@ -5,6 +5,7 @@ import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -25,6 +26,7 @@ public final class IsolationDetector {
   private final Membership membership;
   private final LeaseKeeper lease;
   private final Predicate<String> unrecoverable;
+  private final BooleanSupplier draining;
   private long connectedNanos;
   private boolean isolated;
   private long isolationDateSeconds;
@@ -35,9 +37,11 @@ public final class IsolationDetector {
       StoreClock clock,
       Membership membership,
       LeaseKeeper lease,
-      Predicate<String> unrecoverable) {
+      Predicate<String> unrecoverable,
+      BooleanSupplier draining) {
     this.scope = scope;
     this.unrecoverable = unrecoverable;
+    this.draining = draining;
     this.clock = clock;
     this.membership = membership;
     this.lease = lease;
@@ -74,8 +78,10 @@ public final class IsolationDetector {
     if (isolated) {
       isolationDateSeconds = clock.getDateSeconds();
     }
+    // A draining node takes no shard, so no peer must give its shards up in its favor.
+    int publishedCount = draining.getAsBoolean() ? 0 : reachableCount;
     var _ =
         lease.updateLease(
-            draft -> draft.setReachablePeerCount(reachableCount).setIsolated(isolated));
+            draft -> draft.setReachablePeerCount(publishedCount).setIsolated(isolated));
   }
 }

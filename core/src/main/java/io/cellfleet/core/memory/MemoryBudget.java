@@ -49,6 +49,12 @@ public final class MemoryBudget {
   private final ConcurrencyLimiter smallOperations;
 
   private final ConcurrencyLimiter largeOperations;
+
+  /**
+   * Merges enter {@code largeOperations} one capacity at a time, so a load never waits for more.
+   */
+  private final ConcurrencyLimiter largeMerges;
+
   private long reservedBytes;
 
   /** The resident state that running operations displace. */
@@ -63,7 +69,9 @@ public final class MemoryBudget {
         limitBytes - Math.clamp(HEADROOM_BYTES, limitBytes / 25, limitBytes / 10);
     this.shards = shards;
     this.smallOperations = new ConcurrencyLimiter(Math.clamp(limitBytes / 48, 6L << 20, 16L << 20));
-    this.largeOperations = new ConcurrencyLimiter(Math.clamp(limitBytes / 10, 8L << 20, 56L << 20));
+    long largeCapacityBytes = Math.clamp(limitBytes / 10, 8L << 20, 56L << 20);
+    this.largeOperations = new ConcurrencyLimiter(largeCapacityBytes);
+    this.largeMerges = new ConcurrencyLimiter(largeCapacityBytes);
   }
 
   /** Returns the room below the low watermark of the node with {@code status}. */
@@ -115,6 +123,13 @@ public final class MemoryBudget {
   public <T> CompletableFuture<T> runBufferedFirst(
       long bytes, Supplier<CompletableFuture<T>> operation) {
     return getBufferLimiter(bytes).submitFirst(bytes, () -> runAfterEviction(bytes, operation));
+  }
+
+  /** Like {@link #runBuffered}, for a compaction or a split, for which no request waits. */
+  public <T> CompletableFuture<T> runMerge(long bytes, Supplier<CompletableFuture<T>> operation) {
+    return bytes <= SMALL_OPERATION_BYTES
+        ? runBuffered(bytes, operation)
+        : largeMerges.submit(bytes, () -> runBuffered(bytes, operation));
   }
 
   private ConcurrencyLimiter getBufferLimiter(long bytes) {

@@ -34,6 +34,7 @@ public final class Shard {
   private long inlineBytes;
   private final RequestRate requestRate = new RequestRate();
   private boolean busy;
+  private int failedTransferCount;
   private final Set<String> damagedKeys = new HashSet<>();
   private CompletableFuture<Void> unfrozen = completedFuture(null);
 
@@ -118,6 +119,15 @@ public final class Shard {
     checkState(!busy, "Shard %s already has an operation in progress", id);
     busy = true;
     return operation.get().whenComplete((_, _) -> busy = false);
+  }
+
+  /** Returns how often this owner has failed to send the shard's resident cells to a peer. */
+  public int getFailedTransferCount() {
+    return failedTransferCount;
+  }
+
+  public void countFailedTransfer() {
+    failedTransferCount++;
   }
 
   public boolean isFrozen() {

@@ -211,8 +211,9 @@ class PeakMemoryTest {
     String id = fleet.findCellOwnedBy("source", source);
     source.transport =
         (address, request) ->
-            request.getHandoffChunk().getCellsList().stream()
-                    .anyMatch(cell -> cell.getId().equals(id))
+            request.hasHandoffOffer()
+                    && new ShardId(request.getHandoffOffer().getShard())
+                        .containsHash(CellId.computeHash("type", id))
                 ? completedFuture(new PeerResult.Answered(ByteString.EMPTY))
                 : fleet.deliverCall(address, request);
     long version = source.sendRequest(buildWrite(id, 2 * MIB)).getReply().getVersion();
@@ -234,6 +235,39 @@ class PeakMemoryTest {
 
     assertThat(maxLayerCount).isBetween(4, 7);
     assertThat(target.sendRequest(buildQuery(id)).getReply().getVersion()).isEqualTo(version);
+  }
+
+  @Test
+  void loadDoesNotWaitForEveryQueuedCompaction() {
+    fleet.cellMethod = TestFleet::writeZeros;
+    TestNode first = fleet.startNode("first");
+    fleet.runSeconds(15);
+    for (int index = 0; index < 12; index++) {
+      first.sendRequest(buildWrite("cell" + index, 5 * MIB));
+      fleet.runSeconds(1);
+    }
+    first.stop();
+    TestNode node = fleet.createNode("second", 64 * MIB).start();
+    node.delayStoreRequests(
+        Duration.ofMillis(1_500),
+        request ->
+            request instanceof StoreRequest.Create create && create.key().startsWith("layers/"));
+    environment.scope.repeat(
+        Duration.ofSeconds(1),
+        () -> {
+          for (int index = 0; index < 6; index++) {
+            var _ =
+                node.node.handleClientRequest(
+                    buildWrite("cell" + index, 2 * MIB).setMethod("other").build());
+          }
+        });
+    fleet.runSeconds(20);
+
+    for (int index = 6; index < 12; index++) {
+      assertThat(node.sendRequest(buildQuery("cell" + index)).hasReply())
+          .as("cell%d", index)
+          .isTrue();
+    }
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecoveryResultWriterTest {
   private static final LogRecord RECORD =
@@ -50,6 +51,12 @@ class RecoveryResultWriterTest {
         .containsExactly(reference);
     assertThatThrownBy(() -> decodeAsOlderRevision(result))
         .isInstanceOf(CorruptObjectException.class);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = CorruptObjectException.class)
+  void olderRevisionReadsResultWhoseLargeChangesExceedMemory() {
+    assertThat(decodeAsOlderRevision(writeResult(true, 1))).containsExactly(RECORD);
   }
 
   private Layer writeResult(boolean hasOlderRevision, long maxCopiedBytes) {

@@ -5,11 +5,15 @@ import static io.cellfleet.core.testing.TestFleet.buildQuery;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,5 +99,29 @@ class ForwardedRepeatTest {
     lagging.stop();
 
     assertThat(peer.sendRequest(command).getReply().getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void adoptsDateOfHandoffNoticeThatArrivesAfterShardWasReadFromBucket() {
+    List<PeerRequest> notices = new ArrayList<>();
+    owner.transport =
+        (target, request) -> {
+          if (request.getHandoffCompletion().hasRecord()) {
+            notices.add(request);
+            return completedFuture(new PeerResult.Answered(ByteString.EMPTY));
+          }
+          return fleet.deliverCall(target, request);
+        };
+    fleet.environment.loop.awaitResult(owner.node.drain());
+    fleet.runSeconds(10);
+    assertThat(entry.sendRequest(buildQuery(id)).getReply().getOwnerNodeId()).isEqualTo("entry");
+    long sourceDateSeconds = entry.node.getDateSeconds() + 240;
+    PeerRequest.Builder notice = notices.getLast().toBuilder();
+    notice.getHandoffCompletionBuilder().setDateSeconds(sourceDateSeconds);
+
+    fleet.environment.loop.awaitResult(
+        entry.node.handlePeerRequest(notice.build().toByteString(), 0));
+
+    assertThat(entry.node.getDateSeconds()).isEqualTo(sourceDateSeconds);
   }
 }

@@ -1,0 +1,197 @@
+package io.cellfleet.core;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.cellfleet.core.testing.TestFleet.buildCommand;
+import static io.cellfleet.core.testing.TestFleet.buildQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.lease.LeaseStore;
+import io.cellfleet.core.proto.Alarm;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.state.Alarms;
+import io.cellfleet.core.state.Transaction;
+import io.cellfleet.core.testing.TestEnvironment;
+import io.cellfleet.core.testing.TestFleet;
+import io.cellfleet.core.testing.TestFleet.TestNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * The core's open bugs, which the README lists. Each test asserts the promise that its bug breaks,
+ * and nothing else: a failed precondition is an {@link IllegalStateException}.
+ */
+class KnownIssuesTest {
+  private static final ByteString SECRET = ByteString.copyFromUtf8("secret");
+
+  private final TestFleet fleet = new TestFleet();
+  private final TestEnvironment environment = fleet.environment;
+  private final NavigableMap<String, ByteString> objects = environment.store.objects;
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void detectsDeletionOfNewestSegments() {
+    TestNode owner = startNodeWithShards();
+    Set<String> earlierKeys = Set.copyOf(objects.keySet());
+    checkState(owner.sendRequest(buildCommand("id")).hasReply());
+    owner.kill();
+    fleet.runSeconds(1);
+    checkState(objects.subMap("logs/", "logs0").keySet().retainAll(earlierKeys));
+
+    assertVersionOrDamage(1);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void detectsEarlierVersionOfOwnershipRecord() {
+    TestNode owner = startNodeWithShards();
+    Map<String, ByteString> earlierRecords = Map.copyOf(objects.subMap("shards/", "shards0"));
+    checkState(owner.sendRequest(buildCommand("id")).hasReply());
+    owner.stop();
+    objects.putAll(earlierRecords);
+
+    assertVersionOrDamage(1);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void isNotReadyOnceFencedWhileCutOffFromPeersAndStore() {
+    TestNode victim = fleet.startNode("victim");
+    List<TestNode> peers = List.of(fleet.startNode("first"), fleet.startNode("second"));
+    fleet.runSeconds(60);
+    String id = fleet.findCellOwnedBy("victim", victim);
+    String incarnation = victim.getIncarnation();
+    victim.store = (_, _, _) -> new CompletableFuture<>();
+    victim.transport = (_, _) -> new CompletableFuture<>();
+    peers.forEach(peer ->
+        peer.transport =
+            (address, request) ->
+                address.incarnation().equals(incarnation)
+                    ? new CompletableFuture<>()
+                    : fleet.deliverCall(address, request));
+    checkState(peers.getFirst().sendRequest(buildCommand(id)).hasReply());
+
+    assertThat(victim.node.isReady()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void erasesDeletedCellWhileWholeFleetRestartsEveryTwoMinutes() {
+    TestNode owner = startNodeWithShards();
+    writeAndDeleteSecret(owner);
+    for (int index = 0; index < 6; index++) {
+      owner.stop();
+      owner = fleet.startNode("node");
+      fleet.runSeconds(115);
+    }
+
+    assertSecretErased();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void erasesLayerThatArrivesAgainAfterItsDeletion() {
+    TestNode owner = startNodeWithShards();
+    environment.store.handler =
+        request -> {
+          if (request instanceof StoreRequest.Create create
+              && create.key().startsWith("layers/")
+              && create.body().toStringUtf8().contains("secret")) {
+            environment.scope.schedule(
+                Duration.ofMinutes(15), () -> environment.store.applyRequest(request));
+          }
+          return environment.store.applyRequest(request);
+        };
+    writeAndDeleteSecret(owner);
+    fleet.runSeconds(12 * 60);
+    checkState(!isSecretStored());
+    fleet.runSeconds(20 * 60);
+
+    assertSecretErased();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void deletesLogsOfRetiredWriterWhileAnotherLeaseIsDamaged() {
+    TestNode writer = startNodeWithShards();
+    TestNode failed = fleet.startNode("failed");
+    String damagedKey = LeaseStore.getKey(failed.getIncarnation());
+    failed.kill();
+    environment.store.putObject(damagedKey, ByteString.copyFromUtf8("CLF"));
+    fleet.startNode("successor");
+    String markerKey = LeaseStore.getMarkerKey(writer.getIncarnation());
+    writer.stop();
+    fleet.runSeconds(12 * 60);
+
+    assertThat(objects.keySet()).doesNotContain(markerKey);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void firesNoAlarmEarlyIfStoreDateStaysAhead() {
+    TestNode node = startNodeWithShards();
+    long dueSeconds = environment.store.getDateSeconds() + 3_600;
+    fleet.cellMethod =
+        (request, state) -> {
+          var transaction = new Transaction(state);
+          transaction.allowWrites();
+          if (!request.hasAlarmName()) {
+            Alarms.setAlarm(
+                transaction,
+                Alarm.newBuilder().setName("alarm").setDateSeconds(dueSeconds).build());
+          }
+          return new ExecutionResult.Returned(ByteString.EMPTY, transaction.takeMutations());
+        };
+    checkState(node.sendRequest(buildCommand("id")).hasReply());
+    environment.store.dateOffsetSeconds += 7_200;
+    fleet.runSeconds(120);
+
+    assertThat(node.getCounter("alarms_fired")).isZero();
+  }
+
+  private TestNode startNodeWithShards() {
+    TestNode node = fleet.startNode("node");
+    fleet.runSeconds(15);
+    return node;
+  }
+
+  private void assertVersionOrDamage(long version) {
+    TestNode reader = fleet.startNode("reader");
+    fleet.runSeconds(15);
+    CellResponse response = reader.sendRequest(buildQuery("id"));
+    if (response.getError().getKind() != ErrorKind.DATA_CORRUPT) {
+      checkState(response.hasReply(), response);
+      assertThat(response.getReply().getVersion()).isEqualTo(version);
+    }
+  }
+
+  private void writeAndDeleteSecret(TestNode owner) {
+    owner.sendRequest(buildCommand("id").setArgument(SECRET));
+    fleet.runSeconds(45);
+    fleet.cellMethod =
+        (_, state) -> {
+          var transaction = new Transaction(state);
+          transaction.allowWrites();
+          transaction.deleteCell();
+          return new ExecutionResult.Returned(ByteString.EMPTY, transaction.takeMutations());
+        };
+    checkState(isSecretStored() && owner.sendRequest(buildCommand("id")).hasReply());
+  }
+
+  private boolean isSecretStored() {
+    return objects.values().stream().anyMatch(object -> object.toStringUtf8().contains("secret"));
+  }
+
+  private void assertSecretErased() {
+    assertThat(isSecretStored()).isFalse();
+  }
+}

@@ -1,0 +1,18 @@
+# A node on a synchronized copy joined the original fleet
+
+**Found by** the project's own audit, and reproduced by an independent model tester.
+
+**How it showed.** Once a copy's leases were copied back, 15 and 16 of 100 acknowledged writes went to the copy.
+
+**Cause.** Two nodes proved a shared bucket by reading each other's lease, and anything that is read can have been copied.
+
+**Fix.** After that proof, both create one new key under `probes/` at the same time, each only if it is absent
+(`BucketChallenger`). Two successes prove two buckets, and the peer is refused for good. A request for proof no longer proves its
+caller. Proven peers share a token, so a node needs about one race, not one per peer. `spec/fleet_identity.pml` now copies in both
+directions. Requiring a lease renewal was rejected, since a synchronization that overwrites passes it. What remains: a copy that
+arrives between the two writes, and a peer of an earlier release, which cannot race.
+
+**Test.** Both methods of `SynchronizedBucketTest` fail without it.
+
+**Cost.** A join takes one or two more round trips to the store, two PUTs, a GET and a delete. A node that dies during the race
+leaves one small object.
