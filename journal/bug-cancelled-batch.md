@@ -9,12 +9,13 @@ method then timed out on every cell for the 120 s observed. With Apache Commons 
 Cancellation throws at every method entry, also within a `finally` block, so the library's thread-local registry kept stale entries. An initializer is
 spared, but each of its checks walked the stack to find that out.
 
-**Fix.** The batch is still answered, but its command runs on, and is cancelled only at a limit. Its result is discarded. A worker whose cell code was
+**Fix.** The batch is still answered, but its command runs on, and is cancelled only at a limit, counted from that answer. Its result is discarded. The
+same holds for the running calls of a cell that another call has quarantined. A worker whose cell code was
 cancelled, or overflowed its stack, ends together with its thread-local variables. A spared initializer clears the cancellation, which the watchdog
 sets again at its next tick.
 
 A call that does exceed a limit can still leave a library's shared static state half updated. The manual forbids such state.
 
-**Test.** `CancellationTest`, whose three tests failed before.
+**Test.** `CancellationTest`, whose four tests failed before.
 
 **Cost.** A slow command that was not the first of its batch now runs twice in full, concurrently. Each cancellation costs a new thread.

@@ -13,7 +13,8 @@ when it was added, and only in state.
 **Fix.** A new version must name in `@Replaces` every recorded member that it lacks. The rule ignores the `removed` flag, which rollbacks and
 restarts made unreliable, so the annotation stays in the code. A component without an empty value must be `Optional` before it is removed.
 Both rules for such components also cover the arguments of handlers, and of commands that a method reference has named in any recorded version.
-A version whose fingerprint is recorded is still accepted unchecked, and the new flags are not part of the fingerprint.
+A version whose fingerprint is recorded is still accepted unchecked, and writes nothing. The flag for such methods is
+therefore not part of the fingerprint, and is recorded with the next new version.
 
 **What no check can detect.** In each case the node has the same input as for a valid deploy.
 

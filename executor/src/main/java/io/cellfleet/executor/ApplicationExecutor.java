@@ -232,7 +232,11 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
     ExecutionResult refusal = quarantine.addScope(scope, cause);
     for (Invocation invocation : watchdog.listInvocations()) {
       if (!invocation.equals(failed) && scope.contains(invocation.getQuarantineScope())) {
-        abortInvocation(invocation, refusal);
+        if (invocation.getWorker() == null) {
+          abortInvocation(invocation, refusal);
+        } else {
+          completeInvocation(invocation, refusal);
+        }
       }
     }
   }

@@ -117,8 +117,9 @@ final class Watchdog {
         checkLimits(invocation, usage, worker)
             .ifPresent(result -> violations.put(invocation, result));
       } else if (worker != null && !invocation.isCancelled()) {
-        // A later command of a batch that has been answered. Its result is discarded, but an error
-        // at an arbitrary instruction could corrupt a library's state, so only a limit ends it.
+        // A later command of an answered batch, or a call on a cell that is now quarantined. Its
+        // result is discarded, but an error at an arbitrary instruction could corrupt a library's
+        // state, so only a limit ends it.
         checkRunning(invocation, usage, worker).ifPresent(_ -> invocation.cancelExecution());
       } else if (worker != null) {
         // Cell code may have caught the previous interrupt and blocked again.
@@ -144,9 +145,13 @@ final class Watchdog {
     if (methodResult.isEmpty()) {
       return failure;
     }
-    return failure.isPresent() || ++usage.continuationTicks > MAX_CONTINUATION_TICKS
-        ? methodResult
-        : Optional.empty();
+    if (failure.isEmpty() && ++usage.continuationTicks <= MAX_CONTINUATION_TICKS) {
+      return Optional.empty();
+    }
+    // The command that still runs is not charged for its predecessors.
+    usage.runningTicks = 0;
+    usage.runningNanos = 0;
+    return methodResult;
   }
 
   private Optional<ExecutionResult.Failed> checkQueued(Invocation invocation, Usage usage) {

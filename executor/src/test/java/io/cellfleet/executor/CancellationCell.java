@@ -49,6 +49,15 @@ public record CancellationCell(CellContext context) {
     return new Allocation(Table.ALLOCATED_BYTES);
   }
 
+  @Query
+  public Allocation overflowStack() {
+    return new Allocation(countDepth(Integer.MAX_VALUE));
+  }
+
+  private static long countDepth(int remaining) {
+    return remaining == 0 ? 0 : 1 + countDepth(remaining - 1);
+  }
+
   private static void resetLibrary() {
     THREAD_IN_USE.remove();
     USER_COUNT.decrementAndGet();

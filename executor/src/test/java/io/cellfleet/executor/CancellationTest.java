@@ -55,6 +55,22 @@ class CancellationTest {
   }
 
   @Test
+  void runningCallOfQuarantinedCellRunsToItsEnd() throws InterruptedException {
+    try (TestHost host = startHost(LONG)) {
+      Supplier<String> usage = () -> host.callMethod("cancellation/2/getUsage", "");
+      var running = host.submitRequest("cancellation/1/useLibrary", "");
+      waitForResult(usage, "'userCount':1");
+      assertThat(host.callMethod("cancellation/1/overflowStack", ""))
+          .contains("cell_stack_overflow");
+      assertThat(TestHost.formatResult(running.join())).contains("cell_quarantined");
+
+      releaseCellCode();
+
+      waitForResult(usage, "'userCount':0");
+    }
+  }
+
+  @Test
   void workerOfCancelledCallRunsNoOtherCall() {
     try (TestHost host = startHost(SHORT)) {
       assertThat(host.callMethod("cancellation/1/useLibrary", "")).contains("cell_timeout");

@@ -137,8 +137,10 @@ final class SchemaComparison {
   /** An argument is stored only if an alarm or message can call its method. */
   private boolean isRequired(SchemaMember member) {
     int methodEnd = member.getPath().indexOf("()");
-    return member.getRequired()
-        && (methodEnd < 0 || isTriggerTarget(member.getPath().substring(0, methodEnd + 2)));
+    return methodEnd < 0
+        ? member.getRequired()
+        : SchemaTypes.lacksEmptyValue(member.getTypesList())
+            && isTriggerTarget(member.getPath().substring(0, methodEnd + 2));
   }
 
   private boolean isTriggerTarget(String path) {

@@ -1,5 +1,7 @@
 package io.cellfleet.core.schema;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
@@ -8,8 +10,8 @@ import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.RecordedMember;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.SchemaMember;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Decides whether an application version may run on a bucket, as a pure function.
@@ -51,7 +53,9 @@ public final class SchemaHistory {
       }
     }
     List<RecordedMember> members = comparison.mergeMembers(newVersion).toList();
-    if (fingerprintRecorded && new HashSet<>(recorded.getMembersList()).containsAll(members)) {
+    if (fingerprintRecorded
+        && clearTriggerTargets(recorded.getMembersList())
+            .containsAll(clearTriggerTargets(members))) {
       // Versions that start together would otherwise take turns at reordering the members.
       return recorded;
     }
@@ -91,6 +95,14 @@ public final class SchemaHistory {
         && !recorded.getPartialFingerprintsList().contains(schema.getPartialFingerprint());
   }
 
+  /** A recorded version writes nothing, even if the release that recorded it lacked this flag. */
+  private static Set<RecordedMember> clearTriggerTargets(List<RecordedMember> members) {
+    return members.stream()
+        .map(entry ->
+            entry.toBuilder().setMember(entry.getMember().toBuilder().clearTriggerTarget()).build())
+        .collect(toSet());
+  }
+
   private static Iterable<Long> prependFingerprints(Iterable<Long> added, List<Long> recorded) {
     return Iterables.limit(
         ImmutableSet.copyOf(Iterables.concat(added, recorded)), MAX_FINGERPRINT_COUNT);
@@ -116,14 +128,11 @@ public final class SchemaHistory {
     }
   }
 
-  /** Identifies a version by its members, as every release does, so it omits the later flags. */
+  /** Identifies a version by its members, as every release does, so it omits the later flag. */
   public static long computeFingerprint(ApplicationSchema schema) {
     ApplicationSchema.Builder hashed = ApplicationSchema.newBuilder();
     for (SchemaMember member : schema.getMembersList()) {
-      hashed.addMembers(
-          member.toBuilder()
-              .clearTriggerTarget()
-              .setRequired(member.getRequired() && !member.getPath().contains("()")));
+      hashed.addMembers(member.toBuilder().clearTriggerTarget());
     }
     return Hashing.sha256().hashBytes(hashed.build().toByteArray()).asLong();
   }

@@ -1,11 +1,20 @@
 package io.cellfleet.core.schema;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Compares the {@code types} of two versions of a schema member. */
 final class SchemaTypes {
+  private static final Set<String> TYPES_WITHOUT_EMPTY_VALUE =
+      Set.of("record", "enum", "UUID", "Instant", "LocalDate", "Duration");
+
   private SchemaTypes() {}
+
+  /** Returns whether a record that lacks a component of these types cannot be read. */
+  static boolean lacksEmptyValue(List<String> types) {
+    return types.stream().anyMatch(TYPES_WITHOUT_EMPTY_VALUE::contains);
+  }
 
   /** Returns whether a member with the {@code recorded} types may now have the {@code declared}. */
   static boolean isCompatible(List<String> recorded, List<String> declared) {

@@ -50,7 +50,8 @@ public final class SchemaBuilder {
       String typeName, String storedName, Class<?> argumentType, boolean triggerTarget) {
     String path = typeName + "." + storedName + "()";
     addMember(createMember(path, SchemaMember.Kind.METHOD).setTriggerTarget(triggerTarget));
-    StoredTypes.listMembers(path, argumentType).forEach(member -> addMember(member.toBuilder()));
+    StoredTypes.listMembers(path, argumentType)
+        .forEach(member -> addMember(member.toBuilder().clearRequired()));
   }
 
   /** Throws {@link IllegalArgumentException} if a member is both declared and replaced. */
