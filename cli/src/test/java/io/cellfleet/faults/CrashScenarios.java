@@ -19,15 +19,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CrashScenarios extends FleetScenario {
   private static final String ONE_UNIT = "{\"quantity\":1}";
 
+  /** The log's writer dies together with its standby, or with a node that writes no shared log. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   @Tag("ci")
-  void recoversFromLossOfOneThirdAndThenAllNodes(boolean usesWitness) throws Exception {
-    settings.usesWitness = usesWitness;
+  void recoversFromLossOfOneThirdAndThenAllNodes(boolean killsStandby) throws Exception {
     settings.nodeCount = 6;
     startFleet();
     NodeMonitor writer = inspector.findLogWriter(fleet.getNodes());
-    crashNodes(List.of(writer, findWitnessOrPeer(writer)));
+    NodeMonitor standby = findStandby(writer);
+    NodeMonitor owner = listOtherNodes(List.of(writer, standby)).getLast();
+    crashNodes(List.of(writer, killsStandby ? standby : owner));
     runSteps("steady:5s");
     fleet.getProcesses().killNodes(fleet.getNodes());
     restartFleet();

@@ -78,7 +78,7 @@ class DrainScenarios extends FleetScenario {
     List<String> incarnations = nodes.stream().map(node -> node.getStatus().incarnation()).toList();
     long startUs = history.getTimeUs();
     fleet.getProcesses().terminateNodes(nodes);
-    results.expectWithinMs("ms from SIGTERM to exit", getElapsedMs(startUs), 40_000);
+    results.expectAtMost("ms from SIGTERM to exit", getElapsedMs(startUs), DRAIN_DEADLINE_MS);
     fleet.getStore().setFaults(Map.of("accessKeyId", "bench", "writeRate", 1e9, "readRate", 1e9));
     var owners = new ArrayList<String>();
     for (String key : bucket.listKeys()) {

@@ -31,6 +31,7 @@ import io.cellfleet.bench.report.RunSummary;
 import io.cellfleet.bench.scenario.ScenarioParser;
 import io.cellfleet.bench.scenario.ScenarioRunner;
 import io.cellfleet.bench.scenario.Step;
+import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.faults.ProbeClient.Response;
 import java.io.IOException;
 import java.lang.reflect.Method;
@@ -72,8 +73,8 @@ import tools.jackson.databind.JsonNode;
 abstract class FleetScenario {
   static final long SERVICE_DEADLINE_MS = 10_000;
 
-  private static final Set<Rule> DEADLINE_RULES =
-      Set.of(Rule.RESPONSE_DEADLINE, Rule.DRAIN_DEADLINE);
+  /** Applies on a loaded machine too. */
+  static final long DRAIN_DEADLINE_MS = 40_000;
 
   interface Fault {
     void injectFault() throws Exception;
@@ -90,6 +91,7 @@ abstract class FleetScenario {
   NodeInspector inspector;
   BucketClient bucket;
 
+  private final FileDescriptorMonitor descriptors = resources.register(new FileDescriptorMonitor());
   private final long seed =
       Long.getLong("faults.seed", ThreadLocalRandom.current().nextLong(1L << 48));
   private final Set<NodeMonitor> faultyNodes = new HashSet<>();
@@ -194,9 +196,30 @@ abstract class FleetScenario {
         .orElseThrow();
   }
 
-  /** Returns a node other than {@code owner}. No node has a witness, whatever its flags are. */
-  NodeMonitor findWitnessOrPeer(NodeMonitor owner) throws Exception {
-    return listOtherNodes(List.of(owner)).getLast();
+  /**
+   * Returns the owner of most shards among the writers of shared logs other than {@code writer}.
+   */
+  NodeMonitor findStandby(NodeMonitor writer) throws InterruptedException {
+    var standbys = new ArrayList<NodeMonitor>();
+    Polling.waitUntil(
+        "a lease names the shared log of a standby",
+        Duration.ofMinutes(1),
+        () -> standbys.addAll(listStandbys(writer)));
+    return findLargestOwner(standbys);
+  }
+
+  private List<NodeMonitor> listStandbys(NodeMonitor writer)
+      throws IOException, InterruptedException {
+    Set<String> sharedLogWriters = new HashSet<>();
+    for (NodeMonitor node : fleet.getNodes()) {
+      bucket.readLease(node.getStatus().incarnation()).getLogsList().stream()
+          .filter(log -> log.getNumber() > 0)
+          .map(LogDescriptor::getWriter)
+          .forEach(sharedLogWriters::add);
+    }
+    return listOtherNodes(List.of(writer)).stream()
+        .filter(node -> sharedLogWriters.contains(node.getStatus().incarnation()))
+        .toList();
   }
 
   /** Returns the final response to a request that does not enter the history. */
@@ -326,6 +349,7 @@ abstract class FleetScenario {
     } catch (IllegalStateException | ExecutionException e) {
       results.recordCheck("read-back", e, false);
     }
+    descriptors.recordCounts(results);
     EventLog events = new HistoryReader(directory.resolve("history")).readEvents();
     var statistics = new RunStatistics(events);
     CheckResult check =
@@ -343,7 +367,7 @@ abstract class FleetScenario {
             .writeReport(directory);
     List<CheckResult.Violation> missedDeadlines =
         check.violations().stream()
-            .filter(violation -> DEADLINE_RULES.contains(violation.rule()))
+            .filter(violation -> violation.rule() == Rule.RESPONSE_DEADLINE)
             // A slow machine does not explain why a running node drops a connection.
             .filter(violation -> !violation.message().contains("connection_lost"))
             .toList();

@@ -19,7 +19,6 @@ final class FleetSettings {
   boolean optimizesCode;
 
   boolean proxiesPeers;
-  boolean usesWitness;
   URI upstream;
   final List<String> nodeArguments = new ArrayList<>();
 
@@ -32,9 +31,6 @@ final class FleetSettings {
     var arguments = new ArrayList<>(nodeArguments);
     if (!optimizesCode) {
       arguments.add("--warm-up=0");
-    }
-    if (usesWitness) {
-      arguments.add("--read-check=witness");
     }
     return new FleetOptions.Local(
         launcher,

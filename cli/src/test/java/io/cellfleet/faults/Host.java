@@ -10,9 +10,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Instant;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.stream.IntStream;
@@ -26,13 +24,18 @@ final class Host {
   private static final int PORTS_PER_NODE = 3;
   private static final int MIN_NODE_COUNT = 6;
 
-  @SuppressWarnings("TimeInStaticInitializer") // All scenarios of a run share the directory.
+  private static final int PORTS_PER_FORK = 250;
+
+  /** All scenarios of a run share the directory. */
   private static final Path RESULT_DIRECTORY =
-      CHECKOUT.resolve("results/faults-" + Instant.now().getEpochSecond());
+      CHECKOUT.resolve("results/faults-" + System.getProperty("faults.runId", "latest"));
 
   /** Below the ephemeral range, where a connection could occupy the port of a restarting node. */
-  private static final AtomicInteger nextPort =
-      new AtomicInteger(Integer.getInteger("faults.basePort", 15_000));
+  private static final int FIRST_PORT =
+      Integer.getInteger("faults.basePort", 15_000)
+          + PORTS_PER_FORK * (Integer.parseInt(System.getProperty("faults.forkNumber")) - 1);
+
+  private static int nextPortOffset;
 
   private Host() {}
 
@@ -42,14 +45,21 @@ final class Host {
   }
 
   /** The same for {@code nodeCount} nodes, if that is more. */
-  static int allocatePorts(int nodeCount) {
+  static synchronized int allocatePorts(int nodeCount) {
     int portCount = 2 + PORTS_PER_NODE * Math.max(MIN_NODE_COUNT, nodeCount);
-    while (true) {
-      int basePort = nextPort.getAndAdd(portCount);
+    for (int attempt = 0; attempt < PORTS_PER_FORK; attempt++) {
+      if (nextPortOffset + portCount > PORTS_PER_FORK) {
+        nextPortOffset = 0;
+      }
+      int basePort = FIRST_PORT + nextPortOffset;
+      nextPortOffset += portCount;
       if (IntStream.range(basePort, basePort + portCount).allMatch(Host::isPortFree)) {
         return basePort;
       }
     }
+    throw new IllegalStateException(
+        "No %d consecutive ports are free among the %d from port=%d"
+            .formatted(portCount, PORTS_PER_FORK, FIRST_PORT));
   }
 
   static Path createOutputDirectory(String scenarioName) throws IOException {

@@ -2,11 +2,8 @@ package io.cellfleet.faults;
 
 import io.cellfleet.bench.fleet.NodeMonitor;
 import io.cellfleet.bench.scenario.ScenarioRunner;
-import io.cellfleet.core.proto.LogDescriptor;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 
@@ -19,24 +16,13 @@ final class LogWriterFaults {
     scenario.permitFencing(scenario.fleet.getNodes());
   }
 
-  /** Returns the writer of the busy log, and the owner of most shards among the other writers. */
+  /** Returns the writer of the busy log, and its standby. */
   List<NodeMonitor> findWriters() throws Exception {
     List<NodeMonitor> nodes = scenario.fleet.getNodes();
     scenario.fleet.waitUntilReady(nodes);
     scenario.runSteps("steady:3s");
     NodeMonitor writer = scenario.inspector.findLogWriter(nodes);
-    Set<String> sharedLogWriters = new HashSet<>();
-    for (NodeMonitor node : nodes) {
-      scenario.bucket.readLease(node.getStatus().incarnation()).getLogsList().stream()
-          .filter(log -> log.getNumber() > 0)
-          .map(LogDescriptor::getWriter)
-          .forEach(sharedLogWriters::add);
-    }
-    List<NodeMonitor> standbys =
-        scenario.listOtherNodes(List.of(writer)).stream()
-            .filter(node -> sharedLogWriters.contains(node.getStatus().incarnation()))
-            .toList();
-    return List.of(writer, scenario.findLargestOwner(standbys));
+    return List.of(writer, scenario.findStandby(writer));
   }
 
   /** Pauses the writer, then the standby, and then both. */

@@ -14,10 +14,10 @@ class SchemaScenarios extends LedgerScenario {
     runFault(
         startLedgerFleet(),
         () -> {
-          Host.createJar(directory, DefectiveCell.class, RecordingCell.class);
+          Host.createJar(directory, DefectiveCell.class, RecordingCell.class, AccountCell.class);
           Process node = startUnmonitoredNode("cellfleet", "renamed", Host.allocatePorts());
           boolean exited = node.waitFor(Duration.ofMinutes(1));
-          Host.createJar(directory, LedgerCell.class, RecordingCell.class);
+          Host.createJar(directory, LedgerCell.class, RecordingCell.class, AccountCell.class);
 
           assertThat(exited).isTrue();
           assertThat(node.exitValue()).isEqualTo(1);

@@ -35,8 +35,8 @@ class ZombieScenarios extends FleetScenario {
   enum Role {
     OWNER,
     LOG_WRITER,
-    /** The log writer's witness, with {@code --read-check witness}. */
-    WITNESS
+    /** Writes the batches that the log's writer is slow to confirm. */
+    STANDBY
   }
 
   private NodeMonitor zombie;
@@ -57,13 +57,13 @@ class ZombieScenarios extends FleetScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,LOG_WRITER", "5,OWNER", "5,LOG_WRITER", "5,WITNESS", "12,WITNESS"})
+  @CsvSource({"1,LOG_WRITER", "5,OWNER", "5,LOG_WRITER", "5,STANDBY", "12,STANDBY"})
   void survivesPause(int seconds, Role role) throws Exception {
     runFault(role, () -> pauseZombie(seconds));
   }
 
   @ParameterizedTest
-  @CsvSource({"1,LOG_WRITER", "-1,LOG_WRITER", "1,WITNESS", "-1,WITNESS"})
+  @CsvSource({"1,LOG_WRITER", "-1,LOG_WRITER", "1,STANDBY", "-1,STANDBY"})
   void survivesWrongWallClock(int offsetHours, Role role) throws Exception {
     runFault(
         role,
@@ -78,7 +78,7 @@ class ZombieScenarios extends FleetScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"0,OWNER", "0,LOG_WRITER", "0,WITNESS", "10,OWNER", "10,LOG_WRITER", "10,WITNESS"})
+  @CsvSource({"0,OWNER", "0,LOG_WRITER", "0,STANDBY", "10,OWNER", "10,LOG_WRITER", "10,STANDBY"})
   void survivesWrongMonotonicRate(int rate, Role role) throws Exception {
     runFault(
         role,
@@ -108,11 +108,11 @@ class ZombieScenarios extends FleetScenario {
   @CsvSource({
     "ALL_TRAFFIC,OWNER",
     "ALL_TRAFFIC,LOG_WRITER",
-    "ALL_TRAFFIC,WITNESS",
+    "ALL_TRAFFIC,STANDBY",
     "INBOUND_CONNECTIONS,LOG_WRITER",
-    "INBOUND_CONNECTIONS,WITNESS",
+    "INBOUND_CONNECTIONS,STANDBY",
     "OUTBOUND_CONNECTIONS,LOG_WRITER",
-    "OUTBOUND_CONNECTIONS,WITNESS",
+    "OUTBOUND_CONNECTIONS,STANDBY",
     "SENT_BYTES,LOG_WRITER",
     "RECEIVED_BYTES,OWNER"
   })
@@ -131,14 +131,13 @@ class ZombieScenarios extends FleetScenario {
   /** Neither the zombie's clock, nor the store, nor any peer can tell it that it was fenced. */
   @Test
   @Tag("ci")
-  void servesNoStaleReadWithStoppedClockAndIsolatedWitness() throws Exception {
-    settings.usesWitness = true;
+  void servesNoStaleReadWithStoppedClockAndIsolatedLogWriter() throws Exception {
     settings.proxiesPeers = true;
     settings.nodeCount = 5;
     runFault(
         Role.OWNER,
         () -> {
-          List<NodeMonitor> isolatedNodes = List.of(zombie, findWitnessOrPeer(zombie));
+          List<NodeMonitor> isolatedNodes = List.of(zombie, inspector.findLogWriter(healthyNodes));
           permitFencing(isolatedNodes);
           healthyNodes = listOtherNodes(isolatedNodes);
           setMonotonicRate(0);
@@ -196,7 +195,6 @@ class ZombieScenarios extends FleetScenario {
   }
 
   private void runFault(Role role, Fault fault) throws Exception {
-    settings.usesWitness |= role == Role.WITNESS;
     startFleet();
     zombie = findNodeWithRole(role);
     incarnation = zombie.getStatus().incarnation();
@@ -330,8 +328,8 @@ class ZombieScenarios extends FleetScenario {
         .anyMatch(written -> written.getLog().getNumber() > 0 && !written.getClosed());
     return switch (role) {
       case LOG_WRITER -> writer;
-      case WITNESS -> findWitnessOrPeer(writer);
-      case OWNER -> listOtherNodes(List.of(writer, findWitnessOrPeer(writer))).getFirst();
+      case STANDBY -> findStandby(writer);
+      case OWNER -> listOtherNodes(List.of(writer, findStandby(writer))).getFirst();
     };
   }
 }
