@@ -28,16 +28,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
  * Opens the buckets that crashed fleets left in format version 1. A failure means that an upgrade
- * would misread existing buckets: change the code, and never the archive or the expected state.
+ * would misread existing buckets: change the code, and never the archive or the expected state. An
+ * archive whose name has a commit was written by the release of that commit.
  */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class StorageFormatTest {
   private static final String BASE_ARCHIVE = "format-1.zip";
   private static final String REVISION_ONE_ARCHIVE = "format-1-revision-1.zip";
+  private static final String BASE_ARCHIVE_83C3B02 = "format-1-83c3b02.zip";
+  private static final String REVISION_ONE_ARCHIVE_83C3B02 = "format-1-revision-1-83c3b02.zip";
   private static final String BACKUP_ARCHIVE = "format-1-backup.zip";
   private static final List<String> PHASES =
       List.of("first", "inline", "roll-up", "shared-log", "own-log");
@@ -59,9 +63,10 @@ final class StorageFormatTest {
     }
   }
 
-  @Test
-  void restoresEveryCellAndReplaysRepliesAfterOneMinute() throws IOException {
-    openBucketAfter(readArchive(BASE_ARCHIVE), Duration.ofMinutes(1));
+  @ParameterizedTest
+  @ValueSource(strings = {BASE_ARCHIVE, BASE_ARCHIVE_83C3B02})
+  void restoresEveryCellAndReplaysRepliesAfterOneMinute(String archive) throws IOException {
+    openBucketAfter(readArchive(archive), Duration.ofMinutes(1));
 
     assertCell("alarm", 2, "padding=" + "A".repeat(40_000), "alarm at 2027-01-02T00:00:00Z");
     assertCellsWithoutAlarm();
@@ -72,7 +77,7 @@ final class StorageFormatTest {
   }
 
   @ParameterizedTest
-  @CsvSource({BASE_ARCHIVE + ",''", BACKUP_ARCHIVE + ",complete/"})
+  @CsvSource({BASE_ARCHIVE + ",''", BASE_ARCHIVE_83C3B02 + ",''", BACKUP_ARCHIVE + ",complete/"})
   void firesAlarmAndDeliversMessagesOnceAfterTwoDays(String archive, String prefix)
       throws IOException {
     openBucketAfter(readArchive(archive).selectPrefix(prefix), Duration.ofDays(2));
@@ -102,9 +107,10 @@ final class StorageFormatTest {
         .matches(request -> request.getMessagesPaused() && request.getStepId() != 0);
   }
 
-  @Test
-  void archiveHasSplitsLayersAndInlineChanges() throws IOException {
-    assertThat(readArchive(BASE_ARCHIVE).listLeafRecords())
+  @ParameterizedTest
+  @ValueSource(strings = {BASE_ARCHIVE, BASE_ARCHIVE_83C3B02})
+  void archiveHasSplitsLayersAndInlineChanges(String archive) throws IOException {
+    assertThat(readArchive(archive).listLeafRecords())
         .hasSize(8)
         .anyMatch(record -> record.getLayersCount() > 1)
         .anyMatch(record -> record.getInlineChangesCount() > 0)
@@ -115,9 +121,10 @@ final class StorageFormatTest {
         .anyMatch(block -> block.getWakeupDateSeconds() > 0);
   }
 
-  @Test
-  void archiveHasRetiredLeaseAndUnrecoveredRecordsOfEveryKind() throws IOException {
-    BucketSnapshot bucket = readArchive(BASE_ARCHIVE);
+  @ParameterizedTest
+  @ValueSource(strings = {BASE_ARCHIVE, BASE_ARCHIVE_83C3B02})
+  void archiveHasRetiredLeaseAndUnrecoveredRecordsOfEveryKind(String archive) throws IOException {
+    BucketSnapshot bucket = readArchive(archive);
 
     assertThat(bucket.listLeases(LeaseState.RETIRED)).hasSize(1);
     assertThat(bucket.listLeases(LeaseState.LIVE))
@@ -133,9 +140,10 @@ final class StorageFormatTest {
         });
   }
 
-  @Test
-  void restoresRevisionOneAndReplaysOutcomesWithoutWrite() throws IOException {
-    BucketSnapshot bucket = readArchive(REVISION_ONE_ARCHIVE);
+  @ParameterizedTest
+  @ValueSource(strings = {REVISION_ONE_ARCHIVE, REVISION_ONE_ARCHIVE_83C3B02})
+  void restoresRevisionOneAndReplaysOutcomesWithoutWrite(String archive) throws IOException {
+    BucketSnapshot bucket = readArchive(archive);
     openBucketAfter(bucket, Duration.ofMinutes(2));
 
     assertCell("spilled", 1, "value=" + "S".repeat(200_000));
@@ -157,18 +165,27 @@ final class StorageFormatTest {
         .isEqualTo(bucket.objects().get("schema"));
   }
 
-  @Test
-  void revisionOneArchiveHasEveryAddition() throws IOException {
-    BucketSnapshot bucket = readArchive(REVISION_ONE_ARCHIVE);
-    Lease retired = bucket.listLeases(LeaseState.RETIRED).getFirst();
+  @ParameterizedTest
+  @ValueSource(strings = {REVISION_ONE_ARCHIVE, REVISION_ONE_ARCHIVE_83C3B02})
+  void revisionOneArchiveHasEveryAddition(String archive) throws IOException {
+    BucketSnapshot bucket = readArchive(archive);
     Lease recovered = bucket.listLeases(LeaseState.RECOVERED).getFirst();
 
-    assertThat(bucket.objects()).containsKeys("schema", "sweeps/" + retired.getIncarnation());
+    assertThat(bucket.objects()).containsKey("schema");
+    assertThat(bucket.listLeases(LeaseState.RETIRED)).isNotEmpty();
     assertThat(bucket.hasErasedSlot()).isTrue();
     assertThat(recovered.getProtocolRevision()).isEqualTo(1);
     assertThat(bucket.objects().get(recovered.getRecoveredRecords().getKey()).toStringUtf8())
         .contains("REFSCLF");
     assertThat(FixtureGenerator.listLayers(bucket, "spilled")).hasSize(1);
+  }
+
+  @Test
+  void revisionOneArchiveHasSweepMarker() throws IOException {
+    BucketSnapshot bucket = readArchive(REVISION_ONE_ARCHIVE);
+    Lease retired = bucket.listLeases(LeaseState.RETIRED).getFirst();
+
+    assertThat(bucket.objects()).containsKey("sweeps/" + retired.getIncarnation());
   }
 
   private void openBucketAfter(BucketSnapshot bucket, Duration age) throws IOException {
