@@ -96,14 +96,55 @@ class ReadRevocationTest {
 
   @Test
   void recoveryOfFencedLeaseWaitsForGrant() {
+    TestNode recoverer = fleet.startNode("recoverer");
+
+    // One rank delay of 2 s precedes the recovery.
+    assertThat(measureRecovery(recoverer, "witness")).isGreaterThan(Duration.ofMillis(4_900));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveryWaitsForGrantUnlessLiveWitnessConfirmsFence(boolean losesNotification) {
+    TestNode recoverer = fleet.startNode("recoverer");
+    TestNode witness = fleet.startNode("witness");
+    var connectedStore = witness.store;
+    // The witness must not recover the lease itself.
+    witness.store =
+        (request, pool, timeout) ->
+            request.toString().contains("0123456789abcdef")
+                ? new CompletableFuture<>()
+                : connectedStore.send(request, pool, timeout);
+    var firstNotificationNanos = new AtomicLong();
+    var connectedTransport = recoverer.transport;
+    recoverer.transport =
+        (target, request) -> {
+          if (request.hasEndedLease() && request.getEndedLease().getState() == LeaseState.FENCED) {
+            firstNotificationNanos.compareAndSet(0, environment.loop.readNanos());
+            if (losesNotification) {
+              return new CompletableFuture<>();
+            }
+          }
+          return connectedTransport.apply(target, request);
+        };
+
+    measureRecovery(recoverer, witness.getIncarnation());
+
+    assertThat(firstNotificationNanos).hasPositiveValue();
+    long waitNanos = environment.loop.readNanos() - firstNotificationNanos.get();
+    assertThat(waitNanos >= Duration.ofMillis(2_900).toNanos())
+        .as("waitNanos=%d includes the grant period", waitNanos)
+        .isEqualTo(losesNotification);
+  }
+
+  /** Stores a fenced lease, and returns the time from its first read to the end of its recovery. */
+  private Duration measureRecovery(TestNode recoverer, String witness) {
     String key = LeaseStore.getKey("0123456789abcdef");
     Lease fenced =
         Lease.newBuilder()
             .setIncarnation("0123456789abcdef")
             .setState(LeaseState.FENCED)
-            .addWitnesses("witness")
+            .addWitnesses(witness)
             .build();
-    TestNode recoverer = fleet.startNode("recoverer");
     environment.store.putObject(key, Frames.encode(key, fenced));
     environment.store.putObject(LeaseStore.getMarkerKey(fenced.getIncarnation()), ByteString.EMPTY);
     var firstReadNanos = new AtomicLong();
@@ -119,8 +160,6 @@ class ReadRevocationTest {
         environment.scope.waitUntil(
             () -> recoverer.node.getReport().counters().get("recoveries") > 0));
 
-    // One rank delay of 2 s precedes the recovery.
-    assertThat(Duration.ofNanos(environment.loop.readNanos() - firstReadNanos.get()))
-        .isGreaterThan(Duration.ofMillis(4_900));
+    return Duration.ofNanos(environment.loop.readNanos() - firstReadNanos.get());
   }
 }
