@@ -10,6 +10,9 @@
 
 **Test.** `HeapGrowthTest` and a row of `HeapPreallocatorTest`, which failed without the fix.
 
+One run of the scenario after the fix passed. The node exited 2.9 s after SIGTERM, but the time from the loss of all peers to service was
+still 9.5 s. That figure includes the recovery and the probe writes, so the growth may never have been its main part.
+
 An earlier `OutOfMemoryError` during the growth, with G1, a heap of 256 MiB and 64 processors, had a fix that no real join had verified.
 Ten such joins each grew the heap by 120 or 128 MiB, became ready and exited with 0. `HeapPreallocatorTest` now has that configuration.
 
