@@ -4,6 +4,7 @@ import io.cellfleet.api.Cell;
 import io.cellfleet.api.CellContext;
 import io.cellfleet.api.Command;
 import io.cellfleet.api.Handler;
+import io.cellfleet.api.InvalidArgumentException;
 import io.cellfleet.api.Query;
 import io.cellfleet.api.Range;
 import io.cellfleet.api.RejectionException;
@@ -54,6 +55,9 @@ public final class Cart {
   /** An order is one value, which each reply rewrites. */
   private static final int MAX_ORDER_LINES = 100;
 
+  /** An order id is in each reservation and each reply, which must fit in a message. */
+  private static final int MAX_ORDER_ID_LENGTH = 1_024;
+
   private final CellContext context;
   private final StoredMap<String, Line> lines;
 
@@ -92,6 +96,11 @@ public final class Cart {
   /** Moves every line to a new order, whose outcome {@link #getOrder} reports. */
   @Command
   public Order startCheckout(OrderId request) {
+    if (request.orderId().length() > MAX_ORDER_ID_LENGTH) {
+      throw new InvalidArgumentException(
+          "orderId has %d characters, expected at most %d"
+              .formatted(request.orderId().length(), MAX_ORDER_ID_LENGTH));
+    }
     if (openOrders().containsKey(request.orderId())) {
       throw new RejectionException("order_exists", "The cart has an order with this orderId");
     }

@@ -43,6 +43,24 @@ class ExamplesTest {
   }
 
   @Test
+  void refusesOrderIdThatDoesNotFitInReplyOfInventory() {
+    String sku = "s".repeat(256);
+    addStock(sku, 1);
+    addItem(cart, sku, 1);
+
+    assertThatThrownBy(() ->
+            cart.callMethod(Cart::startCheckout, new Cart.OrderId("o".repeat((256 << 10) - 50))))
+        .hasMessageContaining("expected at most 1024");
+
+    // JSON needs 6 bytes for each of these characters.
+    var longestId = new Cart.OrderId("\u0001".repeat(1_024));
+    cart.callMethod(Cart::startCheckout, longestId);
+    fleet.deliverMessages();
+    assertThat(cart.callMethod(Cart::getOrder, longestId).status())
+        .isEqualTo(Order.Status.CONFIRMED);
+  }
+
+  @Test
   void replaysRejectionUntilItsIdempotencyKeyExpires() {
     TestCell<Cart> retrying = cart.withIdempotencyKey("key");
     assertThatThrownBy(() -> retrying.callMethod(Cart::startCheckout, ORDER_ID))
