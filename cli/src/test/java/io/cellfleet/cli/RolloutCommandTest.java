@@ -1,5 +1,6 @@
 package io.cellfleet.cli;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.cellfleet.cli.NodeJson.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Runs {@code rollout} against a stub of a fleet of five nodes. */
@@ -410,6 +412,20 @@ class RolloutCommandTest {
 
     assertThat(actions).isEmpty();
     assertThat(result.stderr()).contains("n1-v2 runs v2, but has not been ready");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A process without a lease is invisible",
+      withExceptions = AssertionError.class)
+  void resumedSurgeDoesNotStartSuccessorThatHasNoLeaseYet() {
+    List<String> command = createCommand("start n1-v2 v2", () -> {});
+    runRollout(command, "--surge=1", "--node-ids=n1", "--ready-timeout=1s");
+    checkState(actions.equals(List.of("start n1-v2 v2")), actions);
+
+    runRollout(command, "--surge=1", "--node-ids=n1", "--ready-timeout=1s");
+
+    assertThat(actions).containsOnlyOnce("start n1-v2 v2");
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.PeerRequest;
+import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.Heap;
 import io.cellfleet.core.spi.JvmMonitor;
@@ -40,6 +41,9 @@ public final class TestFleet {
     /** The error of the {@code Date} that this node's store endpoint sends. */
     public long dateOffsetSeconds;
 
+    /** The speed of this node's monotonic clock and timers. Set it before {@link #start}. */
+    public double clockRate = 1;
+
     public ObjectStore store = environment.store;
     public Heap heap = Heap.NONE;
 
@@ -51,11 +55,24 @@ public final class TestFleet {
         new TaskScope(environment.services, environment.invariantViolations::add);
 
     private TestNode(String nodeId, long memoryLimitBytes) {
+      var clock =
+          new Clock() {
+            @Override
+            public long readNanos() {
+              return (long) (environment.loop.readNanos() * clockRate);
+            }
+
+            @Override
+            public long readWallMillis() {
+              return environment.loop.readWallMillis();
+            }
+          };
       var scheduler =
           new Scheduler() {
             @Override
             public Timer schedule(Duration delay, Runnable task) {
-              return process.schedule(delay, task);
+              return process.schedule(
+                  Duration.ofNanos((long) Math.ceil(delay.toNanos() / clockRate)), task);
             }
 
             @Override
@@ -67,7 +84,7 @@ public final class TestFleet {
           new FleetNode(
               TestEnvironment.createConfig(nodeId, memoryLimitBytes),
               new NodeEnvironment(
-                  environment.loop,
+                  clock,
                   scheduler,
                   environment.random,
                   (request, pool, timeout) ->

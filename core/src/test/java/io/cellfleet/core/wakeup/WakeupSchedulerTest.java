@@ -1,5 +1,6 @@
 package io.cellfleet.core.wakeup;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WakeupSchedulerTest {
   private static final Duration MAX_BACKOFF = Duration.ofSeconds(4);
@@ -138,6 +140,31 @@ class WakeupSchedulerTest {
     assertThat(node.getReport().counters().get("messages_delivered"))
         .isGreaterThan(blocked.get("messages_delivered"));
     assertThat(responses.getLast().getReply().getBody().toStringUtf8()).isEqualTo("0");
+  }
+
+  @Test
+  @ExpectedToFail(value = "Each outbox has a limit", withExceptions = AssertionError.class)
+  void keepsDeliveringInCycleThatMultipliesMessages() {
+    sendCommand("doubleMessage", Duration.ofSeconds(30));
+    long deliveredCount = node.getReport().counters().get("messages_delivered");
+    checkState(deliveredCount > 0);
+
+    environment.loop.runFor(Duration.ofMinutes(1));
+
+    assertThat(node.getReport().counters().get("messages_delivered")).isGreaterThan(deliveredCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cell runs one command at a time",
+      withExceptions = AssertionError.class)
+  void answersCommandWhileHandlerOfItsCellLoops() {
+    sendCommand("setLoopingAlarm", Duration.ofSeconds(1));
+    checkState(responses.size() == 1 && responses.getFirst().hasReply());
+
+    sendCommand("succeed", Duration.ofSeconds(1));
+
+    assertThat(responses).hasSize(2);
   }
 
   private CompletableFuture<ExecutionResult> executeRequest(

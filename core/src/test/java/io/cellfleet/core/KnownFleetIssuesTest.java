@@ -1,0 +1,213 @@
+package io.cellfleet.core;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.cellfleet.core.testing.TestFleet.buildCommand;
+import static io.cellfleet.core.testing.TestFleet.buildQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.bucket.Frames;
+import io.cellfleet.core.cell.CellErrors;
+import io.cellfleet.core.lease.LeaseStore;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.spi.StateSnapshot;
+import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.testing.TestEnvironment;
+import io.cellfleet.core.testing.TestFleet;
+import io.cellfleet.core.testing.TestFleet.TestNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * The open bugs of mixed releases, clocks, links and shared logs, which the README lists. As in
+ * {@link KnownIssuesTest}, a failed precondition is an {@link IllegalStateException}.
+ */
+class KnownFleetIssuesTest {
+  private final TestFleet fleet = new TestFleet();
+  private final TestEnvironment environment = fleet.environment;
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void appliesNoCommandAfterItsRejectionBesideNodeOfFirstRelease() {
+    TestNode owner = fleet.startNode("owner");
+    TestNode older = fleet.createNode("older", 1L << 30);
+    older.store =
+        (request, pool, timeout) ->
+            environment.store.send(clearProtocolRevision(request), pool, timeout);
+    older.start();
+    fleet.runSeconds(30);
+    var command = buildCommand(fleet.findCellOwnedBy("owner", owner)).setIdempotencyKey("key");
+    fleet.cellMethod = (_, _) -> new ExecutionResult.Rejected(ByteString.copyFromUtf8("{}"));
+    CellResponse rejection = owner.sendRequest(command);
+    checkState(rejection.getReply().getRejected(), rejection);
+    fleet.cellMethod = (request, _) -> TestEnvironment.storeArgument(request);
+
+    CellResponse delayedAttempt = owner.sendRequest(command);
+
+    checkState(delayedAttempt.hasReply(), delayedAttempt);
+    assertThat(delayedAttempt.getReply().getRejected()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void servesCellWithoutWriteInDamagedSegment() {
+    List<TestNode> nodes = startThreeNodes(1);
+    TestNode entry = nodes.getFirst();
+    String idleId = fleet.findCellOwnedBy("owner", entry);
+    String writtenId = fleet.findCellOwnedBy("entry", entry);
+    checkState(entry.sendRequest(buildCommand(idleId)).hasReply());
+    fleet.runSeconds(60);
+    Map<String, ByteString> segments = environment.store.objects.subMap("logs/", "logs0");
+    Set<String> earlierKeys = Set.copyOf(segments.keySet());
+    checkState(entry.sendRequest(buildCommand(writtenId)).hasReply());
+    nodes.forEach(TestNode::kill);
+    fleet.runSeconds(1);
+    segments.replaceAll((key, body) -> earlierKeys.contains(key) ? body : body.substring(0, 9));
+    TestNode reader = fleet.startNode("reader");
+    fleet.runSeconds(30);
+
+    CellResponse response = reader.sendRequest(buildQuery(idleId));
+
+    assertReplyInsteadOf(response.getError().getKind() == ErrorKind.DATA_CORRUPT, response);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void answersWithinTenSecondsWithSlowClock() {
+    List<TestNode> nodes = startThreeNodes(0.6);
+    TestNode entry = nodes.getFirst();
+    String id = fleet.findCellOwnedBy("owner", entry);
+    dropCalls(entry, nodes.get(1));
+    long startNanos = environment.loop.readNanos();
+
+    entry.sendRequest(buildCommand(id));
+
+    assertThat(Duration.ofNanos(environment.loop.readNanos() - startNanos))
+        .isLessThanOrEqualTo(Duration.ofSeconds(10));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void servesRequestThatNeedsBrokenLink() {
+    List<TestNode> nodes = startThreeNodes(1);
+    TestNode entry = nodes.getFirst();
+    TestNode owner = nodes.get(1);
+    String id = fleet.findCellOwnedBy("owner", entry);
+    dropCalls(entry, owner);
+    dropCalls(owner, entry);
+    fleet.runSeconds(120);
+    checkState(entry.node.isReady() && nodes.getLast().sendRequest(buildQuery(id)).hasReply());
+
+    CellResponse response = entry.sendRequest(buildQuery(id));
+
+    assertReplyInsteadOf(response.getError().getKind() == ErrorKind.UNAVAILABLE, response);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void servesCommandSoonAfterStoreDateHasMovedBack() {
+    TestNode entry = startThreeNodes(1).getFirst();
+    String id = fleet.findCellOwnedBy("owner", entry);
+    environment.store.dateOffsetSeconds += 3_600;
+    fleet.runSeconds(300);
+    checkState(entry.sendRequest(buildCommand(id)).hasReply());
+    environment.store.dateOffsetSeconds -= 3_600;
+    fleet.runSeconds(30);
+
+    CellResponse response = entry.sendRequest(buildCommand(id));
+
+    assertReplyInsteadOf(response.getError().getCode().equals("request_expired"), response);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void givesCellTheTimeSoonAfterJumpOfStoreDate() {
+    fleet.cellMethod = KnownFleetIssuesTest::readTime;
+    TestNode node = fleet.startNode("node");
+    fleet.runSeconds(120);
+    checkState(node.sendRequest(buildCommand("id")).hasReply());
+    environment.store.dateOffsetSeconds += 3_600;
+    fleet.runSeconds(30);
+
+    CellResponse response = node.sendRequest(buildCommand("id"));
+
+    assertReplyInsteadOf(
+        response.getError().getCode().equals(CellErrors.TIME_UNAVAILABLE_CODE), response);
+  }
+
+  /** The error of the previous test ends also if the jump reaches only one node. */
+  @Test
+  void givesCellsTheTimeWhileStoreDatesOfNodesStayApart() {
+    List<TestNode> nodes = startThreeNodes(1);
+    TestNode entry = nodes.getFirst();
+    List<String> ids =
+        List.of(fleet.findCellOwnedBy("entry", entry), fleet.findCellOwnedBy("owner", entry));
+    fleet.cellMethod = KnownFleetIssuesTest::readTime;
+    entry.dateOffsetSeconds = 10;
+    fleet.runSeconds(100);
+
+    for (int round = 0; round < 10; round++) {
+      for (TestNode node : nodes) {
+        assertThat(ids).allMatch(id -> node.sendRequest(buildCommand(id)).hasReply());
+      }
+      fleet.runSeconds(10);
+    }
+  }
+
+  /** Returns the nodes {@code entry}, {@code owner} and {@code other}, each with shards. */
+  private List<TestNode> startThreeNodes(double entryClockRate) {
+    TestNode entry = fleet.createNode("entry", 1L << 30);
+    entry.clockRate = entryClockRate;
+    List<TestNode> nodes =
+        List.of(entry.start(), fleet.startNode("owner"), fleet.startNode("other"));
+    fleet.runSeconds(120);
+    return nodes;
+  }
+
+  private void dropCalls(TestNode caller, TestNode target) {
+    String incarnation = target.getIncarnation();
+    caller.transport =
+        (address, request) ->
+            address.incarnation().equals(incarnation)
+                ? new CompletableFuture<>()
+                : fleet.deliverCall(address, request);
+  }
+
+  private static ExecutionResult readTime(CellRequest request, StateSnapshot state) {
+    return request.getDateUnconfirmed()
+        ? TestEnvironment.TIME_UNAVAILABLE
+        : TestEnvironment.storeArgument(request);
+  }
+
+  /** Gives each lease in {@code request} the protocol revision of the first release. */
+  private static StoreRequest clearProtocolRevision(StoreRequest request) {
+    return switch (request) {
+      case StoreRequest.Create(String key, ByteString body) when LeaseStore.isLeaseKey(key) ->
+          new StoreRequest.Create(key, clearProtocolRevision(key, body));
+      case StoreRequest.Replace(String key, ByteString body, String etag)
+          when LeaseStore.isLeaseKey(key) ->
+          new StoreRequest.Replace(key, clearProtocolRevision(key, body), etag);
+      default -> request;
+    };
+  }
+
+  private static ByteString clearProtocolRevision(String key, ByteString frame) {
+    Lease lease = Frames.decode(key, frame, Lease.parser());
+    return Frames.encode(key, lease.toBuilder().clearProtocolRevision().build());
+  }
+
+  /** Any error but the known one is a failed precondition. */
+  private static void assertReplyInsteadOf(boolean isKnownError, CellResponse response) {
+    checkState(isKnownError || response.hasReply(), response);
+    assertThat(response.hasReply()).as("%s", response).isTrue();
+  }
+}
