@@ -96,3 +96,129 @@ failures follow, as they were written at the time; a note at the top says what a
 - [A local store that stays out of the latency tail](local-store.md)
 - [Scaling the load generator](load-generator.md)
 - [The harness at 600 nodes](harness-at-scale.md)
+
+## Bugs since 83c3b02
+
+Each entry says who found the bug, how it showed, its cause, its fix and its test. [Known bugs](known-bugs.md) has a verdict for each one
+that was known at that release.
+
+### The core
+
+- [Queries of absent cells split shards](bug-absent-cell-splits.md)
+- [One alarm that exceeded a limit blocked its cell's later alarms](bug-alarm-behind-quarantine.md)
+- [Alarms that read the time after some work never fired](bug-alarm-time-livelock.md)
+- [Messages for one receiver stopped all alarms and messages of their node](bug-blocked-messages.md)
+- [Cells in use grew a node beyond its heap](bug-busy-cells-memory.md)
+- [A dead peer's damaged lease isolated the survivor](bug-damaged-peer-lease.md)
+- [Deleted or rolled-back objects give older state (open)](bug-deleted-log-tail.md)
+- [A drain waited for compactions and splits](bug-drain-behind-merges.md)
+- [The only serving node gave up its shards in favor of drained nodes](bug-drained-majority-isolation.md)
+- [A new owner expired no idempotency record for 3 minutes](bug-expiry-after-restart.md)
+- [Failed handoffs added layers until no node could load a cell](bug-failed-handoff-layers.md)
+- [A fenced node kept its old cells on the heap](bug-fenced-incarnation-memory.md)
+- [A command's only attempt got `Idempotent-Replayed`](bug-first-attempt-replayed.md)
+- [A handoff notice's date was ignored after a read of the bucket](bug-handoff-notice-date.md)
+- [One cell's idempotency records crashed its owner and each next owner](bug-idempotency-record-memory.md)
+- [A command took effect after its 422](bug-key-reuse-delayed-forward.md)
+- [A lagging store `Date` at one node voided its idempotency records](bug-lagging-date-repeat.md)
+- [Compactions of large cells starved loads](bug-loads-behind-merges.md)
+- [A recovery read a log of unbounded size](bug-log-recovery-memory.md)
+- [A repaired layer stayed damaged, and its alarms did not fire](bug-repaired-layer-alarms.md)
+- [A command took effect twice within 2 minutes of a replay](bug-replay-window.md)
+- [The simulator took a fenced node for a voter](bug-simulator-minority-check.md)
+- [A cell that loaded slowly was evicted before its use](bug-slow-load-eviction.md)
+- [A shard with a large cell never moved over a slow peer link](bug-slow-peer-link-balance.md)
+- [`--read-check witness` served stale reads](bug-suspended-witness.md)
+- [A node on a synchronized copy joined the original fleet](bug-synchronized-bucket.md)
+- [A throttled log kept a deleted cell's bytes while it was idle](bug-throttled-log-erasure.md)
+- [One unready node stopped the cleanup of ended incarnations](bug-unready-node-erasure.md)
+
+### Cell code and its schema
+
+- [Cancelling one call damaged the calls of other cells](bug-cancelled-batch.md)
+- [A valid application was refused for a state name that it never opens](bug-conditional-state-name.md)
+- [An old version swapped or dropped the fields of a newer one](bug-equal-element-keys.md)
+- [A long order id blocked an example cart](bug-example-order-id.md)
+- [One cell's stack overflow broke a class for all cells of the node](bug-failed-initializer.md)
+- [Cell code that filled the heap ended its node](bug-heap-filling-cell.md)
+- [Methods of a package-private superclass were not served](bug-inherited-methods.md)
+- [Overwriting a large list quarantined its cell](bug-list-overwrite-quarantine.md)
+- [A node without an application kept the application's cells unavailable](bug-node-without-application.md)
+- [A running node read the resources of the next version](bug-replaced-jar-resources.md)
+- [A loop that scans and removes took quadratic time](bug-scan-after-remove.md)
+- [The test kit accepted requests that a node refuses](bug-test-kit-request-sizes.md)
+- [The schema check guessed which removals were renames](bug-undeclared-removals.md)
+- [The schema check missed state that a decoded value opens](bug-unscanned-state.md)
+
+### The Java client and generated clients
+
+- [A very long `attemptTimeout` made calls hang](bug-client-attempt-timeout-overflow.md)
+- [A request that a proxy delayed applied its command twice](bug-client-delayed-request.md)
+- [A rejection with an empty code was reported as an outage](bug-client-empty-rejection-code.md)
+- [The Java client wrote to another fleet](bug-client-foreign-fleet.md)
+- [The Java client returned another request's result after a 1xx response](bug-client-interim-response.md)
+- [A paused client sent an expired hedge](bug-client-paused-hedge.md)
+- [Behind a proxy that repeats a POST, an applied command was reported as not applied](bug-client-proxy-retry.md)
+- [A repeat reported an applied command as not applied](bug-client-repeat-not-applied.md)
+- [The documented repeat applied a command twice](bug-client-repeat-window.md)
+- [The Java client read 19.90 as 19](bug-client-result-coercion.md)
+- [A web server at a former node's address got the token](bug-client-reused-address.md)
+- [One host name with an underscore disabled a client's routing](bug-client-underscore-host.md)
+- [The Java client mapped different ids to one cell](bug-client-unpaired-surrogate.md)
+- [Generated clients rounded decimals and could not decode rejections](bug-generated-clients.md)
+
+### `rollout`, its gate and the dashboard
+
+- [A failure of the last hour was forgotten](bug-dashboard-forgotten-failure.md)
+- [The page of a drained node showed an open gate as closed](bug-dashboard-gate-of-drained-node.md)
+- [Light or waiting traffic was shown as none](bug-dashboard-light-traffic.md)
+- [A pause was shown as an unavailable store](bug-dashboard-pause-blames-store.md)
+- [A node that had rejoined and then stopped was shown as failed](bug-dashboard-rejoined-failure.md)
+- [Running nodes were shown as unreachable in a store outage](bug-dashboard-unreachable-in-outage.md)
+- [A drained node of an earlier version disabled the comparison](bug-gate-drained-baseline.md)
+- [The gate passed a version that lacked a heavily used method](bug-gate-missing-method.md)
+- [The gate passed a version that answered 429](bug-gate-overload.md)
+- [The gate opened for a bad version once the old nodes had rejoined](bug-gate-rejoined-baseline.md)
+- [A canary that needed 10 s to join was not observed](bug-gate-slow-join.md)
+- ["Rolled back" was reported while a node went on to run the new version](bug-rollback-draining-node.md)
+- [A rollback waited for a gate that its own canary closed](bug-rollback-unready-canary.md)
+- [The canary's crash opened the gate](bug-rollout-dead-canary.md)
+- [Repeating `rollout` stopped the last ready node](bug-rollout-last-node.md)
+- [`rollout` succeeded although the upgraded nodes crashed](bug-rollout-restarted-canary.md)
+- [`status` exited with 0 for a node that was cut off from the store](bug-status-unjoined-node.md)
+- [A resumed surge succeeded with two nodes of one id](bug-surge-duplicate-successor.md)
+- [A resumed surge started extra nodes](bug-surge-resume-node-ids.md)
+- [A successor joined after "Rolled back"](bug-surge-rollback-late-successor.md)
+
+### Backups and other commands
+
+- [A backup kept cells that were deleted before it](bug-backup-deleted-cells.md)
+- [`backup` could not reach another region](bug-backup-other-region.md)
+- [A backup exited with 0 on a stale and corrupt copy](bug-backup-overlap.md)
+- [`doctor` passed a gateway behind which no recovery ends](bug-doctor-body-limit.md)
+- [`doctor` rejected a store that returns short listing pages](bug-doctor-short-page.md)
+- [`doctor` passed a bucket on which no node started](bug-doctor-unchecked-objects.md)
+- [A slow `export` reported damage in an intact fleet](bug-export-false-damage.md)
+- [`inspect` exited with 0 after a failed write of its output](bug-incomplete-output.md)
+- [Without a UTF-8 locale, non-ASCII arguments changed silently](bug-posix-locale.md)
+- [A restore of cells that had grown ended their owner](bug-restore-grown-cells.md)
+- [A delayed request of an interrupted restore erased later writes](bug-restore-late-request.md)
+- [A restore bypassed the schema check](bug-restore-schema.md)
+- [The disk store served bytes that nobody wrote](bug-store-directory-sync.md)
+- [A backup omitted a damaged segment that MinIO did not list](bug-unlisted-segment.md)
+
+### HTTP and the store connector
+
+- [Expired credentials were never replaced](bug-credentials-refresh.md)
+- [Health checks without a token took the request budget](bug-health-check-budget.md)
+- [Heap growth delayed a recovery and a stop](bug-heap-growth-delay.md)
+- [Idle connections took every file descriptor](bug-idle-connection-descriptors.md)
+- [A quiet node stopped before HAProxy had noticed](bug-idle-node-stop.md)
+- [On versioned MinIO, the versions of a lease make its node unready (open)](bug-minio-lease-versions.md)
+- [On MinIO, an interrupted upload delays a recovery by 30 s (open)](bug-minio-partial-upload.md)
+- [A rolling restart of two nodes failed requests behind nginx](bug-nginx-two-node-restart.md)
+- [Refused requests and incomplete headers exhausted the heap](bug-pipelined-refusal-memory.md)
+- [A slow or endless listing stopped a recovery](bug-slow-listing-recovery.md)
+- [A node logged a false invariant violation at its shutdown deadline](bug-stop-deadline-invariant-log.md)
+- [A suspension that stops both clocks was not detected](bug-suspended-entry-node.md)
+- [One object that MinIO could not read stopped or throttled a whole node](bug-unreadable-objects.md)

@@ -1,0 +1,83 @@
+# Verdicts on the bugs known at 83c3b02
+
+This table is model-labelled. Its 75 rows were collected from the journal, the manual, the tests and the history at 83c3b02. The README's
+[known issues](../README.md#known-issues) list the open and unfixable ones that users can meet. The tests of **open** and **impossible**
+rows are expected to fail. "Not yet reproduced" means that nobody has run the case on the current code, so the earlier result stands.
+
+| Id | Bug | Verdict |
+| --- | --- | --- |
+| K1 | Deleted newest segments lose writes silently | **Open.** No reader can detect it. A writer could, at about three round trips per commit, which was [not built](bug-deleted-log-tail.md). `KnownIssuesTest.detectsDeletionOfNewestSegments` |
+| K2 | A node on a synchronized copy joins the fleet | **Open**, but [narrowed](bug-synchronized-bucket.md): `SynchronizedBucketTest`. With replication faster than the copy's own requests, 9 of 100 writes were still lost: `nodeOnCopyGetsNoShardIfSynchronizationIsFasterThanItsWrites` |
+| K3 | A suspension stops both clocks of an entry node | **Fixed**: `NodeServerTest.runsNoRequestFromConnectionThatPredatesJumpOfStoreDate`. [No duplicate was reproduced](bug-suspended-entry-node.md) before the fix |
+| K4 | A command delayed for 2 minutes applies twice | **Fixed** with `Cell-Deadline`: `CallDeadlineTest`. **Impossible** without it, since a delayed copy [equals a new use of the key](bug-client-delayed-request.md): `DelayedRequestTest` |
+| K5 | Witness reads are stale | **Fixed** by [removing them](bug-suspended-witness.md): `ReadRevocationTest.neverConfirmsReadsAsWitness` |
+| K6 | The schema check misses renames | **Fixed** for a rename over two deploys: `SchemaCheckTest`. **Impossible** for swapped names, reflection and a missing `schema`, where the node has [the input of a valid deploy](bug-undeclared-removals.md) |
+| K7 | A node of 9fe86a9 keeps its bugs | **Impossible**: a released binary cannot change, and it cannot replay a recorded rejection. It ends with the upgrade. `KnownFleetIssuesTest.appliesNoCommandAfterItsRejectionBesideNodeOfFirstRelease` gives a current node that release's lease |
+| K8 | Objects that are put back, and other undetected damage | **Impossible** for a whole bucket, which then [equals an earlier valid state](bug-deleted-log-tail.md). **Open** for single objects: `KnownIssuesTest.detectsEarlierVersionOfOwnershipRecord`. The seal, checksum and memory cases have no test |
+| K9 | A wrong `Date` fires alarms early | **Open.** The store is the only trusted clock. `KnownIssuesTest.firesNoAlarmEarlyIfStoreDateStaysAhead` |
+| K10 | The Java client writes to another fleet | **Fixed** once it has reached its fleet, or if its first samples disagree: `ForeignFleetTest`. **Impossible** if its URL and token are [those of the other fleet's clients](bug-client-foreign-fleet.md) |
+| K11 | A handoff notice's date is ignored | **Fixed**: `ForwardedRepeatTest.adoptsDateOfHandoffNoticeThatArrivesAfterShardWasReadFromBucket` |
+| K12 | External effects of cell code repeat | **No broken promise**: every promise assumes that cell code has none |
+| K13 | `restore` fires alarms again; `export` is no consistent cut | **No broken promise**, by reasoning. Alarms are part of the restored state, senders have dropped the delivered messages, and only `backup` promises a cut |
+| K14 | An old version drops fields in a copy; the time steps back | **Fixed** for a record that was read: `UnknownFieldTest`. **Impossible** for one that is built with `new`, which [nothing relates to its source](bug-equal-element-keys.md). No monotonic time is promised |
+| K15 | A pause is shown as a store outage | **Fixed**: `FleetDescriptionTest.attributesLapsedLeaseToPause` |
+| K16 | The bucket holds state and peer secrets unencrypted | **No broken promise**: the security model trusts the bucket's readers |
+| K17 | Cell code has no sandbox | **No broken promise**: the security model trusts the application |
+| K18 | Plaintext without TLS; one token for all cells | **No broken promise**: TLS is a documented setting, and no finer authorization is offered |
+| K19 | Forged `GONE` frames get healthy nodes fenced | **No broken promise**: a fence is safe at any moment, and whoever controls the network can cut it too |
+| K20 | The local store has no authentication | **No broken promise**: it is a development tool, and says so |
+| K21 | Exception messages and deleted ids are visible | **No broken promise**: both are documented, and no post-quantum exchange is promised |
+| K22 | Peer authentication and deployment files were not audited | **Open**, as a gap in testing. A model tester has since checked tokens, peer proofs and TLS without a find. The IAM policy has not run on AWS |
+| K23 | One damaged shared segment fails all cells of its users | **Open.** Nothing else records which cells it changed, and no command accepts the loss. `KnownFleetIssuesTest.servesCellWithoutWriteInDamagedSegment` |
+| K24 | Cell code that fills the heap ends its node | **Fixed** for the application's code: `HeapGuardTest`. **Impossible** within one JVM for a call into the JDK, which has [no heap limit per thread](bug-heap-filling-cell.md) |
+| K25 | A load of reads collapsed at 600 nodes | **Open, not yet reproduced** since its fix, which needs many machines |
+| K26 | A deploy of `dense` collapsed on a starved machine | **Open, not yet reproduced** |
+| K27 | Healthy nodes were fenced in large fleets | **Open, not yet reproduced**; the cause is unknown |
+| K28 | Code that cannot be stopped keeps its thread | **No broken promise**: the caller gets its error, and the manual states the limit. The JVM cannot stop a thread |
+| K29 | Handlers that multiply messages deadlock; a failing one blocks its pair | **Impossible** without [dropping a message or unbounded growth](message-limits.md): `WakeupSchedulerTest.keepsDeliveringInCycleThatMultipliesMessages`. Passing a failing message would break the promised order |
+| K30 | Queries of absent cells split shards | **Fixed**: `PeakMemoryTest.queriesOfAbsentCellsSplitNoShard` |
+| K31 | 9fe86a9 takes a recovery result for damage | **Open**, and now reproduced by a crash during the upgrade. `RecoveryResultWriterTest.olderRevisionReadsResultWhoseLargeChangesExceedMemory` |
+| K32 | Heap growth threw `OutOfMemoryError` with G1 | **Fixed**, and [verified in 10 real joins](bug-heap-growth-delay.md): `HeapPreallocatorTest` |
+| K33 | A listing can loop without end | **Fixed**: `LastingFailureTest.restartsEndlessListingAndFinishesLongOne`. If every chain of pages is endless, that is a store outage |
+| K34 | Fenced clients and sealed logs stay in memory | **No broken promise**: each is one small entry that ends with the incarnation. The first is needed to refuse that client, the second because the lease indexes logs by number |
+| K35 | A damaged lease stops the deletion of logs; a stopped `Date` keeps repeats | **Open**: `KnownIssuesTest.deletesLogsOfRetiredWriterWhileAnotherLeaseIsDamaged`. The second half is not yet reproduced |
+| K36 | Leases and split records are never deleted | **No broken promise**: they hold no cell data, and a delayed create would revive a deleted one |
+| K37 | Service returns late after a cold start under load | **Open**, outside CI: `DrainScenarios.drainsAllNodesAtOnceAndStartsColdUnderLoad` |
+| K38 | Refusals take seconds under overload | **Open**, outside CI: `OverloadScenarios` |
+| K39 | A node without CPU time answers after over 10 s | **Open, not yet reproduced** |
+| K40 | Slow recovery at a load average of 80 | **Open, not yet reproduced** |
+| K41 | Heap growth delays a recovery and a stop | **Fixed**: `HeapGrowthTest` |
+| K42 | Slow recovery of hundreds of simulated nodes | **Open, not yet reproduced** |
+| K43 | Writes of 12-17 s after faults on 60 machines | **Open, not yet reproduced** |
+| K44 | A slow clock extends the deadlines | **Open.** 12.6 s at a rate of 0.6: `KnownFleetIssuesTest.answersWithinTenSecondsWithSlowClock` |
+| K45 | Slow return to normal after an overload | **Open, not yet reproduced**; see `OverloadScenarios` |
+| K46 | 503 for minutes after a jump of the `Date` | **Open**: `KnownFleetIssuesTest.servesCommandSoonAfterStoreDateHasMovedBack` and `givesCellTheTimeSoonAfterJumpOfStoreDate` |
+| K47 | Lasting 503 while two nodes see different dates | **Fixed** before 83c3b02. In virtual time the errors end after 80-90 s: `KnownFleetIssuesTest.givesCellsTheTimeWhileStoreDatesOfNodesStayApart`. Not run on real processes |
+| K48 | A broken link fails the requests that need it | **Open**, with retryable errors: `KnownFleetIssuesTest.servesRequestThatNeedsBrokenLink`. The takeovers of 7-8.5 s break no promise |
+| K49 | Clients that ignore idle connections lose requests at a stop | **Fixed** before 83c3b02 for pauses of up to 0.5 s, with 0 of 4,604 lost: `NodeServerTest`. A connection that stays idle throughout the stop has to close, and its request has not run |
+| K50 | Deploys fail requests behind some load balancers | **No broken promise** with the documented settings. Behind HAProxy, 40 of 40 commands succeeded with each kind of check. ALB and Docker were not run |
+| K51 | A very late PUT keeps deleted bytes | **Open**: `KnownIssuesTest.erasesLayerThatArrivesAgainAfterItsDeletion` |
+| K52 | A repeated PUT, or a `Date` that was ahead, delays erasure | **Open**, with the same test for the PUT |
+| K53 | Healthy log writers are flagged as slow | **Open, not yet reproduced** |
+| K54 | A drain can return a shard to a recent owner | **No broken promise**: the shard has to leave in any case, so the return adds no move, and a hot shard stops after three owners. `PlacementPolicyTest` has both rules |
+| K55 | Late answers in the full `memory` workload | **Open, not yet reproduced** |
+| K56 | The rollout gate passes some bad versions | **Fixed** for 429s and the 60 s rule: `RolloutGateTest.reportsMethodThatOverloadsCanary`. **Impossible** for wrong results with 200 and rare methods, which [give no evidence](bug-gate-overload.md) |
+| K57 | Looping handlers and blocked messages delay others | **Open** within one cell: `WakeupSchedulerTest.answersCommandWhileHandlerOfItsCellLoops`. **Fixed** for [unreachable receivers](bug-blocked-messages.md): `BlockedAlarmTest`. The delay behind 1,024 failing alarms is not yet reproduced |
+| K58 | A node without `--app` keeps cells unavailable | **Fixed**: `ApplicationCheckTest.nodeWithoutApplicationDrainsWhenNodeWithOneJoins` |
+| K59 | A sudden throttle slows writes; a resumed node refuses its backlog | **No broken promise**: write p99 was 2.4 s, and the refusals are retryable |
+| K60 | Resident state briefly exceeds `--memory-limit` | **No broken promise**: the limit is documented as soft. Growth to twice the limit was a bug, and is [fixed](bug-busy-cells-memory.md) |
+| K61 | Unexplained late answers and missing alarms of early builds | **Open, not yet reproduced** |
+| K62 | `OverloadScenarios` fails, outside CI | **Open** (K38) |
+| K63 | CI ignores the scenarios' deadlines | **Open** |
+| K64 | CI runs 14 of 60 scenario methods | **Open** |
+| K65 | 21 scenario methods were seldom run | **Open** |
+| K66 | Some scenarios fail on a busy machine | **Open** (K37) |
+| K67 | The test JVM exhausts its file descriptors | **Open** |
+| K68 | Some checks are wider than the promises | **Open** |
+| K69 | Some scenarios detect no false takeover | **Open** |
+| K70 | `check` misses some violations | **Open** |
+| K71 | Some faults have no scenario on real processes | **Open** |
+| K72 | AWS S3 and several platforms were never run | **Open.** The README and `docs/deployment.md` say so |
+| K73 | Three tests were weakened with the product | **Open** |
+| K74 | The simulator omits HTTP, threads and some mutations | **No broken promise**: it is a documented limit of that tool. The missing mutations were not added |
+| K75 | `bin/test` skips tests whose tools are absent | **No broken promise**: `docs/contributing.md` says so, and `.ci/run` supplies the tools |
