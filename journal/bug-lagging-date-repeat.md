@@ -6,11 +6,15 @@
 
 **Cause.** The owner stamped a record with its own date, and the next owner expired it by another.
 
-**Fix.** `ExpiryHorizon` stamps with at least the highest time that a peer has reported within the retention. A peer's wrong time
-is forgotten after that period.
+**Failed attempt.** Stamping records with the highest time that a peer had reported passed the script, but stored a peer's error.
+An independent model tester of the fix let a node whose `Date` was a day ahead join for 1 s, and a busy cell of a healthy node
+then still refused commands after 300 s.
 
-**Test.** `ForwardedRepeatTest.replaysCommandOfOwnerWhoseStoreDateLags` fails without it. On real processes 0 of 22 commands took
-effect twice (1 run).
+**Fix.** Stamps are unchanged. For 170 s after a shard has arrived, `ExpiryHorizon` holds the horizon at or below the lowest time
+that a peer has reported in the last 170 s. Nothing is stored, and the records of an earlier release are covered too.
 
-**Cost.** While one node accepts a `Date` that is ahead, the records of all nodes expire late by that error, not only its own. A
-peer's time is as old as its latest status, which the 50 s of margin cover up to about 200 nodes (computed, not run).
+**Test.** `ForwardedRepeatTest.replaysCommandOfOwnerWhoseStoreDateLags` fails without it, and
+`ExpiryHorizonTest.peerDelaysExpiryOnlyIfItLagsAndShardHasJustArrived` bounds its effect.
+
+**Cost.** Beside a lagging peer, a node expires nothing for 170 s after each arrival of a shard. A peer's time is as old as its
+latest status, which the 50 s of margin cover up to about 200 nodes (computed, not run).

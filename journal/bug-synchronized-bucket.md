@@ -12,7 +12,12 @@ caller. Proven peers share a token, so a node needs about one race, not one per 
 directions. Requiring a lease renewal was rejected, since a synchronization that overwrites passes it. What remains: a copy that
 arrives between the two writes, and a peer of an earlier release, which cannot race.
 
-**Test.** Both methods of `SynchronizedBucketTest` fail without it.
+**Test.** `SynchronizedBucketTest.nodeOnCopyGetsNoShardOfOriginalFleet` fails without it.
 
 **Cost.** A join takes one or two more round trips to the store, two PUTs, a GET and a delete. A node that dies during the race
 leaves one small object.
+
+**Still open.** An independent model tester of the fix lost 9 of 100 writes when replication took 0.1 s and each request of the
+copy's node 0.3 s longer. One lost race shows only that a copy is not slower than the loser's write. Left to try: a bound on that
+write's round trip, or a win by each side. `SynchronizedBucketTest.nodeOnCopyGetsNoShardIfSynchronizationIsFasterThanItsWrites` is
+expected to fail.

@@ -227,6 +227,11 @@ final class Components {
     // Loading and checkpointing cells.
     var horizon = new ExpiryHorizon(scope, clock, this::endIncarnation);
     membership.addStatusListener(status -> horizon.observePeerTime(status.getCellDateSeconds()));
+    shards.addListener(route -> {
+      if (route.getOwner().equals(incarnation)) {
+        horizon.recordShardArrival();
+      }
+    });
     var memory = new MemoryBudget(scope, config.memoryLimitBytes(), shards);
     var loader = new CellLoader(scope, layers, shards, horizon, memory, counters);
     var checkpointer =

@@ -14,9 +14,11 @@ import java.util.function.Consumer;
  *
  * <p>It samples both clocks every {@code SAMPLE_INTERVAL}, and keeps the samples for {@code
  * RETENTION}. The horizon is the lowest earliest time in that window, and at most the current one
- * minus {@code RETENTION}. A new record is stamped with at least the highest date in the window,
- * and with the highest time that a peer has reported in it, because that peer may be the one that
- * expires the record.
+ * minus {@code RETENTION}. A new record is stamped with at least the highest date in the window.
+ *
+ * <p>A shard's previous owner has stamped records by its own store endpoint, whose date may lag. So
+ * while the window contains the arrival of a shard, the horizon is also at most the lowest time
+ * that a peer has reported in it.
  *
  * <p>Not thread-safe. The node's event loop owns each instance.
  */
@@ -35,7 +37,9 @@ public final class ExpiryHorizon {
   /** After a smaller step back of the date, fresh deadlines are still valid. */
   private static final long MAX_DATE_DECREASE_SECONDS = 10;
 
-  private record Sample(long nanos, long dateSeconds, long earliestSeconds, long peerSeconds) {}
+  /** The last two components describe the interval since the previous sample. */
+  private record Sample(
+      long nanos, long dateSeconds, long earliestSeconds, long peerSeconds, boolean shardArrived) {}
 
   private final TaskScope scope;
   private final StoreClock clock;
@@ -51,11 +55,15 @@ public final class ExpiryHorizon {
   /** The maximum of {@code horizonDateSeconds} so far. Older records may already be deleted. */
   private long highestHorizonSeconds;
 
-  /** The highest time that a peer has reported since the latest sample. */
-  private long unsampledPeerSeconds;
+  /** The lowest time that a peer has reported since the latest sample. */
+  private long unsampledPeerSeconds = Long.MAX_VALUE;
 
-  /** The maximum of {@code unsampledPeerSeconds} and the peers' times in {@code samples}. */
-  private long peerSeconds;
+  private boolean unsampledShardArrived;
+
+  /** These two combine the unsampled values with those of {@code samples}. */
+  private long peerSeconds = Long.MAX_VALUE;
+
+  private boolean shardArrived;
 
   public ExpiryHorizon(TaskScope scope, StoreClock clock, Consumer<String> endIncarnation) {
     this.scope = scope;
@@ -69,7 +77,7 @@ public final class ExpiryHorizon {
 
   /** Returns the store date before which records have expired. */
   public long getDateSeconds() {
-    return horizonDateSeconds;
+    return shardArrived ? Math.min(horizonDateSeconds, peerSeconds) : horizonDateSeconds;
   }
 
   /**
@@ -79,10 +87,18 @@ public final class ExpiryHorizon {
     return Math.max(0, clock.getDateSeconds() - RETENTION.toSeconds());
   }
 
-  /** Notes the earliest time of a peer, whose store endpoint may be ahead of this node's. */
+  /** Notes the earliest time of a peer, which is 0 if it reports none. */
   public void observePeerTime(long earliestSeconds) {
-    unsampledPeerSeconds = Math.max(unsampledPeerSeconds, earliestSeconds);
-    peerSeconds = Math.max(peerSeconds, earliestSeconds);
+    if (earliestSeconds > 0) {
+      unsampledPeerSeconds = Math.min(unsampledPeerSeconds, earliestSeconds);
+      peerSeconds = Math.min(peerSeconds, earliestSeconds);
+    }
+  }
+
+  /** Must be called before a shard that had another owner is served. */
+  public void recordShardArrival() {
+    unsampledShardArrived = true;
+    shardArrived = true;
   }
 
   public ExpirySamples exportSamples() {
@@ -91,7 +107,7 @@ public final class ExpiryHorizon {
       exported
           .addSamplesBuilder()
           .setAgeMillis(Duration.ofNanos(scope.readNanos() - sample.nanos()).toMillis())
-          .setEarliestSeconds(sample.earliestSeconds());
+          .setEarliestSeconds(Math.min(sample.earliestSeconds(), sample.peerSeconds()));
     }
     return exported.build();
   }
@@ -109,7 +125,8 @@ public final class ExpiryHorizon {
                 scope.readNanos() - Duration.ofMillis(sample.getAgeMillis()).toNanos(),
                 Math.min(earliestSeconds, clock.getDateSeconds()),
                 earliestSeconds,
-                /* peerSeconds= */ 0));
+                /* peerSeconds= */ Long.MAX_VALUE,
+                /* shardArrived= */ false));
       }
     }
   }
@@ -119,7 +136,7 @@ public final class ExpiryHorizon {
    * moved back.
    */
   public long getStampSeconds() {
-    return Math.max(Math.max(minStampSeconds, peerSeconds), clock.getDateSeconds());
+    return Math.max(minStampSeconds, clock.getDateSeconds());
   }
 
   /**
@@ -145,8 +162,10 @@ public final class ExpiryHorizon {
             scope.readNanos(),
             clock.getDateSeconds(),
             clock.getEarliestSeconds(),
-            unsampledPeerSeconds));
-    unsampledPeerSeconds = 0;
+            unsampledPeerSeconds,
+            unsampledShardArrived));
+    unsampledPeerSeconds = Long.MAX_VALUE;
+    unsampledShardArrived = false;
     // The size check limits the effect of a pause or a monotonic clock jump to one SAMPLE_INTERVAL.
     while (samples.size() > RETENTION.dividedBy(SAMPLE_INTERVAL)
         && scope.hasElapsed(samples.element().nanos(), RETENTION)) {
@@ -155,7 +174,8 @@ public final class ExpiryHorizon {
     }
     minStampSeconds =
         samples.stream().mapToLong(Sample::dateSeconds).reduce(horizonDateSeconds, Math::max);
-    peerSeconds = samples.stream().mapToLong(Sample::peerSeconds).reduce(0, Math::max);
+    peerSeconds = samples.stream().mapToLong(Sample::peerSeconds).reduce(Long.MAX_VALUE, Math::min);
+    shardArrived = samples.stream().anyMatch(Sample::shardArrived);
     highestHorizonSeconds = Math.max(highestHorizonSeconds, horizonDateSeconds);
     // Every deadline would stay invalid until the date caught up. Lowering the bound would admit
     // delayed attempts, whereas none of them can run under a successor's generation.

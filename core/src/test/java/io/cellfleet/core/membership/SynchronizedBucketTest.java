@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node on a copy of the fleet's bucket, while the two are synchronized in both directions. */
 class SynchronizedBucketTest {
@@ -27,14 +28,23 @@ class SynchronizedBucketTest {
 
   @Test
   void nodeOnCopyGetsNoShardOfOriginalFleet() {
+    checkFleetsStaySeparate(Duration.ofMillis(500));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void nodeOnCopyGetsNoShardIfSynchronizationIsFasterThanItsWrites() {
+    checkFleetsStaySeparate(Duration.ZERO);
+  }
+
+  private void checkFleetsStaySeparate(Duration copyDelay) {
     TestNode original = fleet.startNode("original");
     fleet.startNode("peer");
     fleet.runSeconds(30);
     var copy = new InMemoryStore(environment.loop, environment.random);
     copy.objects.putAll(environment.store.objects);
     Set<String> originalLeaseKeys = Set.copyOf(copy.objects.subMap("leases/", "leases0").keySet());
-    // Each lease reaches the other bucket at once, renewals included, and other objects after 500
-    // ms.
+    // Each lease reaches the other bucket at once, renewals included, and a probe after copyDelay.
     environment.scope.repeat(
         Duration.ofMillis(20),
         () -> {
@@ -48,14 +58,8 @@ class SynchronizedBucketTest {
                 }
               });
         });
-    copy.handler =
-        request -> {
-          if (request instanceof StoreRequest.Create create && create.key().startsWith("probes/")) {
-            environment.scope.schedule(
-                Duration.ofMillis(500), () -> environment.store.applyRequest(request));
-          }
-          return copy.applyRequest(request);
-        };
+    copyProbes(copy, environment.store, copyDelay);
+    copyProbes(environment.store, copy, copyDelay);
     TestNode staging = fleet.createNode("staging", 1L << 30);
     staging.store = copy;
     staging.start();
@@ -87,5 +91,15 @@ class SynchronizedBucketTest {
 
     assertThat(racedKeys).as("the start-up check and one race").hasSize(2);
     assertThat(environment.store.objects.subMap("probes/", "probes0")).isEmpty();
+  }
+
+  private void copyProbes(InMemoryStore source, InMemoryStore target, Duration delay) {
+    source.handler =
+        request -> {
+          if (request instanceof StoreRequest.Create create && create.key().startsWith("probes/")) {
+            environment.scope.schedule(delay, () -> target.applyRequest(request));
+          }
+          return source.applyRequest(request);
+        };
   }
 }

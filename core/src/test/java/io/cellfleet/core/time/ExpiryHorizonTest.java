@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpiryHorizonTest {
@@ -32,21 +32,32 @@ class ExpiryHorizonTest {
     assertThat(Math.min(seconds, seconds * clockRateRatio)).isBetween(120.0, 200.0);
   }
 
-  @Test
-  void stampsRecordsWithTimeOfPeerThatIsAheadUntilItsReportsEnd() {
+  @ParameterizedTest
+  @CsvSource({"86400, true, 0", "-86400, false, 0", "-86400, true, -86400"})
+  void peerDelaysExpiryOnlyIfItLagsAndShardHasJustArrived(
+      long peerOffsetSeconds, boolean shardArrives, long expectedOffsetSeconds) {
     var environment = new TestEnvironment(1);
     StoreClock clock = environment.storeClock;
-    clock.observeHeader(START_DATE_SECONDS, clock.readLocalClocks());
     var horizon = new ExpiryHorizon(environment.scope, clock, _ -> {});
     horizon.startTimers();
-
-    horizon.observePeerTime(START_DATE_SECONDS + 86_400);
-    assertThat(horizon.getStampSeconds()).isEqualTo(START_DATE_SECONDS + 86_400);
-
-    for (int seconds = 1; seconds <= 240; seconds++) {
-      clock.observeHeader(START_DATE_SECONDS + seconds, clock.readLocalClocks());
-      environment.loop.runFor(Duration.ofSeconds(1));
+    environment.scope.repeat(
+        Duration.ofMillis(500),
+        () -> {
+          clock.observeHeader(environment.store.getDateSeconds(), clock.readLocalClocks());
+          horizon.observePeerTime(environment.store.getDateSeconds() + peerOffsetSeconds);
+        });
+    environment.loop.runFor(Duration.ofMinutes(5));
+    if (shardArrives) {
+      horizon.recordShardArrival();
     }
-    assertThat(horizon.getStampSeconds()).isEqualTo(START_DATE_SECONDS + 240);
+
+    environment.loop.runFor(Duration.ofSeconds(160));
+    assertThat(
+            environment.store.getDateSeconds() + expectedOffsetSeconds - horizon.getDateSeconds())
+        .isBetween(160L, 190L);
+    assertThat(horizon.getStampSeconds()).isLessThanOrEqualTo(environment.store.getDateSeconds());
+
+    environment.loop.runFor(Duration.ofSeconds(40));
+    assertThat(environment.store.getDateSeconds() - horizon.getDateSeconds()).isBetween(170L, 190L);
   }
 }
