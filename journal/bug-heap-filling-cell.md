@@ -10,13 +10,15 @@ next, and an `OutOfMemoryError` outside cell code ends the process.
 
 **Fix.** The cancellation checks in cell code also sample the worker's allocation (`HeapGuard`). After each further MiB, a call waits while less than a
 reserve of the heap is free. If a full collection does not free the reserve, the call fails: with `cell_memory_exceeded` if it has allocated an eighth of the
-heap, and otherwise with 429. No node exited in the eight runs, of five bursts each, on both heaps. Three of the 180 calls got `cell_exception`; their cause was
-not examined.
+heap, and otherwise with 429. A call that waits for 500 ms also gets 429.
+
+The first version took its first sample at a call's 32nd check. One node exited in 16 runs of five bursts, with eight cells and arrays of 1 MiB on the small
+heap. Sampling now starts at the first check.
 
 **What cannot be fixed.** The JDK's own code has no checks, so one call into it, such as `"x".repeat(n)` or a copy of `nCopies`, can still take all free memory.
 The JVM has no heap limit per thread, so only a separate process for cell code could contain that.
 
 **Test.** `HeapGuardTest`. Its `stopsLoopWithinTheJdkBeforeTheHeapIsFull` is expected to fail.
 
-**Cost.** Each check also decrements a counter, and every 32nd reads the thread's allocation; that time was not measured. On a nearly full heap, calls that
+**Cost.** Each check also decrements a counter, and a call's first few and every 32nd read the thread's allocation; that time was not measured. On a nearly full heap, calls that
 allocate over 1 MiB wait for the collector.

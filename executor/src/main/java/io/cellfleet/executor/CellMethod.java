@@ -200,7 +200,8 @@ public final class CellMethod {
       transaction.allowWrites();
     }
     return resultCodec.encodeResult(
-        (Object) handle.invokeExact(cell, argument), meter::countResultBytes);
+        (Object) handle.invokeExact(cell, argument),
+        kind == MethodKind.QUERY ? meter::countResultBytes : meter::countCommandResultBytes);
   }
 
   @Override

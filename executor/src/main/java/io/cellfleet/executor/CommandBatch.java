@@ -43,6 +43,11 @@ final class CommandBatch implements Invocation.Work {
     if (!(isFirstSkipped || finishCommand(firstResult)) || commands.size() == 1) {
       return;
     }
+    // A later command is likely to build such a result too, only to be refused the memory for it.
+    if (firstResult instanceof ExecutionResult.Returned returned
+        && budget.needsReservation(returned.body().size())) {
+      return;
+    }
     long startNanos = System.nanoTime();
     for (CellRequest command : commands.subList(1, commands.size())) {
       if (!runLaterCommand(command) || System.nanoTime() - startNanos > MAX_DURATION.toNanos()) {

@@ -12,8 +12,8 @@ import java.util.concurrent.locks.ReentrantLock;
  * own allocations would fail and end the process. The {@link Watchdog} is too late for that: a
  * worker can allocate hundreds of megabytes between two ticks.
  *
- * <p>Invariant: a call fails only if the reserve is still in use after a full collection, so
- * garbage merely delays it. Each worker owns one instance.
+ * <p>Invariant: a cell is blamed only if the reserve is still in use after a full collection. Each
+ * worker owns one instance.
  */
 final class HeapGuard {
   /** The heap is full, but not through this call, which may therefore be repeated. */
@@ -27,7 +27,7 @@ final class HeapGuard {
       Math.max(HEAP_BYTES / 16, Math.min(48 << 20, HEAP_BYTES / 8));
 
   /** The number of checks between two samples of the worker's allocation, while that is low. */
-  private static final int SAMPLE_INTERVAL = 32;
+  private static final int MAX_SAMPLE_INTERVAL = 32;
 
   /** The allocation between two measurements of the heap. */
   private static final long MEASUREMENT_BYTES = 1 << 20;
@@ -35,20 +35,35 @@ final class HeapGuard {
   /** The time that the collector gets to free the reserve by itself, which is usually cheaper. */
   private static final Duration COLLECTION_DELAY = Duration.ofMillis(50);
 
+  /** Well below the timeout of a call, which would quarantine its cell. */
+  private static final Duration WAIT_TIMEOUT = Duration.ofMillis(500);
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
   private static final Lock COLLECTION_LOCK = new ReentrantLock();
 
-  private int remainingCheckCount = SAMPLE_INTERVAL;
+  private int sampleInterval = 1;
+  private int remainingCheckCount = 1;
 
   /** The worker's allocated bytes at the call's first sample, or -1 before it. */
   private long initialBytes = -1;
 
   private long measuredBytes;
 
+  /** Whether the call has waited for the collector. The event loop may read it. */
+  private volatile boolean delayed;
+
   /** Called between invocations. */
   void resetCall() {
-    remainingCheckCount = SAMPLE_INTERVAL;
+    sampleInterval = 1;
+    remainingCheckCount = 1;
     initialBytes = -1;
+    if (delayed) {
+      delayed = false;
+    }
+  }
+
+  boolean isCallDelayed() {
+    return delayed;
   }
 
   /** Called at each cancellation check. May wait, or throw {@link OutOfMemoryError}. */
@@ -59,25 +74,28 @@ final class HeapGuard {
   }
 
   private void sampleAllocation() {
-    remainingCheckCount = SAMPLE_INTERVAL;
     long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
     if (initialBytes < 0) {
       initialBytes = allocatedBytes;
       measuredBytes = allocatedBytes;
-      remainingCheckCount = 1;
-    } else if (allocatedBytes - measuredBytes >= MEASUREMENT_BYTES) {
+    }
+    boolean measurementDue = allocatedBytes - measuredBytes >= MEASUREMENT_BYTES;
+    sampleInterval = measurementDue ? 1 : Math.min(2 * sampleInterval, MAX_SAMPLE_INTERVAL);
+    remainingCheckCount = sampleInterval;
+    if (measurementDue) {
       measuredBytes = allocatedBytes;
-      remainingCheckCount = 1;
       waitForReserve(allocatedBytes - initialBytes);
     }
   }
 
-  private static void waitForReserve(long callBytes) {
+  /** Waits until the reserve is free, or throws. The call has allocated {@code callBytes}. */
+  void waitForReserve(long callBytes) {
     long startNanos = System.nanoTime();
     while (isReserveInUse() && !Thread.currentThread().isInterrupted()) {
+      delayed = true;
+      long waitedNanos = System.nanoTime() - startNanos;
       // One call fails at a time, since its memory may be enough for the others.
-      if (System.nanoTime() - startNanos >= COLLECTION_DELAY.toNanos()
-          && COLLECTION_LOCK.tryLock()) {
+      if (waitedNanos >= COLLECTION_DELAY.toNanos() && COLLECTION_LOCK.tryLock()) {
         try {
           System.gc();
           if (isReserveInUse()) {
@@ -90,6 +108,8 @@ final class HeapGuard {
         } finally {
           COLLECTION_LOCK.unlock();
         }
+      } else if (waitedNanos >= WAIT_TIMEOUT.toNanos()) {
+        throw new SharedShortageError();
       } else {
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       }

@@ -19,6 +19,9 @@ final class MemoryMeter implements StateSnapshot {
   /** An estimate of the decoded objects of a value, in addition to twice its bytes. */
   private static final int VALUE_OVERHEAD_BYTES = 128;
 
+  /** A command's result is also copied into its change, and into its idempotency record. */
+  private static final int RECORDED_RESULT_COPY_COUNT = 3;
+
   private final StateSnapshot state;
   private final ResultBudget budget;
   private final ResultBudget.Reservation reservation;
@@ -30,6 +33,7 @@ final class MemoryMeter implements StateSnapshot {
   private long decodedBytes;
   private long writtenBytes;
   private long resultBytes;
+  private int resultCopyCount = 1;
   private boolean refused;
   private volatile boolean released;
   private volatile long requestedBytes;
@@ -76,6 +80,16 @@ final class MemoryMeter implements StateSnapshot {
         });
   }
 
+  /**
+   * Called before the method runs. It builds its result before it can reserve memory for it, so
+   * while the node has large results, it starts only if the heap has room.
+   */
+  void waitForHeap() {
+    if (budget.getReservedBytes() > 0 && Thread.currentThread() instanceof WorkerThread worker) {
+      worker.getHeapGuard().waitForReserve(0);
+    }
+  }
+
   void setWrittenBytes(long bytes) {
     writtenBytes = bytes;
     reserveMemory();
@@ -84,6 +98,11 @@ final class MemoryMeter implements StateSnapshot {
   void countResultBytes(int bytes) {
     resultBytes += bytes;
     reserveMemory();
+  }
+
+  void countCommandResultBytes(int bytes) {
+    resultCopyCount = RECORDED_RESULT_COPY_COUNT;
+    countResultBytes(bytes);
   }
 
   /** Returns whether the budget has refused this execution, even if cell code caught the error. */
@@ -127,7 +146,7 @@ final class MemoryMeter implements StateSnapshot {
     if (budget.needsReservation(resultBytes)
         || workingBytes > budget.getLimitBytes() / WorkerPool.MAX_WORKER_COUNT) {
       // In the opposite order to release(), so that at least one of the two sees the other.
-      requestedBytes = workingBytes + resultBytes;
+      requestedBytes = workingBytes + resultCopyCount * resultBytes;
       if (released || !reservation.growOrRelease(requestedBytes)) {
         refused = true;
         throw new InvocationAbortedError();

@@ -17,7 +17,7 @@ public final class ResultBudget {
   private static final int MAX_SMALL_RESULTS = 20_000;
 
   private final long limitBytes;
-  private long reservedBytes;
+  private volatile long reservedBytes;
 
   public ResultBudget(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -32,7 +32,7 @@ public final class ResultBudget {
     return limitBytes;
   }
 
-  public synchronized long getReservedBytes() {
+  public long getReservedBytes() {
     return reservedBytes;
   }
 
@@ -103,7 +103,7 @@ public final class ResultBudget {
     }
 
     private void setCountedBytes(long bytes) {
-      reservedBytes += bytes - countedBytes;
+      reservedBytes = getReservedBytes() + bytes - countedBytes;
       countedBytes = bytes;
     }
   }

@@ -59,6 +59,7 @@ public final class TransactionRunner {
     var context = new TransactionContext(application, request, transaction);
     ExecutionResult result;
     try (var _ = new ContextClassLoaderScope(application.getClassLoader(request.getType()))) {
+      meter.waitForHeap();
       ByteString body = method.invokeMethod(context, request, transaction, meter);
       result = new ExecutionResult.Returned(body, transaction.takeMutations());
     } catch (Throwable thrown) {
@@ -68,9 +69,11 @@ public final class TransactionRunner {
       if (context.isTimeRefused()) {
         return TIME_UNAVAILABLE;
       }
+      if (thrown instanceof HeapGuard.SharedShortageError) {
+        return Failure.RESULTS_OVERLOADED;
+      }
       exceptionListener.accept(request, thrown);
-      if (thrown instanceof HeapGuard.SharedShortageError
-          || (thrown instanceof OutOfMemoryError && meter.isContended())) {
+      if (thrown instanceof OutOfMemoryError && meter.isContended()) {
         return Failure.RESULTS_OVERLOADED;
       }
       if (recovery.test(thrown)) {

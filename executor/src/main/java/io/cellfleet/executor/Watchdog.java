@@ -173,7 +173,9 @@ final class Watchdog {
     }
     if (usage.runningNanos > limits.runTimeout().toNanos()) {
       // A scan that still advances has shared the CPU with the other scans, and is not defective.
-      if (usage.lastProgressNanos > usage.runningNanos / 2 && meter.isContended()) {
+      // Neither need a call be that has waited for the collector.
+      if ((usage.lastProgressNanos > usage.runningNanos / 2 && meter.isContended())
+          || worker.getHeapGuard().isCallDelayed()) {
         return Optional.of(Failure.RESULTS_OVERLOADED);
       }
       return Optional.of(

@@ -69,6 +69,10 @@ public final class WorkerThread extends Thread {
     }
   }
 
+  HeapGuard getHeapGuard() {
+    return heapGuard;
+  }
+
   void requestCancellation() {
     cancelled = true;
     interrupt();

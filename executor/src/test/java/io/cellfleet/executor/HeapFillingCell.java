@@ -14,6 +14,11 @@ public record HeapFillingCell(CellContext context) {
   public record Count(long count) {}
 
   @Query
+  public Count countNothing() {
+    return new Count(0);
+  }
+
+  @Query
   public Count retainSmallArrays() {
     return new Count(retainArrays(1000, Integer.MAX_VALUE));
   }

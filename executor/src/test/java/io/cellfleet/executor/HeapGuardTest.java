@@ -3,9 +3,12 @@ package io.cellfleet.executor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.spi.ExecutionResult;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +36,11 @@ class HeapGuardTest {
   }
 
   @Test
+  void startsNoCallOnAFullHeapWhileLargeResultsAreInProgress() throws Exception {
+    assertThat(runMethod("countNothing")).startsWith("OVERLOADED");
+  }
+
+  @Test
   @ExpectedToFail(value = "The JDK's code has no checks", withExceptions = AssertionError.class)
   void stopsLoopWithinTheJdkBeforeTheHeapIsFull() throws Exception {
     assertThat(runMethod("retainWithinJdk")).contains(GUARD_MESSAGE);
@@ -47,8 +55,19 @@ class HeapGuardTest {
     Path jar = TestJars.createJar(directory, HeapFillingCell.class.getName());
     var runner = new TransactionRunner(Application.load(List.of(jar)), (_, _) -> {});
     CellRequest request = CellRequest.newBuilder().setType("heap").setMethod(arguments[1]).build();
-    var call = new FutureTask<>(() -> runner.runTransaction(request, MemoryState.EMPTY));
+    var budget = ResultBudget.createForHeap();
+    List<byte[]> residentState = new ArrayList<>();
+    if (request.getMethod().equals("countNothing")) {
+      var _ = budget.forceReserve(1 << 20);
+      // Seven eighths of the heap, which leaves less than the reserve.
+      Stream.generate(() -> new byte[(4 << 20) - 64]).limit(56).forEach(residentState::add);
+    }
+    var call =
+        new FutureTask<>(() ->
+            runner.runMeteredTransaction(request, new MemoryMeter(MemoryState.EMPTY, budget)));
     new WorkerThread(call).start();
-    ChildJvm.writeResult(directory, TestHost.formatResult(call.get()));
+    ExecutionResult result = call.get();
+    residentState.clear();
+    ChildJvm.writeResult(directory, TestHost.formatResult(result));
   }
 }

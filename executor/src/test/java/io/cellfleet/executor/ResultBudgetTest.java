@@ -42,6 +42,11 @@ class ResultBudgetTest {
       return createText(size);
     }
 
+    @Command
+    public Text createTextInCommand(Size size) {
+      return createText(size);
+    }
+
     @Query
     public Text createText(Size size) {
       return new Text("x".repeat(size.mebibytes() * MEBIBYTE));
@@ -145,6 +150,27 @@ class ResultBudgetTest {
   }
 
   @Test
+  void resultOfCommandCountsWithItsCopies() {
+    host.close();
+    startHost(Duration.ofMillis(700));
+    var _ = fillBudget();
+
+    assertThat(host.callMethod("document/1/createText", "mebibytes=2")).startsWith("{'text'");
+    assertThat(host.callMethod("document/1/addPartAndCreateText", "{'mebibytes':2}"))
+        .startsWith("OVERLOADED");
+  }
+
+  @Test
+  void largeResultEndsItsBatch() {
+    assertThat(
+            host.callBatch(
+                List.of(
+                    host.createRequest("document/1/createTextInCommand", "{'mebibytes':1}"),
+                    host.createRequest("document/1/addParts", "{'mebibytes':0}"))))
+        .hasSize(1);
+  }
+
+  @Test
   void servesConcurrentResultsThatTogetherExceedTheBudget() {
     assertThat(host.callMethod("document/1/addParts", "{'mebibytes':12}")).isEqualTo("{}");
     List<ResultBudget.Reservation> reservations = fillBudget();
@@ -193,6 +219,8 @@ class ResultBudgetTest {
   }
 
   private List<ResultBudget.Reservation> fillBudget() {
+    // A call releases its reservation just after it has completed.
+    await().until(() -> budget.getReservedBytes() == 0);
     return Stream.generate(() -> budget.tryReserve(10L * MEBIBYTE))
         .takeWhile(Objects::nonNull)
         .toList();
