@@ -16,9 +16,12 @@ the later commands of a batch, which are always refused that memory.
 | --- | --- | --- | --- |
 | Three copies, the end of the batch, and a refusal of queued changes at the memory limit | 4 | 0 | 1 |
 | The check of the reserve instead of that refusal, which had no effect in a simulation | 6 | 0 | 2 |
-| Also 429 for a timeout after a wait | 4 | 0 | 0 |
+| Also 429 for a timeout after a wait | 6 | 1 | 0 others |
 
 The machine had a load average of up to 76. In one run of the second row, three cells were unserved for 15 s without any 500; its cause is not known.
+
+**What remains.** The exit was that of the entry node, and has no heap dump. An earlier dump had 312 MB of live arrays, about half of them the state of cells with
+queued commands, which cannot be evicted. So this load still comes close to a heap of this size.
 
 **Test.** `ResultBudgetTest.resultOfCommandCountsWithItsCopies` and `largeResultEndsItsBatch`, which failed before, and
 `HeapGuardTest.startsNoCallOnAFullHeapWhileLargeResultsAreInProgress`.
