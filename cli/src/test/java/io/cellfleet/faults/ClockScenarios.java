@@ -16,12 +16,13 @@ class ClockScenarios extends LedgerScenario {
     ledgers.forEach(ledger -> ledger.readsTime = true);
     var groups = new ArrayList<CheckedClients>(ledgers);
     groups.add(new TimeClients(this));
-    permitFencing(fleet.getNodes());
     runWithClients(
         groups,
         () -> {
           NodeMonitor writer = inspector.findLogWriter(fleet.getNodes());
           List<NodeMonitor> owners = listOtherNodes(List.of(writer));
+          // The last owner is only killed, so it must keep its lease beside the racing clocks.
+          permitFencing(List.of(writer, owners.get(0), owners.get(1)));
           new NodeClock(directory, writer).setWallClockOffset(Duration.ofHours(1));
           new NodeClock(directory, owners.get(0)).setWallClockOffset(Duration.ofHours(-1));
           runSteps("steady:10s");

@@ -39,7 +39,7 @@ class JoinScenarios extends LedgerScenario {
           startUntilHeapGrows(node);
           long startUs = history.getTimeUs();
           fleet.getProcesses().terminateNodes(joining);
-          results.expectWithinMs("ms from SIGTERM to exit", getElapsedMs(startUs), 40_000);
+          results.expectAtMost("ms from SIGTERM to exit", getElapsedMs(startUs), DRAIN_DEADLINE_MS);
 
           startUntilHeapGrows(node);
           startUs = history.getTimeUs();
@@ -55,8 +55,7 @@ class JoinScenarios extends LedgerScenario {
           startUntilHeapGrows(node);
           startUs = history.getTimeUs();
           fleet.getProcesses().killNodes(peers);
-          probes.writeAllCells(joining);
-          results.recordValue("ms from the loss of all peers to service", getElapsedMs(startUs));
+          expectService("the loss of all peers", startUs, joining);
           ScenarioRunner.restartNodes(fleet, peers);
         });
   }
