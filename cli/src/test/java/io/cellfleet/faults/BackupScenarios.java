@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Backups run while nodes fail and cells exchange messages. A node then starts on each copy. */
-@Tag("promises")
+@Tag("ci")
 class BackupScenarios extends BackupScenario {
   private static final int CELL_COUNT = 32;
 

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A node on a copy of the running fleet's bucket takes over a crashed node's id and addresses. */
-@Tag("promises")
+@Tag("ci")
 class CopyScenarios extends LedgerScenario {
   @Test
   void keepsCopyAndOriginalSeparate() throws Exception {

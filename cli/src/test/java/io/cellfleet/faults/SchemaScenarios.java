@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** An operator starts an application version that would not find the stored data. */
-@Tag("promises")
+@Tag("ci")
 class SchemaScenarios extends LedgerScenario {
   @Test
   void refusesRenamedCellTypeAndKeepsFleetIntact() throws Exception {

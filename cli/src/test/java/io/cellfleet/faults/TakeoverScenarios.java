@@ -29,6 +29,7 @@ class TakeoverScenarios extends LedgerScenario {
   }
 
   @Test
+  @Tag("ci")
   void keepsOneOrderThroughShortPartitions() throws Exception {
     settings.proxiesPeers = true;
     settings.nodeCount = 5;

@@ -48,6 +48,7 @@ class UpgradeScenarios extends LedgerScenario {
 
   @ParameterizedTest
   @EnumSource
+  @Tag("ci")
   void upgradesWithCrashesAndPausesInMixedFleet(Release release) throws Exception {
     runFault(
         startPreviousRelease(release),
@@ -90,6 +91,7 @@ class UpgradeScenarios extends LedgerScenario {
 
   @ParameterizedTest
   @EnumSource
+  @Tag("ci")
   void opensCrashedBucketOfPreviousReleaseAndRollsBack(Release release) throws Exception {
     runFault(
         startPreviousRelease(release),
