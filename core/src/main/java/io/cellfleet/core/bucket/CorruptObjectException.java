@@ -9,17 +9,28 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** An object that must exist is missing or damaged. The message names its key. */
+/** An object that must exist is missing, damaged or unreadable. The message names its key. */
 public final class CorruptObjectException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   private final String key;
   private final String problem;
+  private final boolean isUnreadable;
 
   public CorruptObjectException(String key, String problem) {
+    this(key, problem, /* isUnreadable= */ false);
+  }
+
+  public CorruptObjectException(String key, String problem, boolean isUnreadable) {
     super("Stored object key=%s %s".formatted(key, problem));
     this.key = key;
     this.problem = problem;
+    this.isUnreadable = isUnreadable;
+  }
+
+  /** Returns true if the store only fails to return the object, which may be intact. */
+  public boolean isUnreadable() {
+    return isUnreadable;
   }
 
   public String getProblem() {

@@ -16,7 +16,8 @@ import java.util.concurrent.CompletableFuture;
  * own checksums reports damage only by failing every GET.
  *
  * <p>Invariant: a read fails only after several of its attempts in a row have failed without
- * throttling, each followed by a successful read of another object. An outage never fails it.
+ * throttling, each followed by a successful read of another object. A total outage never fails it.
+ * A partial one can, so the failure is {@link CorruptObjectException#isUnreadable}.
  *
  * <p>Only for layers, whose failure makes cells fail. Some callers act on a corrupt lease or
  * segment in ways that are unsafe if the object becomes readable again.
@@ -121,7 +122,9 @@ final class RangeReader {
       }
       outcome.completeExceptionally(
           new CorruptObjectException(
-              request.key(), "is unreadable, although other objects are readable: " + reason));
+              request.key(),
+              "is unreadable, although other objects are readable: " + reason,
+              /* isUnreadable= */ true));
     }
 
     void scheduleRetry() {

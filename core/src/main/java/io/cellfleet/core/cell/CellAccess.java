@@ -143,9 +143,15 @@ public final class CellAccess {
                     CellErrors.buildOverloadResponse("loads in progress or memory for cells"));
                 return completedFuture(null);
               }),
-          corruption ->
-              gate.releaseObservation(
-                  invocation, 0, CellErrors.buildCorruptionResponse(corruption)));
+          corruption -> {
+            CellResponse error = CellErrors.buildCorruptionResponse(corruption);
+            if (corruption.isUnreadable()) {
+              // A refusal has no generation, so it settles no earlier attempt of the command.
+              invocation.refuse(error);
+            } else {
+              gate.releaseObservation(invocation, 0, error);
+            }
+          });
     }
     long nowNanos = scope.readNanos();
     cell.recordAccess(nowNanos);

@@ -51,6 +51,8 @@ public final class CellErrors {
   }
 
   public static CellResponse buildCorruptionResponse(CorruptObjectException corruption) {
-    return buildResponse(ErrorKind.DATA_CORRUPT, "data_corrupt", corruption.getMessage());
+    return corruption.isUnreadable()
+        ? buildResponse(ErrorKind.UNAVAILABLE, "object_unreadable", corruption.getMessage())
+        : buildResponse(ErrorKind.DATA_CORRUPT, "data_corrupt", corruption.getMessage());
   }
 }

@@ -47,7 +47,9 @@ public final class RecoveryFailures {
                 .flatMap(member -> member.getStatus().getRecoveryFailuresList().stream()))
         .filter(failure -> failure.getIncarnation().equals(incarnation))
         .findFirst()
-        .map(failure -> new CorruptObjectException(failure.getKey(), failure.getProblem()));
+        .map(failure ->
+            new CorruptObjectException(
+                failure.getKey(), failure.getProblem(), failure.getUnreadable()));
   }
 
   void recordFailure(String incarnation, CorruptObjectException corruption) {
@@ -56,6 +58,7 @@ public final class RecoveryFailures {
             .setIncarnation(incarnation)
             .setKey(corruption.getKey())
             .setProblem(corruption.getProblem())
+            .setUnreadable(corruption.isUnreadable())
             .build();
     if (ownFailures.put(incarnation, failure) == null) {
       logger.error("Cannot recover incarnation {}: {}", incarnation, corruption.getMessage());
