@@ -24,5 +24,13 @@ and prefix in another store looks like a moved fleet. Nodes of earlier releases 
 **Test.** `ForeignFleetTest`, and `FleetIntegrationTest` for the nodes' side. With separate processes, all 100 commands stayed in their
 fleet. One client also followed restarts, an upgrade and a rollback, and refused three other fleets at its seed's address.
 
+**Regressions.** An independent model tester of these fixes found two.
+- A seed that had lost the store kept the earlier id, and blocked all clients of the restarted fleet. Routes now have `hasLiveLease`, and
+  an id without a live lease yields to a confirmed successor (`FencedSeedTest`). A 503 for such a node's routes was rejected: during a store
+  outage, a new client would then see only a foreign backend. A fenced seed of an earlier release still blocks clients until it is stopped.
+- Behind an HAProxy that passes only `/v1/cells/` and answers 503 otherwise, the client sent nothing. A load balancer without backends
+  answers the same, so going on without an id could write to another fleet. The client now asks `GET /v1/cells/fleet`, which names no node
+  (`ForeignFleetTest.checksFleetThroughProxyThatPassesOnlyPrefixOfCells`). The nodes must be upgraded first.
+
 **Cost.** The first request waits for 8 route tables, and for up to 500 ms or `hedgeDelay` more if a seed is silent. A new client does not
 start while its seeds disagree. A client must be recreated after its fleet moves to a copy, or restarts as a whole on an earlier release.

@@ -15,6 +15,9 @@ A separate method for repeats would have left existing programs wrong.
 
 A proxy's own 408, 499 or 2xx is now an unknown outcome too, since it can follow the forwarding.
 
+The manual first said to repeat until a reply or a rejection. An independent model tester of these fixes noted that this never ends for a
+method that throws or is unknown. It now says to stop at those causes.
+
 **Test.** `FleetClientTest.keepsOutcomeUnknownWhenRepeatIsRefused` and `reportsUnknownOutcomeForStatusOfProxy`, which failed before.
 
 **Cost.** A caller with its own keys finds `InvalidRequestException`, `CellFailedException` and `FleetUnavailableException` in the cause.

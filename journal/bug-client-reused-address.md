@@ -16,4 +16,8 @@ Probing only after idle time would leave a race. The check stops accidents; a se
 **Test.** `OwnerRouterTest.retriesThroughSeedAndKeepsTokenFromWebServerAtAddressOfNode`, which failed before. With separate processes,
 40 of 40 commands succeeded and the web server got no token.
 
+**Regression.** A stopping node closes each connection with its first response, which was now the ping's. Without retries, an independent
+model tester of these fixes saw 15 and 30 of 60 commands fail. Such an attempt now moves to another endpoint without counting as a retry
+(`OwnerRouterTest.avoidsStoppingNodeWithoutRetry`). Keeping the connection open in the node would not have covered earlier releases.
+
 **Cost.** With a token, one round trip for each new connection to a node. Nodes of earlier releases count a 401 for it.

@@ -33,6 +33,10 @@ import tools.jackson.databind.JsonNode;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of a close.
 final class AttemptSender {
+  /** A stopping node ends each connection with its first response. */
+  static final Failure CLOSED_AFTER_PING =
+      new Failure(FailureKind.NOT_SENT, "the node closed the connection after GET /v1/ping");
+
   private static final AttributeKey<Boolean> NODE_CONFIRMED =
       AttributeKey.valueOf(AttemptSender.class, "nodeConfirmed");
 
@@ -87,6 +91,8 @@ final class AttemptSender {
 
   private void handlePingOutcome(Outcome outcome) {
     switch (outcome) {
+      case Response response when isConfirmation(response) && !channel.isOpen() ->
+          closeUnsent(CLOSED_AFTER_PING);
       case Response response when isConfirmation(response) -> {
         channel.attr(NODE_CONFIRMED).set(true);
         writeAttempt();

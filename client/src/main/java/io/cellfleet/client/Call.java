@@ -53,6 +53,7 @@ final class Call {
   private final Consumer<Attempt> listener;
   private final CallDeadline deadline;
   private final List<PendingAttempt> pendingAttempts = new ArrayList<>(1);
+  private final List<InetSocketAddress> stoppingEndpoints = new ArrayList<>(0);
   private @Nullable Future<?> timer;
 
   /** An outcome that rules out further attempts, but does not decide those in flight. */
@@ -147,7 +148,7 @@ final class Call {
         && (response.status() == 200
             ? response.version() < 0
             : isDiscovered && !response.isFromNode())
-        && request.target.startsWith("/v1/cells/")) {
+        && request.isMethodCall()) {
       var failure =
           new Failure(
               FailureKind.CONNECTION_LOST,
@@ -195,7 +196,25 @@ final class Call {
       completeCall(attempt.outcome());
       return;
     }
-    handleFailedAttempt(attempt);
+    if (!rerouteFromStoppingNode(pending, attempt.outcome())) {
+      handleFailedAttempt(attempt);
+    }
+  }
+
+  /** Starts the same attempt again, once for each endpoint. It was not sent, so it is no retry. */
+  private boolean rerouteFromStoppingNode(PendingAttempt pending, Outcome outcome) {
+    InetSocketAddress endpoint = pending.endpoint();
+    if (!outcome.equals(AttemptSender.CLOSED_AFTER_PING)
+        || pending.index() != attemptCount - 1
+        || permanentFailure != null
+        || endpoint == null
+        || stoppingEndpoints.contains(endpoint)) {
+      return false;
+    }
+    stoppingEndpoints.add(endpoint);
+    attemptCount--;
+    startAttempt();
+    return true;
   }
 
   private void handleFailedAttempt(Attempt attempt) {

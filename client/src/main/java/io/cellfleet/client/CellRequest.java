@@ -13,6 +13,11 @@ public final class CellRequest {
   /** A request that a node answers without its event loop. */
   public static final CellRequest PING = new CellRequest("/v1/ping", new byte[0], null);
 
+  static final String ROUTES_PATH = "/v1/routes";
+
+  /** Returns the routes without nodes. */
+  static final String FLEET_PATH = "/v1/cells/fleet";
+
   final String target;
   final byte[] body;
 
@@ -72,13 +77,18 @@ public final class CellRequest {
   }
 
   /** {@code previousFleetId} is empty, or asks whether the node's fleet succeeds that one. */
-  static CellRequest createRoutesRequest(String previousFleetId, Duration attemptTimeout) {
+  static CellRequest createRoutesRequest(
+      String path, String previousFleetId, Duration attemptTimeout) {
     String query =
         previousFleetId.isEmpty()
             ? ""
             : "?previousFleetId=" + encodeComponent("previousFleetId", previousFleetId);
     return new CellRequest(
-        "/v1/routes" + query, new byte[0], null, /* mayBeRepeat= */ false, attemptTimeout);
+        path + query, new byte[0], null, /* mayBeRepeat= */ false, attemptTimeout);
+  }
+
+  boolean isMethodCall() {
+    return target.startsWith("/v1/cells/") && target.indexOf('/', "/v1/cells/".length()) >= 0;
   }
 
   CellRequest copyAsPossibleRepeat() {

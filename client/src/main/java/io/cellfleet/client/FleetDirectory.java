@@ -186,7 +186,15 @@ final class FleetDirectory implements AutoCloseable {
         () ->
             fetcher
                 .fetchRoutes(address, /* isDiscovered= */ false, routes.headers())
-                .thenApply(FleetDirectory::isFromPinnedFleet));
+                .thenApply(this::evaluateSeedProbe));
+  }
+
+  /** Requests avoid an unreachable seed, so only its probe can reveal the fleet's successor. */
+  private boolean evaluateSeedProbe(Outcome outcome) {
+    if (outcome instanceof Response response && response.isFromAnotherFleet()) {
+      mismatchSeen.set(true);
+    }
+    return isFromPinnedFleet(outcome);
   }
 
   /**

@@ -15,9 +15,9 @@ import java.util.function.Supplier;
 /**
  * Decides which fleet a client belongs to after a node has refused its fleet id.
  *
- * <p>Invariant: the pinned id is replaced only once no seed and no known node has it, and only by
- * the id of a seed that has the pinned fleet's bucket. A seed of an earlier release cannot confirm
- * that; see {@link #selectSuccessor}. One verification runs at a time.
+ * <p>Invariant: the pinned id is replaced only once no seed and no known node has it with a live
+ * lease, and only by the id of a seed that has the pinned fleet's bucket. A seed of an earlier
+ * release cannot confirm that; see {@link #selectSuccessor}. One verification runs at a time.
  */
 final class FleetIdVerifier {
   /** A seed may have several backends. Each refusal closes its connection, so they are sampled. */
@@ -85,7 +85,7 @@ final class FleetIdVerifier {
   private static Optional<RouteTable> selectSuccessor(List<RouteTable> tables, RouteTable pinned) {
     Optional<RouteTable> confirmed =
         tables.stream()
-            .filter(table -> table.succession() == Succession.CONFIRMED)
+            .filter(table -> table.succession() == Succession.CONFIRMED && table.hasLiveLease())
             .min(Comparator.comparing(RouteTable::fleetId));
     if (confirmed.isPresent()) {
       return confirmed;
@@ -104,7 +104,7 @@ final class FleetIdVerifier {
   }
 
   private void logForeignIds(List<RouteTable> tables, Routes routes) {
-    List<String> ids = listIds(tables);
+    List<String> ids = listIds(tables.stream().filter(RouteTable::hasLiveLease).toList());
     if (!ids.isEmpty() && !ids.equals(loggedForeignIds)) {
       loggedForeignIds = ids;
       LOG.log(
@@ -131,7 +131,7 @@ final class FleetIdVerifier {
   private static Optional<RouteTable> findPinnedTable(List<Source> sources, Routes routes) {
     return sources.stream()
         .map(Source::table)
-        .filter(table -> table.fleetId().equals(routes.table().fleetId()))
+        .filter(table -> table.hasLiveLease() && table.fleetId().equals(routes.table().fleetId()))
         .findFirst();
   }
 

@@ -2,7 +2,8 @@ package io.cellfleet.client;
 
 /**
  * A command may have been applied, or may still be, by this call or an earlier one with its
- * idempotency key. The cause describes the last attempt.
+ * idempotency key. The cause describes the last attempt. Stop repeating the command if it is a
+ * {@link CellFailedException} or an {@link InvalidRequestException}, which a repeat gets too.
  */
 public final class OutcomeUnknownException extends CellException {
   private final String idempotencyKey;

@@ -1,9 +1,13 @@
 package io.cellfleet.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cellfleet.client.Outcome.Response;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Sends {@code GET /v1/routes}, without retries. It has its own thread and connections, so a table
@@ -11,8 +15,6 @@ import java.util.concurrent.CompletableFuture;
  */
 final class RouteFetcher implements AutoCloseable {
   static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
-
-  private static final CellRequest REQUEST = CellRequest.createRoutesRequest("", FETCH_TIMEOUT);
 
   private final CellClient client;
   private final boolean usesTls;
@@ -33,7 +35,10 @@ final class RouteFetcher implements AutoCloseable {
 
   CompletableFuture<Outcome> fetchRoutes(
       InetSocketAddress address, boolean isDiscovered, Map<String, String> headers) {
-    return client.sendRequest(REQUEST, new FixedSelector(address, isDiscovered, headers), _ -> {});
+    return fetchTable(
+        new FixedSelector(address, isDiscovered, headers),
+        /* previousFleetId= */ "",
+        FETCH_TIMEOUT);
   }
 
   /**
@@ -42,11 +47,39 @@ final class RouteFetcher implements AutoCloseable {
    */
   CompletableFuture<Outcome> fetchSeedRoutes(
       InetSocketAddress address, String previousFleetId, Duration timeout) {
-    return client.sendRequest(
-        CellRequest.createRoutesRequest(previousFleetId, timeout),
+    return fetchTable(
         new FixedSelector(
             address, /* isEndpointDiscovered= */ false, Map.of("Connection", "close")),
-        _ -> {});
+        previousFleetId,
+        timeout);
+  }
+
+  /** If a proxy answers in a node's place, it may still pass the path under the cells' prefix. */
+  private CompletableFuture<Outcome> fetchTable(
+      FixedSelector selector, String previousFleetId, Duration timeout) {
+    Function<String, CompletableFuture<Outcome>> fetchPath =
+        path ->
+            client.sendRequest(
+                CellRequest.createRoutesRequest(path, previousFleetId, timeout), selector, _ -> {});
+    return fetchPath
+        .apply(CellRequest.ROUTES_PATH)
+        .thenCompose(outcome ->
+            !selector.isEndpointDiscovered() && isProxyRefusal(outcome)
+                ? fetchPath
+                    .apply(CellRequest.FLEET_PATH)
+                    .thenApply(fallback -> identifiesFleet(fallback) ? fallback : outcome)
+                : completedFuture(outcome));
+  }
+
+  private static boolean isProxyRefusal(Outcome outcome) {
+    return outcome instanceof Response response
+        && response.status() != 200
+        && !response.isFromNode();
+  }
+
+  private boolean identifiesFleet(Outcome outcome) {
+    return outcome instanceof Response response
+        && (response.isFromAnotherFleet() || !parseTable(response).isEmpty());
   }
 
   RouteTable parseTable(Outcome outcome) {

@@ -19,6 +19,7 @@ import tools.jackson.databind.JsonNode;
  * A response of {@code GET /v1/routes}. Never modified after parsing.
  *
  * @param fleetId empty if the node is of the first release, or has not joined its fleet
+ * @param hasLiveLease false if the node has lost the store, so that its id may be outdated
  * @param hasOlderNodes whether the fleet may have a node of the first release
  * @param dateSeconds a store date that had passed, or 0 if the node is of an earlier release
  * @param shards by their lowest cell hash
@@ -26,12 +27,13 @@ import tools.jackson.databind.JsonNode;
 record RouteTable(
     String fleetId,
     Succession succession,
+    boolean hasLiveLease,
     boolean hasOlderNodes,
     long dateSeconds,
     Set<Node> nodes,
     NavigableMap<Long, Shard> shards) {
   static final RouteTable EMPTY =
-      new RouteTable("", Succession.UNKNOWN, true, 0, Set.of(), new TreeMap<>());
+      new RouteTable("", Succession.UNKNOWN, true, true, 0, Set.of(), new TreeMap<>());
 
   private static final int HASH_BITS = 62;
   private static final System.Logger LOG = System.getLogger(RouteTable.class.getName());
@@ -68,6 +70,7 @@ record RouteTable(
         new RouteTable(
             document.path("fleetId").asString(""),
             parseSuccession(document.path("isSuccessor")),
+            document.path("hasLiveLease").asBoolean(true),
             document.path("hasOlderNodes").asBoolean(true),
             document.path("dateSeconds").asLong(0),
             new HashSet<>(),
@@ -123,7 +126,8 @@ record RouteTable(
   }
 
   RouteTable withFleetId(String newFleetId) {
-    return new RouteTable(newFleetId, succession, hasOlderNodes, dateSeconds, nodes, shards);
+    return new RouteTable(
+        newFleetId, succession, hasLiveLease, hasOlderNodes, dateSeconds, nodes, shards);
   }
 
   @Nullable Node findOwner(long cellHash) {

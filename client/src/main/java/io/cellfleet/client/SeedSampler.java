@@ -1,8 +1,11 @@
 package io.cellfleet.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.cellfleet.client.Outcome.Failure;
 import io.cellfleet.client.Outcome.FailureKind;
 import io.cellfleet.client.Outcome.Response;
+import io.cellfleet.client.RouteTable.Succession;
 import io.netty.util.NetUtil;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +19,9 @@ import java.util.function.BiConsumer;
 
 /**
  * Fetches a new client's first table on several connections to its seeds. If they lead to different
- * fleets, nothing tells which one is meant, so the client uses none. Thread-safe.
+ * fleets, nothing tells which one is meant, so the client uses none. An id that only nodes without
+ * a live lease have is ignored once a live node has confirmed that it is its predecessor.
+ * Thread-safe.
  */
 final class SeedSampler {
   static final int SAMPLE_COUNT = 8;
@@ -73,21 +78,52 @@ final class SeedSampler {
                 }
               });
     }
-    return finished.thenApply(_ -> evaluateSamples(List.copyOf(samples)));
+    return finished.thenCompose(_ -> evaluateSamples(List.copyOf(samples)));
   }
 
-  private static Result evaluateSamples(List<Sample> samples) {
+  private CompletableFuture<Result> evaluateSamples(List<Sample> samples) {
     List<String> ids =
         samples.stream()
             .map(sample -> sample.table().fleetId())
             .filter(id -> !id.isEmpty())
             .distinct()
             .toList();
-    if (ids.size() > 1) {
-      return new Result.Failed(
-          new Failure(
-              FailureKind.NOT_SENT, "the seeds lead to fleetIds=%s, expected one".formatted(ids)));
+    return ids.size() > 1 ? resolveConflict(samples, ids) : completedFuture(selectTable(samples));
+  }
+
+  private CompletableFuture<Result> resolveConflict(List<Sample> samples, List<String> ids) {
+    Result conflict =
+        new Result.Failed(
+            new Failure(
+                FailureKind.NOT_SENT,
+                "the seeds lead to fleetIds=%s, expected one".formatted(ids)));
+    List<Sample> liveSamples =
+        samples.stream()
+            .filter(sample -> sample.table().hasLiveLease() && !sample.table().fleetId().isEmpty())
+            .toList();
+    if (liveSamples.stream().map(sample -> sample.table().fleetId()).distinct().count() != 1) {
+      return completedFuture(conflict);
     }
+    Sample live = liveSamples.getFirst();
+    return ids.stream()
+        .filter(id -> !id.equals(live.table().fleetId()))
+        .map(id -> confirmSuccession(live, id))
+        .reduce(
+            completedFuture(true), (left, right) -> left.thenCombine(right, Boolean::logicalAnd))
+        .thenApply(isConfirmed -> isConfirmed ? new Result.Answered(live.table()) : conflict);
+  }
+
+  private CompletableFuture<Boolean> confirmSuccession(Sample successor, String previousFleetId) {
+    return fetcher
+        .fetchSeedRoutes(successor.seed().address, previousFleetId, RouteFetcher.FETCH_TIMEOUT)
+        .thenApply(fetcher::parseTable)
+        .thenApply(table ->
+            table.succession() == Succession.CONFIRMED
+                && table.fleetId().equals(successor.table().fleetId()))
+        .exceptionally(_ -> false);
+  }
+
+  private static Result selectTable(List<Sample> samples) {
     // A final refusal comes from a proxy that hides the routes, or is one that requests get too.
     return samples.stream()
         .filter(sample -> !sample.outcome().isRetryable())

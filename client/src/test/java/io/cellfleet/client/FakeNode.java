@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
@@ -50,6 +51,14 @@ final class FakeNode implements AutoCloseable {
   /** Is called for each request, so that this node can act as a load balancer. */
   volatile Function<HttpExchange, String> backendFleetId = _ -> fleetId;
 
+  volatile boolean hasLiveLease = true;
+
+  /** Whether each ping's response closes its connection, as during a stop. */
+  volatile boolean closesAfterPing;
+
+  /** A proxy's answer to {@code GET /v1/routes}, or null if it passes that path. */
+  volatile Response routesRefusal;
+
   volatile long dateSeconds;
   volatile Runnable beforeResponse = () -> {};
 
@@ -69,8 +78,7 @@ final class FakeNode implements AutoCloseable {
   FakeNode(HttpServer server) throws IOException {
     this.server = server;
     server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext(
-        "/v1/routes",
+    HttpHandler routesHandler =
         exchange -> {
           routeRequestCount.incrementAndGet();
           if (!exchange.getRequestHeaders().containsKey("Cell-Fleet")) {
@@ -83,18 +91,32 @@ final class FakeNode implements AutoCloseable {
             if (previousFleetIds != null) {
               String query = String.valueOf(exchange.getRequestURI().getQuery());
               identity +=
-                  "\"isSuccessor\":%b,\"dateSeconds\":%d,"
+                  "\"isSuccessor\":%b,\"hasLiveLease\":%b,\"dateSeconds\":%d,"
                       .formatted(
                           previousFleetIds.contains(query.replace("previousFleetId=", "")),
+                          hasLiveLease,
                           dateSeconds);
             }
             sendResponse(
                 exchange, new Response(200, "{%s\"nodes\":[%s]}".formatted(identity, routes)));
           }
+        };
+    server.createContext("/v1/cells/fleet", routesHandler);
+    server.createContext(
+        "/v1/routes",
+        exchange -> {
+          if (routesRefusal == null) {
+            routesHandler.handle(exchange);
+          } else {
+            sendResponse(exchange, routesRefusal);
+          }
         });
     server.createContext(
         "/v1/ping",
         exchange -> {
+          if (closesAfterPing) {
+            exchange.getResponseHeaders().set("Connection", "close");
+          }
           if (admitRequest(exchange, fleetId)) {
             sendResponse(
                 exchange,

@@ -72,6 +72,19 @@ class ForeignFleetTest {
     assertThat(listCommandFleetIds()).containsExactly("restarted");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {403, 503})
+  void checksFleetThroughProxyThatPassesOnlyPrefixOfCells(int status) {
+    seed.routesRefusal = new FakeNode.Response(status, "<html></html>");
+
+    assertThat(sendCommand()).succeedsWithin(TIMEOUT);
+    seed.previousFleetIds = Set.of("own");
+    seed.fleetId = "restarted";
+    assertThat(sendCommand()).succeedsWithin(TIMEOUT);
+
+    assertThat(listCommandFleetIds()).containsExactly("own", "restarted");
+  }
+
   /** Nodes of an earlier release cannot tell a restarted fleet from a foreign one. */
   @Test
   void keepsFleetIdWhileOneBackendOfLoadBalancerHasIt() {

@@ -4,6 +4,7 @@ import static io.cellfleet.client.FakeNode.sendQueriesUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.Headers;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -125,6 +126,29 @@ class OwnerRouterTest {
           });
     }
     assertThat(nodeA.webServerRequests).noneMatch(headers -> headers.containsKey("Authorization"));
+  }
+
+  @Test
+  void avoidsStoppingNodeWithoutRetry() {
+    setOwner("a", nodeA);
+    Stream.of(seed, nodeA).forEach(node -> node.fleetId = "fleet");
+    try (FleetClient sender =
+        FleetClient.builder(seed.getUrl()).apiToken("secret").retryTimeout(Duration.ZERO).build()) {
+      CellReference cell = sender.getCell("cart", "alice");
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(
+              () -> cell.sendQuery("listItems", Void.class) != null && !nodeA.requests.isEmpty());
+      nodeA.closesAfterPing = true;
+      nodeA.extraHeaders = Headers.of("Connection", "close");
+      seed.requests.clear();
+
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(() ->
+              cell.sendCommand("addItem", Map.of(), Void.class) != null
+                  && !seed.requests.isEmpty());
+    }
   }
 
   private void setOwner(String nodeId, FakeNode owner) {

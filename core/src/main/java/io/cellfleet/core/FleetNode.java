@@ -149,6 +149,11 @@ public final class FleetNode implements Node {
   }
 
   @Override
+  public boolean hasLiveLease() {
+    return incarnation != null && incarnation.state().hasLiveLease();
+  }
+
+  @Override
   public boolean hasMixedAppVersions() {
     return incarnation != null && incarnation.membership().hasOtherAppVersion(config.appVersion());
   }

@@ -66,6 +66,10 @@ final class IncarnationState {
     return joined && !coldStart.isInProgress() && !(retiring && getState() == NodeState.DRAINED);
   }
 
+  boolean hasLiveLease() {
+    return joined && lease.isLive();
+  }
+
   NodeState getState() {
     if (draining) {
       return shards.getShardCount() == 0 && !receiver.hasReservations() && !claimer.isClaiming()

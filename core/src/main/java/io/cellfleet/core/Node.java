@@ -55,6 +55,9 @@ public interface Node {
    */
   boolean isReady();
 
+  /** Returns whether the node has joined, and has renewed its lease in time. */
+  boolean hasLiveLease();
+
   /** Returns whether a live peer runs another version of the application. */
   boolean hasMixedAppVersions();
 

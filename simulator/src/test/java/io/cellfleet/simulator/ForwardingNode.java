@@ -58,6 +58,11 @@ class ForwardingNode implements Node {
   }
 
   @Override
+  public boolean hasLiveLease() {
+    return delegate.hasLiveLease();
+  }
+
+  @Override
   public boolean hasMixedAppVersions() {
     return delegate.hasMixedAppVersions();
   }

@@ -39,6 +39,10 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class CellApi implements HttpApi {
   private static final String PATH_PREFIX = "/v1/cells/";
+
+  /** The routes without nodes, for a client behind a proxy that passes only the cells' prefix. */
+  private static final String FLEET_PATH = PATH_PREFIX + "fleet";
+
   private static final String PREVIOUS_FLEET_PARAMETER = "previousFleetId=";
   private static final Splitter SEGMENT_SPLITTER = Splitter.on('/');
 
@@ -122,8 +126,8 @@ public final class CellApi implements HttpApi {
     if (target.path().equals("/v1/ping")) {
       return routeGet(request, target, new Route.Ping("{}"));
     }
-    if (target.path().equals("/v1/routes")) {
-      return routeGet(request, target, (Route.Endpoint) _ -> listRoutes(target.query()));
+    if (target.path().equals("/v1/routes") || target.path().equals(FLEET_PATH)) {
+      return routeGet(request, target, (Route.Endpoint) _ -> listRoutes(target));
     }
     if (target.path().equals("/v1/openapi.json")) {
       return routeGet(request, target, (Route.Endpoint) _ -> encodeInBackground(openApiJson));
@@ -142,28 +146,38 @@ public final class CellApi implements HttpApi {
         : Problem.forWrongMethod(target.path(), request.method(), HttpMethod.GET);
   }
 
-  private CompletableFuture<FullHttpResponse> listRoutes(String query) {
+  private CompletableFuture<FullHttpResponse> listRoutes(RequestTarget target) {
+    String query = target.query();
+    boolean listsNodes = !target.path().equals(FLEET_PATH);
     return query.startsWith(PREVIOUS_FLEET_PARAMETER)
         ? node.isSuccessorOf(query.substring(PREVIOUS_FLEET_PARAMETER.length()))
-            .thenCompose(this::encodeRoutes)
-        : encodeRoutes(/* isSuccessor= */ false);
+            .thenCompose(isSuccessor -> encodeRoutes(isSuccessor, listsNodes))
+        : encodeRoutes(/* isSuccessor= */ false, listsNodes);
   }
 
-  private CompletableFuture<FullHttpResponse> encodeRoutes(boolean isSuccessor) {
+  private CompletableFuture<FullHttpResponse> encodeRoutes(
+      boolean isSuccessor, boolean listsNodes) {
     record NodeRoutes(String nodeId, String url, List<String> shards) {}
     record Routes(
         String fleetId,
         boolean isSuccessor,
+        boolean hasLiveLease,
         boolean hasOlderNodes,
         long dateSeconds,
         List<NodeRoutes> nodes) {}
     List<NodeRoutes> nodes =
         node.listRoutes().stream()
+            .filter(_ -> listsNodes)
             .map(owner -> new NodeRoutes(owner.nodeId(), owner.cellUrl(), owner.shards()))
             .toList();
     var routes =
         new Routes(
-            node.getFleetId(), isSuccessor, node.hasOlderRevision(), node.getDateSeconds(), nodes);
+            node.getFleetId(),
+            isSuccessor,
+            node.hasLiveLease(),
+            node.hasOlderRevision(),
+            node.getDateSeconds(),
+            nodes);
     return encodeInBackground(() -> JsonMapper.shared().writeValueAsBytes(routes));
   }
 

@@ -230,11 +230,28 @@ final class CellApiTest extends HttpServerFixture {
   void listsRoutes() throws IOException {
     assertThat(fetchResponse("GET /v1/routes", "").body().replace('"', '\''))
         .isEqualTo(
-            "{'fleetId':'fleet1','isSuccessor':false,'hasOlderNodes':false,'dateSeconds':"
+            "{'fleetId':'fleet1','isSuccessor':false,'hasLiveLease':true,"
+                + "'hasOlderNodes':false,'dateSeconds':"
                 + FakeNode.DATE_SECONDS
                 + ","
                 + "'nodes':[{'nodeId':'n1','url':'http://n1:8080','shards':['s0','s10']}]}");
     assertProblem(fetchResponse("POST /v1/routes", ""), 405, "method_not_allowed");
+  }
+
+  @Test
+  void reportsLapsedLeaseInRoutes() throws IOException {
+    node.state = "lease_lapsed";
+
+    assertThat(fetchResponse("GET /v1/routes", "").body()).contains("\"hasLiveLease\":false");
+  }
+
+  @Test
+  void namesFleetButNoNodeUnderPrefixOfCells() throws IOException {
+    startServer(HttpLimits.DEFAULT, new BearerToken("secret"));
+
+    assertThat(fetchResponse("GET /v1/cells/fleet", "", "Authorization: Bearer secret").body())
+        .contains("\"fleetId\":\"fleet1\"", "\"nodes\":[]");
+    assertProblem(fetchResponse("GET /v1/cells/fleet", ""), 401, "unauthorized");
   }
 
   @Test

@@ -129,6 +129,11 @@ public final class FakeNode implements Node {
   }
 
   @Override
+  public boolean hasLiveLease() {
+    return !state.equals("lease_lapsed");
+  }
+
+  @Override
   public boolean hasMixedAppVersions() {
     return mixedAppVersions;
   }

@@ -1,0 +1,81 @@
+package io.cellfleet.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One seed has lost the store and keeps the earlier fleet id, while the other has restarted. */
+class FencedSeedTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  @AutoClose private final FakeNode fenced = new FakeNode();
+  @AutoClose private final FakeNode healthy = new FakeNode();
+
+  @AutoClose
+  private final FleetClient client =
+      FleetClient.builder(fenced.getUrl(), healthy.getUrl()).hedgeDelay(TIMEOUT).build();
+
+  FencedSeedTest() throws IOException {}
+
+  @BeforeEach
+  void startFleet() {
+    fenced.fleetId = "earlier";
+    healthy.fleetId = "earlier";
+    fenced.previousFleetIds = Set.of();
+    healthy.previousFleetIds = Set.of("earlier");
+  }
+
+  @Test
+  void startsWithConfirmedSuccessor() {
+    fenceSeedAndRestartOther();
+
+    assertThat(sendCommand()).succeedsWithin(TIMEOUT);
+    assertThat(healthy.requests).hasSize(1);
+  }
+
+  @Test
+  void followsConfirmedSuccessor() {
+    sendCommand().join();
+    fenceSeedAndRestartOther();
+
+    assertThat(sendCommand()).succeedsWithin(TIMEOUT);
+  }
+
+  /** The other seed may belong to another fleet, or to a copy of the bucket. */
+  @ParameterizedTest
+  @CsvSource({"false,unrelated", "true,earlier"})
+  void sendsNoFirstCommandUnlessLeaseHasLapsedAndSuccessorIsConfirmed(
+      boolean hasLiveLease, String previousFleetId) {
+    fenceSeedAndRestartOther();
+    fenced.hasLiveLease = hasLiveLease;
+    healthy.previousFleetIds = Set.of(previousFleetId);
+
+    var reply = sendCommand();
+
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> reply.isDone() || fenced.routeRequestCount.get() > SeedSampler.SAMPLE_COUNT);
+    assertThat(healthy.requests).isEmpty();
+    assertThat(fenced.requests).isEmpty();
+  }
+
+  private void fenceSeedAndRestartOther() {
+    fenced.hasLiveLease = false;
+    fenced.setResponses(FakeNode.Response.createProblem(503, "node_unavailable"));
+    healthy.fleetId = "restarted";
+  }
+
+  private CompletableFuture<Reply<Void>> sendCommand() {
+    return client.getCell("cart", "alice").sendCommandAsync("addItem", Map.of(), Void.class);
+  }
+}
