@@ -8,7 +8,7 @@
 evicted for an operation that exceeds the buffers.
 
 **Fix.** The limit is an eighth of the memory limit, from 16 to 192 MiB. `MemoryBudget` evicts cells for three times the size of
-an operation that exceeds half of the limit, and `ShardContent` copies a large cell once per step. The readers are what lets an
+an operation that exceeds its share of the spare heap, and `ShardContent` copies a large cell once per step. The readers are what lets an
 existing bucket open. No unexpired record is dropped. The limit is still checked before a command, so one result can exceed it.
 
 **Test.** `RepeatTest.refusesCommandsAtOneEighthOfMemoryLimit` and

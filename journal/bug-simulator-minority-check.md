@@ -7,4 +7,5 @@
 **Cause.** The check was wrong. It excuses the outnumbered side of a partition, and counted a node of that side whose lease was already
 fenced, because that node did not know it yet. Such a node has no vote.
 
-**Fix.** Only ready nodes with a live lease count. The check is unchanged for every node on a side that has half of the votes or more.
+**Fix.** Only nodes with a live lease count, on both sides. An independent model reviewer confirmed the cause by reading, and found that
+a first version, which filtered only one side, could have excused a healthy majority.

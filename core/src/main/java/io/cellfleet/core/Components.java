@@ -232,7 +232,9 @@ final class Components {
         horizon.recordShardArrival();
       }
     });
-    var memory = new MemoryBudget(scope, config.memoryLimitBytes(), shards);
+    var memory =
+        new MemoryBudget(
+            scope, config.memoryLimitBytes(), environment.heap().getMaxBytes(), shards);
     var loader = new CellLoader(scope, layers, shards, horizon, memory, counters);
     var checkpointer =
         new Checkpointer(scope, layers, shards, commitLog, deletions, horizon, memory, counters);

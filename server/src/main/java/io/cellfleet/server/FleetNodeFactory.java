@@ -3,6 +3,7 @@ package io.cellfleet.server;
 import io.cellfleet.core.FleetNode;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.spi.Clock;
+import io.cellfleet.core.spi.Heap;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.PeerTransport;
@@ -17,6 +18,7 @@ import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -60,9 +62,19 @@ public record FleetNodeFactory(
               LOG.error("Invariant violation; the node will rejoin", violation);
             },
             ProcessMonitor.getInstance(),
-            (stateBytes, cancellation) ->
-                HeapPreallocator.prepareForState(stateBytes, cancellation)
-                    .thenRunAsync(() -> {}, loop));
+            new Heap() {
+              @Override
+              public CompletableFuture<Void> prepareForState(
+                  long stateBytes, Future<?> cancellation) {
+                return HeapPreallocator.prepareForState(stateBytes, cancellation)
+                    .thenRunAsync(() -> {}, loop);
+              }
+
+              @Override
+              public long getMaxBytes() {
+                return Runtime.getRuntime().maxMemory();
+              }
+            });
     var node =
         new FleetNode(configForPorts.apply(ports), environment, store.getLocation().toString());
     return new NodeServer.HostedNode(

@@ -84,7 +84,8 @@ public final class AdmissionControl {
       invocation.refuse(CellErrors.buildOverloadResponse(exhausted));
       return CompletableFuture.completedFuture(null);
     }
-    return backlog.runWithReservation(changeBytes, append);
+    return backlog.runWithReservation(
+        changeBytes, () -> memory.runAfterEviction(changeBytes, append));
   }
 
   /** The argument of a restore is a whole cell, which may exceed the limit by itself. */

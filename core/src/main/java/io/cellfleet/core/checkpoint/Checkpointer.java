@@ -117,12 +117,18 @@ public final class Checkpointer {
                     .setShard(child.bits())
                     .setSplitState(SplitState.NEW_LEAF))
             .toList();
+    long changeBytes = shard.getUncheckpointedBytes();
     var finished = new CompletableFuture<Boolean>();
     CompletableFuture<Void> written = completedFuture(null);
     for (Range<Long> range : content.splitRange(shard.getId().getHashRange(), rangeBytes)) {
       written =
           written.thenCompose(_ ->
-              mergeChanges(content, range, finished, changes -> addChildLayers(children, changes)));
+              mergeChanges(
+                  content,
+                  range,
+                  changeBytes,
+                  finished,
+                  changes -> addChildLayers(children, changes)));
     }
     Supplier<CompletableFuture<Void>> publish =
         () ->
@@ -166,6 +172,7 @@ public final class Checkpointer {
         mergeChanges(
             new ShardContent(replaced, shard.listUncheckpointedChanges(sequence)),
             shard.getId().getHashRange(),
+            shard.getUncheckpointedBytes(),
             finished,
             changes ->
                 writeLayer(shard.getId(), shard.getGeneration(), changes)
@@ -232,11 +239,12 @@ public final class Checkpointer {
 
   /**
    * Passes {@code writer} the merged cells of {@code content} that are in {@code hashes}, unless
-   * the merge has {@code finished} early.
+   * the merge has {@code finished} early. {@code changeBytes} is the size of its later changes.
    */
   private CompletableFuture<Void> mergeChanges(
       ShardContent content,
       Range<Long> hashes,
+      long changeBytes,
       CompletableFuture<Boolean> finished,
       Function<List<CellChange>, CompletableFuture<Void>> writer) {
     Supplier<CompletableFuture<Void>> merge =
@@ -247,8 +255,11 @@ public final class Checkpointer {
                     .readMerged(scope, layers, hashes, horizon, Priority.CHECKPOINT)
                     .thenCompose(changes ->
                         finished.isDone() ? completedFuture(null) : writer.apply(changes));
-    long sourceBytes = LayerStore.countBytes(content.layers(), hashes);
-    return sourceBytes == 0 ? merge.get() : memory.runMerge(sourceBytes, merge);
+    long layerBytes = LayerStore.countBytes(content.layers(), hashes);
+    // The backlog's budget bounds the changes by themselves, so they need not wait for the buffers.
+    return layerBytes == 0
+        ? memory.runAfterEviction(changeBytes, merge)
+        : memory.runMerge(layerBytes + changeBytes, merge);
   }
 
   /**

@@ -30,7 +30,10 @@ public final class MemoryBudget {
   private static final int PEAK_COPY_COUNT = 3;
 
   /** The least heap beside the resident state that one operation may use without evicting any. */
-  private static final long MIN_BUFFER_BYTES = 96 << 20;
+  private static final long MIN_BUFFER_BYTES = 24 << 20;
+
+  /** The heap beside the limit also holds results, requests, other operations and garbage. */
+  private static final int SPARE_HEAP_DIVISOR = 6;
 
   private static final Duration EVICTION_TIMEOUT = Duration.ofSeconds(1);
 
@@ -42,6 +45,7 @@ public final class MemoryBudget {
 
   private final TaskScope scope;
   private final long limitBytes;
+  private final long bufferBytes;
   private final long highWatermarkBytes;
   private final OwnedShards shards;
 
@@ -62,9 +66,10 @@ public final class MemoryBudget {
 
   private boolean exhausted;
 
-  public MemoryBudget(TaskScope scope, long limitBytes, OwnedShards shards) {
+  public MemoryBudget(TaskScope scope, long limitBytes, long heapBytes, OwnedShards shards) {
     this.scope = scope;
     this.limitBytes = limitBytes;
+    this.bufferBytes = Math.max(MIN_BUFFER_BYTES, (heapBytes - limitBytes) / SPARE_HEAP_DIVISOR);
     this.highWatermarkBytes =
         limitBytes - Math.clamp(HEADROOM_BYTES, limitBytes / 25, limitBytes / 10);
     this.shards = shards;
@@ -136,9 +141,10 @@ public final class MemoryBudget {
     return bytes <= SMALL_OPERATION_BYTES ? smallOperations : largeOperations;
   }
 
-  private <T> CompletableFuture<T> runAfterEviction(
+  /** Like {@link #runBuffered}, for an operation that another budget has admitted. */
+  public <T> CompletableFuture<T> runAfterEviction(
       long bytes, Supplier<CompletableFuture<T>> operation) {
-    long requiredBytes = PEAK_COPY_COUNT * bytes - Math.max(limitBytes / 2, MIN_BUFFER_BYTES);
+    long requiredBytes = PEAK_COPY_COUNT * bytes - bufferBytes;
     if (requiredBytes <= 0) {
       return operation.get();
     }

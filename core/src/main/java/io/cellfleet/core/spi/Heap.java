@@ -14,4 +14,9 @@ public interface Heap {
    * @param cancellation ends the work early once it is done
    */
   CompletableFuture<Void> prepareForState(long stateBytes, Future<?> cancellation);
+
+  /** Returns the heap's maximum size, or 0 if it is unknown. */
+  default long getMaxBytes() {
+    return 0;
+  }
 }

@@ -136,7 +136,7 @@ class TransferBuilderTest {
             Tuning.DEFAULT,
             layers,
             horizon,
-            new MemoryBudget(environment.scope, 1L << 30, shards),
+            new MemoryBudget(environment.scope, 1L << 30, /* heapBytes= */ 0, shards),
             () -> backlogFull)
         .buildTransfer(RECORD, new ShardOwner.Assigned("owner"), records);
   }

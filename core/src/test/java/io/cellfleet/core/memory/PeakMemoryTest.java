@@ -38,6 +38,7 @@ import io.cellfleet.core.time.ExpiryHorizon;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -166,6 +167,33 @@ class PeakMemoryTest {
     assertThat(second.sendRequest(buildQuery("large")).hasReply()).isTrue();
 
     assertThat(residentBytes).isNotEmpty().allMatch(bytes -> bytes < 8 * MIB);
+  }
+
+  @Test
+  void evictsOtherCellsBeforeLargeChangeIsUploadedOrCheckpointed() {
+    fleet.cellMethod = TestFleet::writeZeros;
+    TestNode node = fleet.createNode("node", 100 * MIB).start();
+    for (int index = 0; index < 100; index++) {
+      assertThat(node.sendRequest(buildWrite("cell" + index, MIB)).hasReply()).isTrue();
+    }
+    fleet.runSeconds(60);
+    assertThat(node.node.getReport().residentBytes()).isGreaterThan(80 * MIB);
+    Map<String, Long> residentBytesByPrefix = new HashMap<>();
+    node.store =
+        (request, pool, timeout) -> {
+          if (request instanceof StoreRequest.Create create && create.body().size() > 20 * MIB) {
+            residentBytesByPrefix.put(
+                create.key().substring(0, create.key().indexOf('/')),
+                node.node.getReport().residentBytes());
+          }
+          return environment.store.send(request, pool, timeout);
+        };
+
+    assertThat(node.sendRequest(buildWrite("large", 20 * MIB)).hasReply()).isTrue();
+    fleet.runSeconds(5);
+
+    assertThat(residentBytesByPrefix).containsOnlyKeys("records", "layers");
+    assertThat(residentBytesByPrefix.values()).allMatch(bytes -> bytes < 64 * MIB);
   }
 
   @Test

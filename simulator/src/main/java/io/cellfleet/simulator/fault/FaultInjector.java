@@ -263,13 +263,13 @@ public final class FaultInjector {
   private void markAffectedProcesses(
       FaultKind kind, List<String> inside, List<String> outside, List<Runnable> endActions) {
     findProcesses(inside).forEach(process -> process.getFaults().startFault(kind, 1).run());
-    // A process without an incarnation has no vote.
-    long insideCount =
-        findProcesses(inside).stream()
-            .filter(process -> process.getIncarnation().isPresent())
-            .count();
+    long insideCount = findProcesses(inside).stream().filter(this::hasLiveLease).count();
     if (insideCount > 1
-        && insideCount > findProcesses(outside).stream().filter(this::isReadyAndUnfenced).count()) {
+        && insideCount
+            > findProcesses(outside).stream()
+                .filter(NodeProcess::isReady)
+                .filter(this::hasLiveLease)
+                .count()) {
       findProcesses(outside).forEach(process -> process.getFaults().startFault(kind, 1).run());
     }
     endActions.add(
@@ -282,14 +282,12 @@ public final class FaultInjector {
   }
 
   /** A fenced node has no vote, although it is ready until it learns of the fence. */
-  private boolean isReadyAndUnfenced(NodeProcess process) {
-    return process.isReady()
-        && process
-            .getIncarnation()
-            .flatMap(
-                incarnation -> FenceNotificationFaults.findLease(world, "leases/" + incarnation))
-            .filter(lease -> lease.getState() == LeaseState.LIVE)
-            .isPresent();
+  private boolean hasLiveLease(NodeProcess process) {
+    return process
+        .getIncarnation()
+        .flatMap(incarnation -> FenceNotificationFaults.findLease(world, "leases/" + incarnation))
+        .filter(lease -> lease.getState() == LeaseState.LIVE)
+        .isPresent();
   }
 
   private List<NodeProcess> findProcesses(List<String> nodeIds) {
