@@ -18,8 +18,15 @@ bytes, whether the request is a delayed copy or a new use of the key, which must
 and they would grow without bound and outlive deleted data. A connection's age does not help, since a proxy opens a new one. Any HTTP
 client can send the header. An entry node of an earlier release ignores it.
 
+**A gap in the first fix.** An independent model tester of these fixes suspended a client for 215 s with both clocks stopped, after a lost
+response. The retry computed a new deadline from a new table, and the total was 2. A call's deadline now never increases, unless its key is
+new and each attempt was unsent or got `request_expired`. Without that exception, every first command after a suspension would fail.
+`CallDeadlineTest.extendsDeadlineAfterSuspensionOnlyIfNoAttemptCanHaveRun` shows both. A repeat that is suspended in that way before it has
+any date still starts late: the client cannot measure the delay.
+
 **Test.** `CallDeadlineTest.sendsDeadlineInStoreDateThatPrecedesExpiryOfRecord` and
 `FleetIntegrationTest.refusesCommandAfterItsDeadlineOnEveryNode`. Each fails without its half of the fix.
 
 **Cost.** A client's first request, and the first after an idle hour, waits for a route table. After a suspension of the client or a
-forward jump of the store's date, commands can be refused and retried until the next table arrives.
+forward jump of the store's date, commands can be refused and retried until the next table arrives. Those that may have run, or have
+the caller's key, then fail at their retry timeout.

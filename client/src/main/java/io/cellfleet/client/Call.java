@@ -219,6 +219,7 @@ final class Call {
 
   private void handleFailedAttempt(Attempt attempt) {
     listener.accept(attempt);
+    deadline.recordFailure(attempt.outcome(), !pendingAttempts.isEmpty());
     if (options.retryTimeout().isZero() || !selector.shouldRetry(attempt)) {
       permanentFailure = attempt.outcome();
     }

@@ -1,5 +1,8 @@
 package io.cellfleet.client;
 
+import io.cellfleet.client.Outcome.Failure;
+import io.cellfleet.client.Outcome.FailureKind;
+import io.cellfleet.client.Outcome.Response;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
@@ -9,7 +12,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Invariant: no attempt runs after the idempotency record of another has expired. A record lasts
  * at least 170 s. A command with a new key runs within 90 + 15 s of its call. A repeat may start
- * 120 s after the first call, and runs within another 30 + 15 s.
+ * 120 s after the first call, and runs within another 30 + 15 s. A suspension can stop both clocks,
+ * so the deadline in the store's date never increases once an attempt may have run.
  */
 final class CallDeadline {
   private static final Duration MAX_REPEAT_RETRY_TIMEOUT = Duration.ofSeconds(30);
@@ -22,9 +26,12 @@ final class CallDeadline {
   private final long startEpochMs;
   private final long maxRetryTimeoutMs;
   private final long retryTimeoutMs;
+  private long deadlineDateSeconds = Long.MAX_VALUE;
+  private boolean mayHaveRun;
 
   CallDeadline(CellRequest request, Duration retryTimeout, InstantSource wallClock) {
     this.wallClock = wallClock;
+    mayHaveRun = request.mayBeRepeat;
     startEpochMs = wallClock.millis();
     maxRetryTimeoutMs =
         (request.mayBeRepeat ? MAX_REPEAT_RETRY_TIMEOUT : ClientOptions.MAX_RETRY_TIMEOUT)
@@ -44,9 +51,23 @@ final class CallDeadline {
 
   /** Returns the store date after which no owner may run the command, given the current one. */
   long computeDeadlineDateSeconds(long dateSeconds) {
-    return dateSeconds
-        + Math.floorDiv(
-            maxRetryTimeoutMs + DELIVERY_TIMEOUT.toMillis() - measureElapsedMs(), 1_000);
+    long remainingMs = maxRetryTimeoutMs + DELIVERY_TIMEOUT.toMillis() - measureElapsedMs();
+    deadlineDateSeconds =
+        Math.min(deadlineDateSeconds, dateSeconds + Math.floorDiv(remainingMs, 1_000));
+    return deadlineDateSeconds;
+  }
+
+  /** Discards a deadline from an outdated date, if no attempt has run or is still in flight. */
+  void recordFailure(Outcome outcome, boolean hasPendingAttempts) {
+    mayHaveRun |=
+        switch (outcome) {
+          case Failure failure -> failure.kind() != FailureKind.NOT_SENT;
+          case Response response ->
+              !response.parseBody().path("code").asString("").equals("request_expired");
+        };
+    if (!mayHaveRun && !hasPendingAttempts) {
+      deadlineDateSeconds = Long.MAX_VALUE;
+    }
   }
 
   /** Reads both clocks, because the monotonic one stops while the machine is suspended. */

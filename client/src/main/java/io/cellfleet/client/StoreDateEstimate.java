@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Carries the store date of a route table forward by the monotonic clock, so that a deadline does
  * not depend on this machine's wall clock. A suspension makes the estimate too low, which is safe:
- * the owner refuses the command, and its retry has a newer table.
+ * the owner refuses the command, and {@link CallDeadline} decides whether a retry may use a newer
+ * date.
  *
  * <p>One thread at a time records dates, and any thread may read.
  */

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A step of the wall clock stands for an outage, or for a pause of the client's process. */
@@ -68,6 +69,35 @@ class CallDeadlineTest {
     long marginSeconds = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds() + 1;
     assertThat(getDeadline(0)).isBetween(1_105 - marginSeconds, 1_105 + marginSeconds);
     assertThat(getDeadline(1)).isBetween(1_045 - marginSeconds, 1_045 + marginSeconds);
+  }
+
+  /** The store's date advances while both clocks of the client stand still. */
+  @ParameterizedTest
+  @CsvSource({
+    "504,outcome_unknown,false,false",
+    "503,request_expired,true,false",
+    "503,request_expired,false,true"
+  })
+  void extendsDeadlineAfterSuspensionOnlyIfNoAttemptCanHaveRun(
+      int status, String code, boolean hasOwnKey, boolean expectsExtension) {
+    node.fleetId = "fleet";
+    node.previousFleetIds = Set.of();
+    node.dateSeconds = 1_000;
+    node.beforeResponse = () -> node.dateSeconds = 2_000;
+    node.setResponses(createProblem(status, code));
+
+    var _ =
+        hasOwnKey
+            ? cell.sendCommandAsync("addItem", Map.of(), Void.class, "order-17")
+            : cell.sendCommandAsync("addItem", Map.of(), Void.class);
+    // A second refresh starts only after the table of the first has been adopted.
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> node.routeRequestCount.get() >= SeedSampler.SAMPLE_COUNT + 2);
+    int requestIndex = node.requests.size() + 1;
+    await().atMost(TIMEOUT).until(() -> node.requests.size() > requestIndex);
+
+    assertThat(getDeadline(requestIndex) > getDeadline(0)).isEqualTo(expectsExtension);
   }
 
   @ParameterizedTest
