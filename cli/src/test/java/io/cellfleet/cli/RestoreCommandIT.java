@@ -1,8 +1,10 @@
 package io.cellfleet.cli;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
+import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpExchange;
 import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.proto.RecordedSchema;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code restore} where it must not change a cell. */
 @Timeout(300)
@@ -89,6 +92,38 @@ class RestoreCommandIT {
     assertThat(result.stderr()).contains("cannot read the backup", "notebook.formerName");
     assertThat(runRestore("--dry-run").exitCode()).isEqualTo(1);
     assertThat(readLatestNote()).isEqualTo("changed");
+  }
+
+  @Test
+  @ExpectedToFail(value = "The schema is imported first", withExceptions = AssertionError.class)
+  void restoreOfAbsentCellLeavesSchemaUnchanged() throws Exception {
+    RecordedSchema liveSchema = readLiveSchema();
+    // The application needs no @Replaces for a member whose parent it lacks.
+    RecordedSchema.Builder otherSchema =
+        liveSchema.toBuilder().clearFingerprints().addFingerprints(1);
+    otherSchema
+        .addMembersBuilder()
+        .mergeFrom(
+            liveSchema.getMembersList().stream()
+                .filter(entry -> entry.getMember().getPath().equals("notebook.addNote().text"))
+                .findFirst()
+                .orElseThrow())
+        .getMemberBuilder()
+        .setPath("notebook.removedCommand().discount");
+    RecordedSchema backupSchema = otherSchema.build();
+    fleet
+        .getBucket()
+        .writeObject("copy/schema", Frames.encode(SchemaStore.KEY, backupSchema).toByteArray());
+
+    CommandResult result = fleet.runCommand("restore", "--from", COPY_URL, "notebook/absent");
+
+    checkState(result.stderr().contains("has no cell"), result.stderr());
+    assertThat(readLiveSchema()).isEqualTo(liveSchema);
+  }
+
+  private RecordedSchema readLiveSchema() throws Exception {
+    ByteString frame = ByteString.copyFrom(fleet.getBucket().readObject("live/schema"));
+    return Frames.decode(SchemaStore.KEY, frame, RecordedSchema.parser());
   }
 
   private CommandResult runRestore(String... flags) {

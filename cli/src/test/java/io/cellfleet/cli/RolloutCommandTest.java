@@ -393,6 +393,19 @@ class RolloutCommandTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A failed stop can still take effect",
+      withExceptions = AssertionError.class)
+  void surgeRollbackLeavesNoExtraNodeAfterStopThatFailedWithoutEffect() {
+    List<String> command = createCommand("stop n1 v2", RolloutCommandTest::failCommand);
+
+    String stderr = runRollout(command, "--rollback", "--surge=1").stderr();
+
+    checkState(stderr.contains("Rolled back to v1"), stderr);
+    assertThat(nodes.keySet()).hasSize(5);
+  }
+
+  @Test
   void resumedSurgeSkipsListedNodeThatItHasReplaced() {
     startNode("web-1-v2", "v2");
     startNode("web-2-2027-01-08", "2027-01-08");
