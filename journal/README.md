@@ -115,6 +115,7 @@ that was known at that release.
 - [The only serving node gave up its shards in favor of drained nodes](bug-drained-majority-isolation.md)
 - [A new owner expired no idempotency record for 3 minutes](bug-expiry-after-restart.md)
 - [Failed handoffs added layers until no node could load a cell](bug-failed-handoff-layers.md)
+- [Concurrent fault scenarios exhausted the test's file descriptors](bug-fault-test-descriptors.md)
 - [A fenced node kept its old cells on the heap](bug-fenced-incarnation-memory.md)
 - [A command's only attempt got `Idempotent-Replayed`](bug-first-attempt-replayed.md)
 - [A handoff notice's date was ignored after a read of the bucket](bug-handoff-notice-date.md)
@@ -142,6 +143,7 @@ that was known at that release.
 - [One cell's stack overflow broke a class for all cells of the node](bug-failed-initializer.md)
 - [Cell code that filled the heap ended its node](bug-heap-filling-cell.md)
 - [Methods of a package-private superclass were not served](bug-inherited-methods.md)
+- [A burst of commands with large results ended both nodes](bug-large-command-results.md)
 - [Overwriting a large list quarantined its cell](bug-list-overwrite-quarantine.md)
 - [A node without an application kept the application's cells unavailable](bug-node-without-application.md)
 - [A running node read the resources of the next version](bug-replaced-jar-resources.md)

@@ -46,7 +46,7 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 | K38 | Refusals take seconds under overload | **Open**, outside CI: `OverloadScenarios` |
 | K39 | A node without CPU time answers after over 10 s | **Open, not yet reproduced** |
 | K40 | Slow recovery at a load average of 80 | **Open, not yet reproduced** |
-| K41 | Heap growth delays a recovery and a stop | **Fixed**: `HeapGrowthTest` |
+| K41 | Heap growth delays a recovery and a stop | **Fixed**: `HeapGrowthTest`. The scenario is still slow; see K68 |
 | K42 | Slow recovery of hundreds of simulated nodes | **Open, not yet reproduced** |
 | K43 | Writes of 12-17 s after faults on 60 machines | **Open, not yet reproduced** |
 | K44 | A slow clock extends the deadlines | **Open.** 12.6 s at a rate of 0.6: `KnownFleetIssuesTest.answersWithinTenSecondsWithSlowClock` |
@@ -68,16 +68,16 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 | K60 | Resident state briefly exceeds `--memory-limit` | **No broken promise**: the limit is documented as soft. Growth to twice the limit was a bug, and is [fixed](bug-busy-cells-memory.md) |
 | K61 | Unexplained late answers and missing alarms of early builds | **Open, not yet reproduced** |
 | K62 | `OverloadScenarios` fails, outside CI | **Open** (K38) |
-| K63 | CI ignores the scenarios' deadlines | **Open** |
-| K64 | CI runs 14 of 60 scenario methods | **Open** |
-| K65 | 21 scenario methods were seldom run | **Open** |
+| K63 | CI ignores the scenarios' deadlines | **Fixed** for the 40 s of a drain. **Open** for the 10 s deadlines, lost leases and refusals, which a busy machine can cause |
+| K64 | CI runs 14 of 60 scenario methods | **Fixed** for upgrades, backups, copies, schemas and short partitions, which CI now runs. **Open** for the other takeovers, gateways, clocks, joins and the throttled drain |
+| K65 | 21 scenario methods were seldom run | **Open**: they remain outside CI |
 | K66 | Some scenarios fail on a busy machine | **Open** (K37) |
-| K67 | The test JVM exhausts its file descriptors | **Open** |
-| K68 | Some checks are wider than the promises | **Open** |
-| K69 | Some scenarios detect no false takeover | **Open** |
-| K70 | `check` misses some violations | **Open** |
+| K67 | The test JVM exhausts its file descriptors | **Fixed** by [one JVM per fleet](bug-fault-test-descriptors.md). No test forces the exhaustion; each scenario records its peak |
+| K68 | Some checks are wider than the promises | **Open**, except for `JoinScenarios`, which now checks the 10 s. It missed them with 13.4 s in its one run, at a load average of 65; the cause is unknown |
+| K69 | Some scenarios detect no false takeover | **Open**, except for `ClockScenarios`, in which one node must now keep its lease |
+| K70 | `check` misses some violations | **Open**; the checker is unchanged |
 | K71 | Some faults have no scenario on real processes | **Open** |
 | K72 | AWS S3 and several platforms were never run | **Open.** The README and `docs/deployment.md` say so |
-| K73 | Three tests were weakened with the product | **Open** |
+| K73 | Three tests were weakened with the product | **Open**; they are unchanged |
 | K74 | The simulator omits HTTP, threads and some mutations | **No broken promise**: it is a documented limit of that tool. The missing mutations were not added |
 | K75 | `bin/test` skips tests whose tools are absent | **No broken promise**: `docs/contributing.md` says so, and `.ci/run` supplies the tools |
