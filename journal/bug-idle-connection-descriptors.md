@@ -15,5 +15,10 @@ grace period, which keeps a burst of real clients in the backlog instead of clos
 **Test.** `HttpResourceLimitTest`: `replacesLongestIdleConnectionAtLimit`, `refusesNewConnectionAtLimitIfNoneIsIdle` and
 `closesOnlyUnauthenticatedConnectionsAtTheirLimit`. All failed before. In the original case a query now takes 0.2 s.
 
+**Regression.** With 4,096 descriptors, an independent model tester of these fixes saw 88 of 600 simultaneous TLS calls fail without
+retries, because the grace period was 256 ms. A TLS connection now has at least 3 s (`HttpsTest.givesHandshakeThreeSecondsAtLowConnectionLimit`).
+Granting that only after the connection's first bytes still failed 35 calls.
+
 **Cost.** A node keeps fewer connections than it has descriptors. A request that crosses the close of its idle connection has an unknown
 outcome. Under a flood of silent connections, a client has 0.5 ms times the limit to send its first request: 1 s with a heap of 512 MiB.
+A TLS port accepts such a flood at only its limit per 3 s, and new clients wait behind it.

@@ -1,6 +1,7 @@
 package io.cellfleet.server.eventloop;
 
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -18,9 +19,12 @@ import java.util.function.IntSupplier;
 public final class UnauthenticatedConnections {
   /**
    * Multiplied by the limit, the time that a connection has to authenticate. A backlog of 4,096
-   * connections that never do is then accepted within about 2 s.
+   * connections that never do is then accepted within about 2 s, except with TLS.
    */
   private static final Duration GRACE_PERIOD_PER_CONNECTION = Duration.ofNanos(500_000);
+
+  /** A burst of handshakes queues for the processors of both sides, however low the limit is. */
+  private static final Duration MIN_TLS_GRACE_PERIOD = Duration.ofSeconds(3);
 
   private static final Duration RECHECK_INTERVAL = Duration.ofMillis(20);
 
@@ -92,11 +96,15 @@ public final class UnauthenticatedConnections {
   private void closeOldestConnection(Duration gracePeriod) {
     Map.Entry<Channel, Long> oldest = acceptNanosByConnection.firstEntry();
     Channel connection = oldest.getKey();
-    if (System.nanoTime() - oldest.getValue() >= gracePeriod.toNanos()) {
+    long ageNanos = System.nanoTime() - oldest.getValue();
+    if (ageNanos >= gracePeriod.toNanos()) {
       NodeEventLoop.runOnLoop(
           connection.eventLoop(),
           () -> {
-            if (connection.attr(REMOVAL).get() != null && connection.config().isAutoRead()) {
+            if (connection.attr(REMOVAL).get() != null
+                && connection.config().isAutoRead()
+                && (ageNanos >= MIN_TLS_GRACE_PERIOD.toNanos()
+                    || connection.pipeline().get(SslHandler.class) == null)) {
               connection.close();
             }
           });

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.cellfleet.server.eventloop.ConnectionLimits;
 import io.cellfleet.server.testing.RawHttpClient;
 import io.cellfleet.server.testing.TestCertificates;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
@@ -70,6 +72,24 @@ final class HttpsTest extends HttpServerFixture {
       var _ = availability.completeOnTimeout(null, 500, TimeUnit.MILLISECONDS);
       assertServed(client);
     }
+  }
+
+  @Test
+  void givesHandshakeThreeSecondsAtLowConnectionLimit() throws IOException {
+    Duration timeout = Duration.ofMinutes(1);
+    var connections = new ConnectionLimits(() -> 2, () -> 2);
+    startServer(
+        new HttpLimits(1 << 20, 10, 1 << 20, timeout, timeout, timeout, timeout, connections),
+        BearerToken.NONE);
+    long startNanos = System.nanoTime();
+
+    RawHttpClient oldest = openConnection();
+    openConnection();
+    openConnection();
+
+    assertThat(oldest.isClosedByServer()).isTrue();
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Duration.ofSeconds(3));
   }
 
   @Test
