@@ -9,9 +9,14 @@ value that it replaced.
 **Cause.** Unknown members were taken only from the JSON that a write replaced. List elements were matched first by the value that the old
 version sees, so the unchanged second element took the JSON of the first.
 
-**Fix.** A command remembers the unknown members of each record instance that it decodes (`UnknownMembers`), and writes them wherever that
-instance is stored. New instances with one key are matched in order (`ElementMatcher`). They are first matched by value only if their number
-has changed or they are a permutation.
+**Fix.** If a decoded list has unknown members and repeated keys, the command remembers the index of each instance (`ElementIndexes`), and
+that instance keeps the members of its stored element. New instances with one key are matched in order (`ElementMatcher`). They are first
+matched by value only if their number has changed or they are a permutation.
+
+**Undone.** At first every decoded record carried its unknown members to any key, which also fixed the copy. An independent model tester of
+that fix found two worse bugs. A copy between two states stored members that mean something else in the target, so the newer version got 500
+or a wrong value. And the weak map entry for each record got a command that scans 300,000 entries quarantined. Left to try: members that
+follow a record only within one schema path, tracked only if there are any.
 
 Matching equal values at the same index first was rejected on paper: it swaps the two remaining elements of `[1, 2, 2]` once the first is removed.
 
@@ -19,7 +24,8 @@ Matching equal values at the same index first was rejected on paper: it swaps th
 analysis of the data flow could relate the two, and it could not tell whether the newer version would have copied the field.
 `rebuiltCopyUnderAnotherKeyHasTheFieldsOfItsSource` is expected to fail.
 
-**Test.** `UnknownFieldTest`, of whose 11 other cases 9 failed before.
+**Test.** `UnknownFieldTest.elementsWithEqualKeysKeepTheirOwnFields`. `copyOverAnotherKeyKeepsTheFieldsOfThatKey` fails with the undone
+version, and `copyUnderAnotherKeyHasTheFieldsOfItsSource` is expected to fail.
 
-**Cost.** One weak map entry for each record that a command decodes; its time was not measured. Unknown members now follow the declared ones
-in the stored JSON, which every version reads in any order.
+**Cost.** One weak map entry for each element of such a list. Unknown members now follow the declared ones in the stored JSON, which every
+version reads in any order.

@@ -15,7 +15,7 @@ import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.state.Alarms;
 import io.cellfleet.core.state.Outbox;
 import io.cellfleet.core.state.Transaction;
-import io.cellfleet.executor.codec.UnknownMembers;
+import io.cellfleet.executor.codec.ElementIndexes;
 import io.cellfleet.executor.codec.ValueCodec;
 import java.io.Serializable;
 import java.time.Instant;
@@ -29,7 +29,7 @@ final class TransactionContext implements CellContext {
   private final Transaction transaction;
 
   /** Null in a query, which stores nothing. */
-  private final @Nullable UnknownMembers unknownMembers;
+  private final @Nullable ElementIndexes elementIndexes;
 
   private boolean timeRefused;
 
@@ -37,7 +37,7 @@ final class TransactionContext implements CellContext {
     this.application = application;
     this.request = request;
     this.transaction = transaction;
-    unknownMembers = request.getCommand() ? new UnknownMembers() : null;
+    elementIndexes = request.getCommand() ? new ElementIndexes() : null;
   }
 
   /** Returns whether {@link #getCurrentTime} has thrown, even if cell code caught the error. */
@@ -59,13 +59,13 @@ final class TransactionContext implements CellContext {
       @Override
       public T get() {
         ByteString json = transaction.readKey(key);
-        return json == null ? defaultValue : codec.decodeState(json, name, unknownMembers);
+        return json == null ? defaultValue : codec.decodeState(json, name, elementIndexes);
       }
 
       @Override
       public void set(T value) {
         transaction.writeKey(
-            key, codec.encodeState(value, transaction.readKey(key), unknownMembers));
+            key, codec.encodeState(value, transaction.readKey(key), elementIndexes));
       }
 
       @Override
@@ -78,7 +78,7 @@ final class TransactionContext implements CellContext {
   @Override
   public <K, V> StoredMap<K, V> openMap(String name, Class<K> keyType, Class<V> valueType) {
     return new TransactionMap<>(
-        transaction, name, Primitives.wrap(keyType), valueType, unknownMembers);
+        transaction, name, Primitives.wrap(keyType), valueType, elementIndexes);
   }
 
   @Override

@@ -6,7 +6,7 @@ import static com.google.common.base.Preconditions.checkNotNull;
 import com.google.protobuf.ByteString;
 import io.cellfleet.api.StoredMap;
 import io.cellfleet.core.state.Transaction;
-import io.cellfleet.executor.codec.UnknownMembers;
+import io.cellfleet.executor.codec.ElementIndexes;
 import io.cellfleet.executor.codec.ValueCodec;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,15 +28,15 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
   private final StateKeys.KeyFormat keyFormat;
   private final ByteString entryPrefix;
   private final ValueCodec<V> codec;
-  private final @Nullable UnknownMembers unknownMembers;
+  private final @Nullable ElementIndexes elementIndexes;
 
   TransactionMap(
       Transaction transaction,
       String name,
       Class<K> keyType,
       Class<V> valueType,
-      @Nullable UnknownMembers unknownMembers) {
-    this.unknownMembers = unknownMembers;
+      @Nullable ElementIndexes elementIndexes) {
+    this.elementIndexes = elementIndexes;
     this.transaction = transaction;
     this.name = name;
     this.keyType = keyType;
@@ -48,7 +48,7 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
   @Override
   public Optional<V> get(K key) {
     return Optional.ofNullable(transaction.readKey(encodeKey(key)))
-        .map(json -> codec.decodeState(json, name, unknownMembers));
+        .map(json -> codec.decodeState(json, name, elementIndexes));
   }
 
   @Override
@@ -60,7 +60,7 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
   public void put(K key, V value) {
     ByteString entryKey = encodeKey(key);
     ByteString previous = transaction.readKey(entryKey);
-    transaction.writeKey(entryKey, codec.encodeState(value, previous, unknownMembers));
+    transaction.writeKey(entryKey, codec.encodeState(value, previous, elementIndexes));
     if (previous == null) {
       writeSize(size() + 1);
     }
@@ -121,7 +121,7 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
         break;
       }
       K key = keyType.cast(keyFormat.decodeKey(entryKey.substring(entryPrefix.size())));
-      entries.add(new Entry<>(key, codec.decodeState(stored.getValue(), name, unknownMembers)));
+      entries.add(new Entry<>(key, codec.decodeState(stored.getValue(), name, elementIndexes)));
     }
     return Collections.unmodifiableList(entries);
   }

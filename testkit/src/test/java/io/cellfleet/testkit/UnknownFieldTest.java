@@ -100,9 +100,17 @@ class UnknownFieldTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1alice 2bob, 5", "1alice, 1bob", "1, 1bob", "1\"zoë\\😀, 1"})
-  void copyUnderAnotherKeyHasTheFieldsOfItsSource(String source, String target) {
-    assertThat(editWithOldVersion(source, target, Edit.COPY_FROM_SOURCE)).isEqualTo(source);
+  @CsvSource({"1alice, 1bob", "1alice 2alice, 1 2", "1alice, 1\"zoë\\😀"})
+  void copyOverAnotherKeyKeepsTheFieldsOfThatKey(String source, String target) {
+    assertThat(editWithOldVersion(source, target, Edit.COPY_FROM_SOURCE)).isEqualTo(target);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Unknown fields stay with the key under which they were stored",
+      withExceptions = AssertionError.class)
+  void copyUnderAnotherKeyHasTheFieldsOfItsSource() {
+    assertThat(editWithOldVersion("1alice", "5", Edit.COPY_FROM_SOURCE)).isEqualTo("1alice");
   }
 
   @Test

@@ -5,7 +5,6 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,19 +28,19 @@ final class ElementMatcher {
 
   private final List<?> elements;
   private final List<StoredElement> stored;
-  private final Function<Object, @Nullable List<UnknownMembers.Member>> unknownMembers;
+  private final Function<Object, @Nullable Integer> decodedIndexes;
   private final @Nullable ByteString[] previousJson;
   private final boolean[] storedMatched;
 
-  /** {@code unknownMembers} returns null for an instance that was not decoded. */
+  /** {@code decodedIndexes} returns the index at which an instance was decoded, or null. */
   ElementMatcher(
       List<?> elements,
       List<StoredElement> stored,
       Function<Object, Object> keyFunction,
-      Function<Object, @Nullable List<UnknownMembers.Member>> unknownMembers) {
+      Function<Object, @Nullable Integer> decodedIndexes) {
     this.elements = elements;
     this.stored = stored;
-    this.unknownMembers = unknownMembers;
+    this.decodedIndexes = decodedIndexes;
     previousJson = new ByteString[elements.size()];
     storedMatched = new boolean[stored.size()];
     Map<Object, KeyGroup> groups = new HashMap<>();
@@ -70,12 +69,10 @@ final class ElementMatcher {
     List<Integer> indexes = group.indexes();
     List<Integer> storedIndexes = group.storedIndexes();
     if (indexes.size() > 1 || storedIndexes.size() > 1) {
-      List<Integer> decoded = indexes.stream().filter(this::isDecoded).toList();
-      indexes.removeIf(this::isDecoded);
-      matchEqualElements(
-          decoded, storedIndexes, value -> Arrays.asList(value, unknownMembers.apply(value)));
+      indexes.removeIf(this::tryMatchDecoded);
+      storedIndexes.removeIf(storedIndex -> storedMatched[storedIndex]);
       if (indexes.size() != storedIndexes.size() || isPermutation(indexes, storedIndexes)) {
-        matchEqualElements(indexes, storedIndexes, value -> value);
+        matchEqualElements(indexes, storedIndexes);
         indexes.removeIf(index -> previousJson[index] != null);
       }
     }
@@ -84,8 +81,18 @@ final class ElementMatcher {
     }
   }
 
-  private boolean isDecoded(int index) {
-    return unknownMembers.apply(elements.get(index)) != null;
+  /** The element may have been decoded from another list, so it must also equal the stored one. */
+  private boolean tryMatchDecoded(int index) {
+    Integer storedIndex = decodedIndexes.apply(elements.get(index));
+    if (storedIndex == null
+        || storedIndex >= stored.size()
+        || storedMatched[storedIndex]
+        || !stored.get(storedIndex).value().equals(elements.get(index))) {
+      return false;
+    }
+    previousJson[index] = stored.get(storedIndex).json();
+    storedMatched[storedIndex] = true;
+    return true;
   }
 
   private boolean isPermutation(List<Integer> indexes, List<Integer> storedIndexes) {
@@ -95,18 +102,16 @@ final class ElementMatcher {
                 Lists.transform(storedIndexes, index -> stored.get(index).value())));
   }
 
-  /** Matches by the result of {@code projection}, and removes the used {@code storedIndexes}. */
-  private void matchEqualElements(
-      List<Integer> indexes, List<Integer> storedIndexes, Function<Object, Object> projection) {
+  /** Matches by value, and removes the used {@code storedIndexes}. */
+  private void matchEqualElements(List<Integer> indexes, List<Integer> storedIndexes) {
     Map<Object, Queue<Integer>> candidates = new HashMap<>();
     for (int storedIndex : storedIndexes) {
       candidates
-          .computeIfAbsent(
-              projection.apply(stored.get(storedIndex).value()), _ -> new ArrayDeque<>(1))
+          .computeIfAbsent(stored.get(storedIndex).value(), _ -> new ArrayDeque<>(1))
           .add(storedIndex);
     }
     for (int index : indexes) {
-      Queue<Integer> matches = candidates.get(projection.apply(elements.get(index)));
+      Queue<Integer> matches = candidates.get(elements.get(index));
       if (matches != null && !matches.isEmpty()) {
         int storedIndex = matches.remove();
         previousJson[index] = stored.get(storedIndex).json();

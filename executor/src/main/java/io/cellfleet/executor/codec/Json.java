@@ -3,7 +3,6 @@ package io.cellfleet.executor.codec;
 import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import java.io.OutputStream;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -64,22 +63,22 @@ public final class Json {
     }
   }
 
-  /** Gives the codecs the document that a parser reads, and the transaction's unknown members. */
+  /** Gives the codecs the document that a parser reads, and the transaction's element indexes. */
   private static final class ReadContext extends ObjectReadContext.Base {
     private final ByteString document;
-    private final @Nullable UnknownMembers unknownMembers;
+    private final @Nullable ElementIndexes elementIndexes;
 
-    ReadContext(ByteString document, @Nullable UnknownMembers unknownMembers) {
+    ReadContext(ByteString document, @Nullable ElementIndexes elementIndexes) {
       this.document = document;
-      this.unknownMembers = unknownMembers;
+      this.elementIndexes = elementIndexes;
     }
   }
 
   private static final class WriteContext extends ObjectWriteContext.Base {
-    private final @Nullable UnknownMembers unknownMembers;
+    private final @Nullable ElementIndexes elementIndexes;
 
-    WriteContext(@Nullable UnknownMembers unknownMembers) {
-      this.unknownMembers = unknownMembers;
+    WriteContext(@Nullable ElementIndexes elementIndexes) {
+      this.elementIndexes = elementIndexes;
     }
   }
 
@@ -94,10 +93,10 @@ public final class Json {
   static ByteString writeDocument(
       Consumer<JsonGenerator> writer,
       IntConsumer sizeListener,
-      @Nullable UnknownMembers unknownMembers) {
+      @Nullable ElementIndexes elementIndexes) {
     BoundedOutput output = new BoundedOutput(sizeListener);
     try (JsonGenerator generator =
-        FACTORY.createGenerator(new WriteContext(unknownMembers), output)) {
+        FACTORY.createGenerator(new WriteContext(elementIndexes), output)) {
       writer.accept(generator);
     }
     return output.content;
@@ -114,27 +113,22 @@ public final class Json {
     return openParser(json, null);
   }
 
-  /** The records that are decoded from this parser are added to {@code unknownMembers}. */
-  static JsonParser openParser(ByteString json, @Nullable UnknownMembers unknownMembers) {
+  /** The list elements that are decoded from this parser are added to {@code elementIndexes}. */
+  static JsonParser openParser(ByteString json, @Nullable ElementIndexes elementIndexes) {
     JsonParser parser =
-        FACTORY.createParser(new ReadContext(json, unknownMembers), json.toByteArray());
+        FACTORY.createParser(new ReadContext(json, elementIndexes), json.toByteArray());
     parser.nextToken();
     return parser;
   }
 
-  static @Nullable UnknownMembers findUnknownMembers(JsonParser parser) {
-    return ((ReadContext) parser.objectReadContext()).unknownMembers;
+  static @Nullable ElementIndexes findElementIndexes(JsonParser parser) {
+    return ((ReadContext) parser.objectReadContext()).elementIndexes;
   }
 
-  static @Nullable UnknownMembers findUnknownMembers(JsonGenerator generator) {
-    return ((WriteContext) generator.objectWriteContext()).unknownMembers;
-  }
-
-  /** Returns the unknown members that {@code record} was decoded with, or null if it was not. */
-  static @Nullable List<UnknownMembers.Member> findUnknownMembers(
-      JsonGenerator generator, Object record) {
-    UnknownMembers unknownMembers = findUnknownMembers(generator);
-    return unknownMembers == null ? null : unknownMembers.findMembers(record);
+  /** Returns the index at which {@code element} was decoded, if that was recorded. */
+  static @Nullable Integer findElementIndex(JsonGenerator generator, Object element) {
+    ElementIndexes elementIndexes = ((WriteContext) generator.objectWriteContext()).elementIndexes;
+    return elementIndexes == null ? null : elementIndexes.findIndex(element);
   }
 
   /** Consumes one value, and returns its bytes in the parser's document. */

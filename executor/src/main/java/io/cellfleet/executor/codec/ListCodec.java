@@ -19,6 +19,8 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
     if (!parser.isExpectedStartArrayToken()) {
       throw DecodingException.forToken("an array", parser);
     }
+    ElementIndexes elementIndexes = Json.findElementIndexes(parser);
+    long unknownMemberCount = elementIndexes == null ? 0 : elementIndexes.getUnknownMemberCount();
     List<Object> elements = new ArrayList<>();
     while (parser.nextToken() != JsonToken.END_ARRAY) {
       try {
@@ -26,6 +28,11 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
       } catch (DecodingException e) {
         throw e.prependPath(Integer.toString(elements.size()));
       }
+    }
+    if (elementIndexes != null
+        && elementIndexes.getUnknownMemberCount() > unknownMemberCount
+        && elementCodec instanceof RecordCodec recordCodec) {
+      elementIndexes.addIfKeysRepeat(elements, recordCodec::getKey);
     }
     return Collections.unmodifiableList(elements);
   }
@@ -60,7 +67,7 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
             elements,
             stored,
             recordCodec::getKey,
-            element -> Json.findUnknownMembers(generator, element));
+            element -> Json.findElementIndex(generator, element));
     generator.writeStartArray();
     for (int index = 0; index < elements.size(); index++) {
       recordCodec.replaceValue(generator, elements.get(index), matcher.findPreviousJson(index));

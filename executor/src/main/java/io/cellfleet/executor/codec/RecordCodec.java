@@ -3,6 +3,7 @@ package io.cellfleet.executor.codec;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkNotNull;
 
+import com.google.protobuf.ByteString;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
@@ -61,25 +62,22 @@ final class RecordCodec implements TypeCodec {
   @Override
   public Object readValue(JsonParser parser, Source source) {
     Object[] values = new Object[members.size()];
-    UnknownMembers unknownMembers = Json.findUnknownMembers(parser);
-    List<UnknownMembers.Member> undeclared = new ArrayList<>(0);
+    ElementIndexes elementIndexes = Json.findElementIndexes(parser);
+
     Json.forEachMember(
         parser,
         name -> {
           if (source != Source.STORAGE || members.containsKey(name)) {
             RecordMember member = getUnsetMember(name, values);
             values[member.getIndex()] = member.readValue(parser, source);
-          } else if (unknownMembers == null) {
-            parser.skipChildren();
           } else {
-            undeclared.add(new UnknownMembers.Member(name, Json.sliceValue(parser)));
+            parser.skipChildren();
+            if (elementIndexes != null) {
+              elementIndexes.countUnknownMember();
+            }
           }
         });
-    Object record = createRecord(values, source);
-    if (unknownMembers != null) {
-      unknownMembers.putMembers(record, undeclared.isEmpty() ? List.of() : undeclared);
-    }
-    return record;
+    return createRecord(values, source);
   }
 
   /** Builds the record from the decoded names and values of a query string. */
@@ -126,17 +124,8 @@ final class RecordCodec implements TypeCodec {
     for (RecordMember member : members.values()) {
       member.writeMember(generator, value, null);
     }
-    writeUnknownMembers(generator, value, List.of());
-    generator.writeEndObject();
-  }
 
-  /** A decoded {@code record} keeps its own members, and a new one gets {@code previousMembers}. */
-  private static void writeUnknownMembers(
-      JsonGenerator generator, Object record, List<UnknownMembers.Member> previousMembers) {
-    for (UnknownMembers.Member member :
-        Objects.requireNonNullElse(Json.findUnknownMembers(generator, record), previousMembers)) {
-      Json.writeRawMember(generator, member.name(), member.json());
-    }
+    generator.writeEndObject();
   }
 
   @Override
@@ -147,14 +136,14 @@ final class RecordCodec implements TypeCodec {
       return;
     }
     boolean[] written = new boolean[members.size()];
-    List<UnknownMembers.Member> previousMembers = new ArrayList<>(1);
+    Map<String, ByteString> previousMembers = new LinkedHashMap<>();
     generator.writeStartObject();
     Json.forEachMember(
         previous,
         name -> {
           RecordMember member = members.get(name);
           if (member == null) {
-            previousMembers.add(new UnknownMembers.Member(name, Json.sliceValue(previous)));
+            previousMembers.put(name, Json.sliceValue(previous));
           } else {
             member.writeMember(generator, value, previous);
             written[member.getIndex()] = true;
@@ -165,7 +154,7 @@ final class RecordCodec implements TypeCodec {
         member.writeMember(generator, value, null);
       }
     }
-    writeUnknownMembers(generator, value, previousMembers);
+    previousMembers.forEach((name, json) -> Json.writeRawMember(generator, name, json));
     generator.writeEndObject();
   }
 

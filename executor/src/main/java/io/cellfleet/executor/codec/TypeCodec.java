@@ -43,7 +43,7 @@ sealed interface TypeCodec permits ScalarCodec, StoredEnumCodec, RecordCodec, Li
       writeValue(generator, value);
       return;
     }
-    try (JsonParser previous = Json.openParser(previousJson, Json.findUnknownMembers(generator))) {
+    try (JsonParser previous = Json.openParser(previousJson)) {
       rewriteValue(generator, value, previous);
     }
   }

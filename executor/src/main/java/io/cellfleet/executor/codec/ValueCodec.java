@@ -13,8 +13,8 @@ import tools.jackson.core.JsonParser;
 /**
  * Encodes results and stored values, and decodes stored values. Immutable and thread-safe.
  *
- * <p>Invariant: replacing or copying a stored record keeps the members that its class does not
- * declare, so one application version does not erase the fields that another one added.
+ * <p>Invariant: replacing a stored record keeps the members that its class does not declare, so one
+ * application version does not erase the fields that another one added.
  */
 public final class ValueCodec<T> {
   private static final ClassValue<TypeCodec> CODECS =
@@ -69,9 +69,9 @@ public final class ValueCodec<T> {
         generator -> codec.writeValue(generator, type.cast(value)), sizeListener, null);
   }
 
-  /** Like {@link #encodeValue}, and each record in {@code unknownMembers} keeps its own. */
+  /** Like {@link #encodeValue}, and matches list elements by {@code elementIndexes} too. */
   public ByteString encodeState(
-      Object value, @Nullable ByteString previousJson, @Nullable UnknownMembers unknownMembers) {
+      Object value, @Nullable ByteString previousJson, @Nullable ElementIndexes elementIndexes) {
     checkNotNull(value, "Expected a value of %s, got null", type);
     ByteString inheritedJson =
         previousJson != null
@@ -82,7 +82,7 @@ public final class ValueCodec<T> {
     return Json.writeDocument(
         generator -> codec.replaceValue(generator, type.cast(value), inheritedJson),
         _ -> {},
-        unknownMembers);
+        elementIndexes);
   }
 
   /** Decodes a value that any application version stored in the state {@code stateName}. */
@@ -90,9 +90,9 @@ public final class ValueCodec<T> {
     return decodeState(json, stateName, null);
   }
 
-  /** Like {@link #decodeValue}, and adds the value's records to {@code unknownMembers}. */
-  public T decodeState(ByteString json, String stateName, @Nullable UnknownMembers unknownMembers) {
-    try (JsonParser parser = Json.openParser(json, unknownMembers)) {
+  /** Like {@link #decodeValue}, and adds the value's list elements to {@code elementIndexes}. */
+  public T decodeState(ByteString json, String stateName, @Nullable ElementIndexes elementIndexes) {
+    try (JsonParser parser = Json.openParser(json, elementIndexes)) {
       return type.cast(codec.readValue(parser, TypeCodec.Source.STORAGE));
     } catch (DecodingException | JacksonException e) {
       throw new IllegalStateException(
