@@ -15,4 +15,9 @@ it.
 **Test.** `RolloutCommandTest.rollbackRestartsNodeWhoseCommandHasFailedAfterAllOthers`,
 `restartsDrainingNodeThatReportsTargetVersion` and `surgeRollbackReplacesNodeThatDrainsAfterFailedStop`, which failed before.
 
-**Cost.** One needless restart if the command had no effect. In a surge, that case can leave one extra node of the old version.
+**Cost.** One needless restart if the command had no effect.
+
+**Regression.** An independent model tester of the operator commands let a surge's `stop` fail without effect. The rollback replaced the
+successor, kept the old node too, and reported success. It now repeats that `stop` once the replacement is ready, without the gate,
+and reports the extra node as a failure if the command fails again. Tests: `RolloutCommandTest.surgeRollbackRepeatsStopThatHadNoEffect`
+and `surgeRollbackKeepsNodeThatIsItsOwnReplacement`.

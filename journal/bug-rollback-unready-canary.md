@@ -13,4 +13,8 @@ because in a store outage no node is ready and none should be restarted.
 **Test.** `RolloutCommandTest.rollsBackUnreadyCanaryThatClosesGate`, which failed before.
 `restartsNoNodeWhileStoreIsUnavailableToAll` checks the condition.
 
-**Cost.** None.
+**Regression.** An independent model tester of the operator commands suspected, and a test confirmed, that a ready node which was
+unreachable in the first view alone was restarted through a closed gate. Such a node now has 5 s to answer, and a node that was
+ready in any view needs the gate. Test: `RolloutCommandTest.appliesGateToNodeThatIsUnreachableOnlyInFirstView`.
+
+**Cost.** A rollout that begins with an unreachable node waits 5 s.

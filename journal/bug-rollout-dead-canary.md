@@ -16,3 +16,10 @@ has failed. That ends when the node id or the version is back, so a retry after 
 `RolloutGateTest.staysClosedAfterCanaryHasCrashedUntilItsNodeIsBack`, which failed before.
 
 **Cost.** The rollout waits 15 s for an absent node before it stops, since the node may only be paused.
+
+**Regression.** An independent model tester of the operator commands killed the last successor of a surge while the last `--admin`
+node drained, and `rollout` exited with 0. The monitors got only the views of ready nodes, and this fix had removed the check after
+each action. They now also get the views of leaving nodes, and the rollout fails at its end if the latest one lacks an upgraded
+node or shows it unreachable. Unreachability in a drained node's view is ignored, since that node may be shutting down. Test:
+`RolloutCommandTest.surgeChecksSuccessorInViewOfLastNode`. A crash after the last view cannot be seen, and a successor that is
+only paused in that view fails the rollout.

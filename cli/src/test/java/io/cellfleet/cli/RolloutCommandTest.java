@@ -5,14 +5,17 @@ import static io.cellfleet.cli.NodeJson.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +36,7 @@ class RolloutCommandTest {
   private volatile boolean previousRelease;
   private volatile Runnable gateListener = () -> {};
   private final List<String> actions = new CopyOnWriteArrayList<>();
+  private volatile Runnable viewListener = () -> {};
   @AutoClose private StubServer server;
 
   @BeforeEach
@@ -41,10 +45,14 @@ class RolloutCommandTest {
     server = new StubServer();
     server.addRoute(
         "/v1/fleet",
-        _ ->
-            nodes.isEmpty()
-                ? new StubServer.Response(503, "{}")
-                : new StubServer.Response(200, NodeJson.encodeFleet("n0", nodes.values())));
+        _ -> {
+          var response =
+              nodes.isEmpty()
+                  ? new StubServer.Response(503, "{}")
+                  : new StubServer.Response(200, NodeJson.encodeFleet("n0", nodes.values()));
+          viewListener.run();
+          return response;
+        });
     server.addRoute(
         "/v1/fleet/rollout-gate",
         exchange -> {
@@ -327,7 +335,7 @@ class RolloutCommandTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"starting", "isolated"})
+  @ValueSource(strings = {"starting", "isolated", "unreachable"})
   void rollsBackUnreadyCanaryThatClosesGate(String state) {
     List<String> command =
         createCommand(
@@ -453,6 +461,91 @@ class RolloutCommandTest {
 
     assertThat(runRollout(command, "--surge=1").stderr())
         .contains("2 ready nodes have the id n1-v2");
+  }
+
+  @ParameterizedTest(name = "{0} node reports successor as {1}")
+  @CsvSource({
+    "draining, absent, 1",
+    "drained, absent, 1",
+    "draining, unreachable, 1",
+    "drained, unreachable, 0",
+    "draining, ready, 0"
+  })
+  void surgeChecksSuccessorInViewOfLastNode(
+      String lastNodeState, String successorState, int expectedExitCode) {
+    nodes.keySet().retainAll(Set.of("n0"));
+    List<String> command =
+        createCommand(
+            "stop n0 v2",
+            () -> {
+              nodes.compute("n0", (_, node) -> node.deepCopy().put("state", lastNodeState));
+              awaitCurrentView();
+              nodes.compute(
+                  "n0-v2",
+                  (_, node) ->
+                      successorState.equals("absent")
+                          ? null
+                          : node.deepCopy().put("state", successorState));
+              awaitCurrentView();
+              viewListener = nodes::clear;
+            });
+
+    CommandResult result = runRollout(command, "--surge=1");
+
+    assertThat(result.exitCode()).as(result.stderr()).isEqualTo(expectedExitCode);
+    assertThat(result.stderr().contains("n0-v2 was ready after its restart, but no longer runs v2"))
+        .isEqualTo(expectedExitCode == 1);
+  }
+
+  @ParameterizedTest(name = "{0} failures")
+  @CsvSource({"1, 5, Rolled back to v1", "2, 6, n1 remains as an extra node"})
+  void surgeRollbackRepeatsStopThatHadNoEffect(
+      int failureCount, int expectedNodeCount, String expectedMessage) {
+    List<String> command =
+        createCommand(
+            "stop n1 v2",
+            () -> {
+              if (Collections.frequency(actions, "stop n1 v2") <= failureCount) {
+                failCommand();
+              }
+              nodes.remove("n1");
+            });
+
+    CommandResult result = runRollout(command, "--rollback", "--surge=1");
+
+    assertThat(result.stderr()).contains(expectedMessage);
+    assertThat(listVersions()).hasSize(expectedNodeCount).containsOnly("v1");
+  }
+
+  @Test
+  void surgeRollbackKeepsNodeThatIsItsOwnReplacement() {
+    startNode("web-v1", "v1");
+    List<String> command = createCommand("stop web-v1 v2", RolloutCommandTest::failCommand);
+
+    CommandResult result = runRollout(command, "--rollback", "--surge=1", "--node-ids=web-v1");
+
+    assertThat(result.stderr()).contains("Rolled back to v1");
+    assertThat(actions).containsExactly("start web-v2 v2", "stop web-v1 v2", "stop web-v2 v1");
+  }
+
+  @Test
+  void appliesGateToNodeThatIsUnreachableOnlyInFirstView() {
+    gateOpen = false;
+    ObjectNode readyNode = nodes.get("n1");
+    nodes.put("n1", readyNode.deepCopy().put("state", "unreachable"));
+    viewListener = () -> nodes.put("n1", readyNode);
+
+    CommandResult result = runRollout(createCommand(), "--gate-timeout=1s");
+
+    assertThat(actions).isEmpty();
+    assertThat(result.stderr()).contains("n9 has a backlog");
+  }
+
+  /** Returns once a view that was encoded after this call began has been served. */
+  private void awaitCurrentView() {
+    var viewCount = new CountDownLatch(2);
+    viewListener = viewCount::countDown;
+    Uninterruptibles.awaitUninterruptibly(viewCount);
   }
 
   /** Returns a command that follows {@code ROLLOUT_ACTION} and {@code ROLLOUT_VERSION}. */

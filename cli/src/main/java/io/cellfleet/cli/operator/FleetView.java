@@ -95,6 +95,10 @@ record FleetView(String servedBy, List<Node> nodes, List<Failure> failures, List
     return isReady(servedBy);
   }
 
+  boolean isServedByLeavingNode() {
+    return findNode(servedBy).filter(Node::isLeaving).isPresent();
+  }
+
   /** Returns whether {@code nodeId} is neither stopped nor drained. */
   boolean isInService(String nodeId) {
     return findNode(nodeId).filter(node -> !node.state().equals("drained")).isPresent();

@@ -29,20 +29,26 @@ final class Rollback {
       List<String> failures = new ArrayList<>();
       for (String successorId : stopped.listUnusedSuccessors()) {
         // The command may fail for a successor that never started, which must not end the rollback.
-        stopSuccessor(successorId, settings, client).ifPresent(failures::add);
+        stopNode(successorId, settings, client).ifPresent(failures::add);
       }
       List<String> nodeIds = stopped.listChangedNodes();
       if (!nodeIds.isEmpty()) {
-        String stopReason =
+        var rollback =
             new Rollout(
-                    settings.forRollback(version, nodeIds, stopped.listFailedNodes()),
-                    client,
-                    stopped.fetchFleetForRollback(),
-                    progressHandler)
-                .run()
-                .stopReason();
+                settings.forRollback(version, nodeIds, stopped.listFailedNodes()),
+                client,
+                stopped.fetchFleetForRollback(),
+                progressHandler);
+        String stopReason = rollback.run().stopReason();
         if (stopReason != null) {
           failures.add(stopReason);
+        } else {
+          for (String nodeId : listExtraNodes(stopped, rollback)) {
+            progressHandler.accept(nodeId + ": stopping again");
+            stopNode(nodeId, settings, client)
+                .map(reason -> "%s remains as an extra node: %s".formatted(nodeId, reason))
+                .ifPresent(failures::add);
+          }
         }
       }
       if (!failures.isEmpty()) {
@@ -63,16 +69,32 @@ final class Rollback {
         .orElseThrow(() -> new CommandException("no node ran another version than " + newVersion));
   }
 
+  /**
+   * A failed stop may still take effect, so {@code rollback} has replaced the node's successor.
+   * Returns the nodes that still run beside that replacement.
+   */
+  private static List<String> listExtraNodes(Rollout stopped, Rollout rollback) {
+    FleetView fleet = rollback.fetchFleetForRollback();
+    return stopped.listFailedStops().stream()
+        .filter(nodeId -> !rollback.isSelected(nodeId))
+        .filter(nodeId -> fleet.findNode(nodeId).filter(node -> !node.isLeaving()).isPresent())
+        .toList();
+  }
+
   /** Returns the reason if the stop has failed. */
-  private static Optional<String> stopSuccessor(
-      String successorId, Rollout.Settings settings, FleetReader client) throws IOException {
-    var action =
-        new RolloutAction(
-            RolloutAction.Kind.STOP, successorId, successorId, settings, client.getFleet());
+  private static Optional<String> stopNode(
+      String nodeId, Rollout.Settings settings, FleetReader client) throws IOException {
+    FleetView fleet = client.getFleet();
+    var action = new RolloutAction(RolloutAction.Kind.STOP, nodeId, nodeId, settings, fleet);
     Outcome outcome;
     do {
       Uninterruptibles.sleepUninterruptibly(Rollout.POLL_INTERVAL);
-      outcome = action.pollOutcome(client.getFleet(), null);
+      try {
+        outcome = action.pollOutcome(client.getFleet(), null);
+      } catch (CommandException failure) {
+        // The stopped node may be the one through which the fleet is read.
+        outcome = action.pollOutcome(fleet, ErrorReporter.describeFailure(failure));
+      }
     } while (outcome instanceof Outcome.InProgress);
     return outcome instanceof Outcome.Failed(String reason)
         ? Optional.of(reason)

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Rollout {
   static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  /** One lost call makes a ready node unreachable in a view, which can be about 2 s old. */
+  private static final Duration UNREACHABLE_CONFIRMATION_DELAY = Duration.ofSeconds(5);
 
   /**
    * The flags of {@link RolloutCommand}.
@@ -87,6 +91,7 @@ final class Rollout {
   private final List<String> skipped = new ArrayList<>();
   private final List<String> outdated = new ArrayList<>();
   private final List<String> stopReasons = new ArrayList<>();
+  private final Set<String> previouslyReadyIds = new HashSet<>();
   private final FleetView initialFleet;
   private FleetView fleet;
   private boolean canaryPassed;
@@ -179,6 +184,14 @@ final class Rollout {
         .toList();
   }
 
+  /** Returns the nodes of a surge whose {@code stop} command has failed. */
+  List<String> listFailedStops() {
+    return listReplacements(Phase.FAILED).stream()
+        .filter(replacement -> settings.surgeCount() > 0 && replacement.hasReplacedNode(fleet))
+        .map(replacement -> replacement.nodeId)
+        .toList();
+  }
+
   /**
    * Nodes that are not ready come first, since they close the gate. The node through which the
    * fleet is observed comes last, except for a ready node whose command is likely to fail again.
@@ -244,6 +257,10 @@ final class Rollout {
     }
     if (stopReasons.isEmpty()) {
       skipped.forEach(this::checkIdIsUnique);
+      // A surge may have stopped every node through which the fleet is read.
+      replacements.stream()
+          .flatMap(replacement -> replacement.findMonitor().stream())
+          .forEach(monitor -> monitor.checkLatestView().ifPresent(this::stopRollout));
     }
   }
 
@@ -258,7 +275,7 @@ final class Rollout {
         .toList();
   }
 
-  private boolean isSelected(String nodeId) {
+  boolean isSelected(String nodeId) {
     return settings.nodeIds().isEmpty()
         || settings.nodeIds().contains(nodeId)
         || skipped.contains(nodeId)
@@ -277,13 +294,14 @@ final class Rollout {
 
   /**
    * Restarting a node that is not ready takes nothing from the fleet, and the node itself may close
-   * the gate. One that was ready at the start may only be rejoining, and if the node that answers
-   * is not ready either, the store may be unavailable to all.
+   * the gate. One that was ready in an earlier view may only be rejoining, and if the node that
+   * answers is not ready either, the store may be unavailable to all.
    */
   private boolean needsGate(String nodeId) {
-    return Stream.of(initialFleet, fleet)
-        .anyMatch(
-            view -> view.isServedByReadyNode() ? view.isReady(nodeId) : view.isInService(nodeId));
+    return previouslyReadyIds.contains(nodeId)
+        || Stream.of(initialFleet, fleet)
+            .anyMatch(view ->
+                view.isServedByReadyNode() ? view.isReady(nodeId) : view.isInService(nodeId));
   }
 
   private List<NodeReplacement> listReplacements(Phase... phases) {
@@ -305,6 +323,9 @@ final class Rollout {
     try {
       fleet = client.getFleet();
       fleetError = null;
+      fleet.nodes().stream()
+          .filter(FleetView.Node::isReady)
+          .forEach(node -> previouslyReadyIds.add(node.nodeId()));
     } catch (CommandException failure) {
       fleetError = failure.getMessage();
     }
@@ -315,7 +336,7 @@ final class Rollout {
   private void checkUpgradedNode(NodeReplacement replacement) {
     UpgradedNodeMonitor monitor = replacement.findMonitor().orElse(null);
     if (monitor != null && stopReasons.isEmpty()) {
-      if (fleetError == null && fleet.isServedByReadyNode()) {
+      if (fleetError == null && (fleet.isServedByReadyNode() || fleet.isServedByLeavingNode())) {
         monitor.observeFleet(fleet).ifPresent(this::stopRollout);
         checkIdIsUnique(replacement.successorId);
       }
@@ -335,7 +356,8 @@ final class Rollout {
    */
   private boolean pollDrainPermission(String nodeId) {
     if (!needsGate(nodeId)) {
-      return true;
+      return initialFleet.findNode(nodeId).filter(node -> !node.isReachable()).isEmpty()
+          || stopwatch.elapsed().compareTo(UNREACHABLE_CONFIRMATION_DELAY) >= 0;
     }
     List<String> replacingIds =
         listReplacements(Phase.REPLACING).stream().map(replacement -> replacement.nodeId).toList();

@@ -19,6 +19,7 @@ final class UpgradedNodeMonitor {
   private final Stopwatch unreadyTime = Stopwatch.createUnstarted();
   private final Stopwatch absentTime = Stopwatch.createUnstarted();
   private FleetView.Node monitored;
+  private boolean missingFromLatestView;
 
   UpgradedNodeMonitor(FleetView.Node monitored, Rollout.Settings settings) {
     this.monitored = monitored;
@@ -30,12 +31,22 @@ final class UpgradedNodeMonitor {
     return !unreadyTime.isRunning();
   }
 
-  /** Evaluates a current view, and returns why the rollout must stop if the process has exited. */
+  /**
+   * Evaluates a current view of a ready or leaving node, and returns why the rollout must stop if
+   * the process has exited. The view of a leaving node starts no timeout, since none may follow it.
+   */
   Optional<String> observeFleet(FleetView fleet) {
     Optional<FleetView.Node> current =
         fleet.findIncarnation(monitored.incarnation()).or(() -> findLaterIncarnation(fleet));
-    setRunning(absentTime, current.isEmpty());
-    setRunning(unreadyTime, current.filter(FleetView.Node::isReady).isEmpty());
+    if (fleet.isServedByReadyNode()) {
+      setRunning(absentTime, current.isEmpty());
+      setRunning(unreadyTime, current.filter(FleetView.Node::isReady).isEmpty());
+    }
+    boolean reachable = current.filter(FleetView.Node::isReachable).isPresent();
+    // A drained node may be shutting down, so its failure to reach a peer proves nothing.
+    if (reachable || current.isEmpty() || fleet.isInService(fleet.servedBy())) {
+      missingFromLatestView = !reachable;
+    }
     // An unreachable node reports no counters.
     FleetView.Node node = current.filter(FleetView.Node::isReachable).orElse(monitored);
     if (!node.incarnation().equals(monitored.incarnation())
@@ -52,9 +63,7 @@ final class UpgradedNodeMonitor {
   /** Returns why the rollout must stop if the node has been absent or unready for too long. */
   Optional<String> checkTimeouts() {
     if (hasElapsed(absentTime, Comparators.min(REJOIN_TIMEOUT, settings.readyTimeout()))) {
-      return Optional.of(
-          "%s was ready after its restart, but no longer runs %s"
-              .formatted(monitored.nodeId(), settings.version()));
+      return Optional.of(describeAbsence());
     }
     return !absentTime.isRunning() && hasElapsed(unreadyTime, settings.readyTimeout())
         ? Optional.of(
@@ -62,6 +71,16 @@ final class UpgradedNodeMonitor {
                 .formatted(
                     monitored.nodeId(), settings.version(), settings.readyTimeout().toSeconds()))
         : Optional.empty();
+  }
+
+  /** Returns why the rollout must fail if no further view follows. */
+  Optional<String> checkLatestView() {
+    return missingFromLatestView ? Optional.of(describeAbsence()) : Optional.empty();
+  }
+
+  private String describeAbsence() {
+    return "%s was ready after its restart, but no longer runs %s"
+        .formatted(monitored.nodeId(), settings.version());
   }
 
   /** The view of another node may be old enough to show the incarnation before the restart. */
