@@ -20,3 +20,8 @@ failed without the fix. The tester's script now ends with 11.
 
 **Cost.** Every restore but a dry run begins 20 s later, and one cell must upload within 15 s. The command and the `--admin` node must
 both be of this release. The fault scenario of restores now overlaps its runs, since consecutive ones would mostly wait.
+
+**Regression.** An independent model tester of the operator commands restored 300 cells of 130 KB at 0.95 MB/s, which failed. The 16 MiB
+in flight shared the link, so each request took 17 s and expired. `UploadWindow` now admits as many bytes as were completed in the
+last 3 s, between 1 and 16 MiB. Test: `UploadWindowTest`. A fleet that answers slowly also shrinks the window. Requests that are
+already in flight when a link becomes much slower can still expire; the restore must then be run again.

@@ -18,14 +18,15 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code restore} where it must not change a cell. */
 @Timeout(300)
@@ -95,7 +96,6 @@ class RestoreCommandIT {
   }
 
   @Test
-  @ExpectedToFail(value = "The schema is imported first", withExceptions = AssertionError.class)
   void restoreOfAbsentCellLeavesSchemaUnchanged() throws Exception {
     RecordedSchema liveSchema = readLiveSchema();
     // The application needs no @Replaces for a member whose parent it lacks.
@@ -124,6 +124,31 @@ class RestoreCommandIT {
   private RecordedSchema readLiveSchema() throws Exception {
     ByteString frame = ByteString.copyFrom(fleet.getBucket().readObject("live/schema"));
     return Frames.decode(SchemaStore.KEY, frame, RecordedSchema.parser());
+  }
+
+  @Test
+  void importsSchemaOnlyAfterCellIsFoundAndBeforeItsWrite() throws IOException {
+    List<String> writePaths = new CopyOnWriteArrayList<>();
+    try (var proxy = new StubServer()) {
+      proxy.addRoute(
+          "/",
+          exchange -> {
+            if (exchange.getRequestURI().toString().contains("dryRun=false")) {
+              writePaths.add(exchange.getRequestURI().getPath());
+            }
+            return sendRequest(copyRequest(exchange));
+          });
+      String adminFlag = "--admin=" + proxy.getAddress();
+
+      CommandResult result =
+          fleet.runCommand("restore", "--from", COPY_URL, adminFlag, "notebook/absent");
+
+      assertThat(result.stderr()).contains("has no cell notebook/absent");
+      assertThat(runRestore(adminFlag, "--dry-run").exitCode()).isZero();
+      assertThat(writePaths).isEmpty();
+      assertThat(runRestore(adminFlag).exitCode()).isZero();
+      assertThat(writePaths).startsWith("/v1/restore/schema").endsWith("/v1/restore");
+    }
   }
 
   private CommandResult runRestore(String... flags) {

@@ -36,6 +36,7 @@ final class RestoreClient {
   private static final Duration MAX_DATE_AGE = Duration.ofMillis(500);
 
   private final AdminClient admin;
+  private final RecordedSchema backupSchema;
   private final boolean dryRun;
   private final long startDateSeconds;
   private final Supplier<Long> recentDateSeconds;
@@ -43,9 +44,9 @@ final class RestoreClient {
   /** Fails unless the fleet's application can read cells that have {@code backupSchema}. */
   RestoreClient(AdminClient admin, RecordedSchema backupSchema, boolean dryRun) {
     this.admin = admin;
+    this.backupSchema = backupSchema;
     this.dryRun = dryRun;
-    this.startDateSeconds =
-        requestDate("PUT", "/v1/restore/schema?dryRun=" + dryRun, backupSchema.toByteArray());
+    this.startDateSeconds = sendSchema(/* checkOnly= */ true);
     this.recentDateSeconds =
         Suppliers.memoizeWithExpiration(
             () -> requestDate("GET", "/v1/restore/date", new byte[0]), MAX_DATE_AGE);
@@ -65,6 +66,18 @@ final class RestoreClient {
       }
       Uninterruptibles.sleepUninterruptibly(MAX_DATE_AGE);
     }
+  }
+
+  /**
+   * Adds the backup's members to the fleet's schema, which binds later versions. Must directly
+   * precede the first {@link #restoreCell} that is no dry run.
+   */
+  void importSchema() {
+    sendSchema(/* checkOnly= */ false);
+  }
+
+  private long sendSchema(boolean checkOnly) {
+    return requestDate("PUT", "/v1/restore/schema?dryRun=" + checkOnly, backupSchema.toByteArray());
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.cellfleet.cli.operator;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.cellfleet.cli.CommandException;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +30,6 @@ import picocli.CommandLine.Spec;
       "Pending messages, receipts and idempotency records stay as they are."
     })
 public final class RestoreCommand implements Runnable {
-  private static final int MAX_CONCURRENT_CELLS = 128;
-  private static final int MAX_BYTES_IN_FLIGHT = 16 << 20;
-
   /** One line of the output of {@code --json}. */
   record RestoredCell(String type, String id, int changedKeyCount, boolean dryRun) {}
 
@@ -63,7 +60,7 @@ public final class RestoreCommand implements Runnable {
   @Mixin private OperatorOptions options;
   @Mixin private Output output;
 
-  private final Semaphore bytesInFlight = new Semaphore(MAX_BYTES_IN_FLIGHT);
+  private final UploadWindow window = new UploadWindow(Ticker.systemTicker());
   private final AtomicReference<@Nullable RuntimeException> firstFailure = new AtomicReference<>();
   private boolean earlierDeadlinesPassed;
   private long chosenCount;
@@ -119,19 +116,18 @@ public final class RestoreCommand implements Runnable {
           "Waiting up to %d s, until the requests of any earlier restore have expired."
               .formatted(RestoreClient.START_DELAY.toSeconds()));
       client.awaitEarlierDeadlines();
+      client.importSchema();
       earlierDeadlinesPassed = true;
     }
-    int permits =
-        Math.clamp(run.size(), MAX_BYTES_IN_FLIGHT / MAX_CONCURRENT_CELLS, MAX_BYTES_IN_FLIGHT);
     checkNoFailure();
-    bytesInFlight.acquireUninterruptibly(permits);
+    window.acquireBytes(run.size());
     executor.execute(() -> {
       try {
         printCell(cell, client.restoreCell(cell, run.toByteArray()));
       } catch (RuntimeException failure) {
         firstFailure.compareAndSet(null, failure);
       } finally {
-        bytesInFlight.release(permits);
+        window.releaseBytes(run.size());
       }
     });
   }
