@@ -11,7 +11,7 @@ runs on a backup, so nothing purged it.
 may drop them, and those temporary layers are then deleted. A deleted cell's records are dropped if they have expired by the store's
 date.
 
-**Still open.** The results of a deleted cell's commands of about the last 3 minutes stay in the copy. Without their records, a repeat
+**Still open.** The results of a deleted cell's commands of up to the last 200 s stay in the copy. Without their records, a repeat
 that reached a fleet on the copy would apply again, and without their bodies it would get a wrong result.
 
 **Test.** `BackupTest.omitsStateOfCellThatWasDeletedAfterItsCheckpoint` and `omitsExpiredResultOfDeletedCell`, which failed before.
@@ -19,3 +19,6 @@ that reached a fleet on the copy would apply again, and without their bodies it 
 simulator's `messaging` mode pass.
 
 **Cost.** The uncheckpointed changes of such a shard are written twice.
+
+**Correction.** The runbook first said to wait 3 minutes. An independent model tester of the operator commands found the results of
+10 of 10 cells after 181 s, and of none after 205 s: records are kept for 170 s, and expire by epochs of 30 s. It now says 4 minutes.
