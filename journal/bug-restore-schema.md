@@ -21,4 +21,5 @@ comparison. The tester's script now sees exit code 1.
 
 **Regression.** An independent model tester of the operator commands named a cell that the backup lacked. The restore failed, but had
 imported the schema, and a later compatible version refused to start. The first request now only checks, and the import follows
-the wait of 20 s, just before the first write. Test: `RestoreCommandIT.importsSchemaOnlyAfterCellIsFoundAndBeforeItsWrite`.
+the wait of 20 s, just before the first write. Tests: `RestoreCommandIT.restoreOfAbsentCellLeavesSchemaUnchanged` and
+`importsSchemaOnlyAfterCellIsFoundAndBeforeItsWrite`.

@@ -404,12 +404,12 @@ class RolloutCommandTest {
   @ExpectedToFail(
       value = "A failed stop can still take effect",
       withExceptions = AssertionError.class)
-  void surgeRollbackLeavesNoExtraNodeAfterStopThatFailedWithoutEffect() {
+  void surgeRollbackLeavesNoExtraNodeAfterStopThatFailedTwice() {
     List<String> command = createCommand("stop n1 v2", RolloutCommandTest::failCommand);
 
     String stderr = runRollout(command, "--rollback", "--surge=1").stderr();
 
-    checkState(stderr.contains("Rolled back to v1"), stderr);
+    checkState(Collections.frequency(actions, "stop n1 v2") == 2, stderr);
     assertThat(nodes.keySet()).hasSize(5);
   }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Uploads cells over a simulated link that all requests share equally. */
 class UploadWindowTest {
@@ -32,6 +33,17 @@ class UploadWindowTest {
     uploadBatches(10, bytesPerSecond);
 
     assertThat(uploadBatches(CELL_BYTES, bytesPerSecond))
+        .allMatch(duration -> duration.compareTo(RequestDeadline.STORE_DATE_TIMEOUT) < 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The window was measured before the link slowed",
+      withExceptions = AssertionError.class)
+  void uploadsEachCellBeforeItsDeadlineAfterLinkHasSlowed() {
+    uploadBatches(CELL_BYTES, 100_000_000);
+
+    assertThat(uploadBatches(CELL_BYTES, 950_000))
         .allMatch(duration -> duration.compareTo(RequestDeadline.STORE_DATE_TIMEOUT) < 0);
   }
 
