@@ -22,3 +22,8 @@ The JVM has no heap limit per thread, so only a separate process for cell code c
 
 **Cost.** Each check also decrements a counter, and a call's first few and every 32nd read the thread's allocation; that time was not measured. On a nearly full heap, calls that
 allocate over 1 MiB wait for the collector.
+
+**A bug of this fix.** An independent model tester of it found that cell code could catch the guard's error, as `catch (Exception e)` around
+`Method.invoke` does, and 13 of 157 commands then stored their fallback value. The guard now remembers its error, and the call fails with it
+whatever cell code did. `HeapGuardTest.stopsCallBeforeTheHeapIsFull` has both forms, which fail without that. Still open: the guard blames a
+call by its allocation, garbage included, so a correct cell can be quarantined while others fill the heap.

@@ -3,9 +3,11 @@ package io.cellfleet.executor;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stops cell code that allocates much before it takes the last of the heap, where one of the node's
@@ -52,14 +54,31 @@ final class HeapGuard {
   /** Whether the call has waited for the collector. The event loop may read it. */
   private volatile boolean delayed;
 
+  /**
+   * The error that this guard has thrown into the current call, which cell code may have caught.
+   */
+  private @Nullable OutOfMemoryError failure;
+
   /** Called between invocations. */
   void resetCall() {
+    failure = null;
     sampleInterval = 1;
     remainingCheckCount = 1;
     initialBytes = -1;
     if (delayed) {
       delayed = false;
     }
+  }
+
+  /** Returns and forgets the error that the calling thread's guard has thrown, if any. */
+  static Optional<Throwable> takeFailure() {
+    if (!(Thread.currentThread() instanceof WorkerThread worker)) {
+      return Optional.empty();
+    }
+    HeapGuard guard = worker.getHeapGuard();
+    Optional<Throwable> taken = Optional.ofNullable(guard.failure);
+    guard.failure = null;
+    return taken;
   }
 
   boolean isCallDelayed() {
@@ -99,17 +118,20 @@ final class HeapGuard {
         try {
           System.gc();
           if (isReserveInUse()) {
-            throw callBytes < HEAP_BYTES / 8
-                ? new SharedShortageError()
-                : new OutOfMemoryError(
-                    "The call allocated %d bytes, and the node's heap is nearly full"
-                        .formatted(callBytes));
+            failure =
+                callBytes < HEAP_BYTES / 8
+                    ? new SharedShortageError()
+                    : new OutOfMemoryError(
+                        "The call allocated %d bytes, and the node's heap is nearly full"
+                            .formatted(callBytes));
+            throw failure;
           }
         } finally {
           COLLECTION_LOCK.unlock();
         }
       } else if (waitedNanos >= WAIT_TIMEOUT.toNanos()) {
-        throw new SharedShortageError();
+        failure = new SharedShortageError();
+        throw failure;
       } else {
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       }

@@ -8,6 +8,7 @@ import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.state.Transaction;
 import io.cellfleet.executor.codec.Json;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
@@ -61,8 +62,14 @@ public final class TransactionRunner {
     try (var _ = new ContextClassLoaderScope(application.getClassLoader(request.getType()))) {
       meter.waitForHeap();
       ByteString body = method.invokeMethod(context, request, transaction, meter);
+      // Cell code that has caught the guard's error has not computed its real result.
+      Optional<Throwable> heapFailure = HeapGuard.takeFailure();
+      if (heapFailure.isPresent()) {
+        throw heapFailure.get();
+      }
       result = new ExecutionResult.Returned(body, transaction.takeMutations());
-    } catch (Throwable thrown) {
+    } catch (Throwable caught) {
+      Throwable thrown = HeapGuard.takeFailure().orElse(caught);
       if (thrown instanceof VirtualMachineError || thrown instanceof LinkageError) {
         WorkerThread.markTainted();
       }

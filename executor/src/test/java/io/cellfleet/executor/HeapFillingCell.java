@@ -3,6 +3,7 @@ package io.cellfleet.executor;
 import io.cellfleet.api.Cell;
 import io.cellfleet.api.CellContext;
 import io.cellfleet.api.Query;
+import io.cellfleet.api.RejectionException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -49,5 +50,23 @@ public record HeapFillingCell(CellContext context) {
       arrays.add(new byte[length]);
     }
     return arrays.size();
+  }
+
+  @Query
+  public Count catchHeapError() {
+    try {
+      return retainLargeArrays();
+    } catch (OutOfMemoryError _) {
+      return new Count(0);
+    }
+  }
+
+  @Query
+  public Count wrapHeapError() {
+    try {
+      return retainLargeArrays();
+    } catch (OutOfMemoryError failure) {
+      throw new RejectionException("fallback", "The method has caught " + failure.getClass());
+    }
   }
 }

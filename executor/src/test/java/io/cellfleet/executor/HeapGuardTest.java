@@ -25,7 +25,8 @@ class HeapGuardTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"retainSmallArrays", "retainLargeArrays"})
+  @ValueSource(
+      strings = {"retainSmallArrays", "retainLargeArrays", "catchHeapError", "wrapHeapError"})
   void stopsCallBeforeTheHeapIsFull(String method) throws Exception {
     assertThat(runMethod(method)).contains("cell_memory_exceeded", GUARD_MESSAGE);
   }
