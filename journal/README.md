@@ -122,6 +122,7 @@ that was known at that release.
 - [One cell's idempotency records crashed its owner and each next owner](bug-idempotency-record-memory.md)
 - [A command took effect after its 422](bug-key-reuse-delayed-forward.md)
 - [A lagging store `Date` at one node voided its idempotency records](bug-lagging-date-repeat.md)
+- [One large change ended a node with a small heap and a full cache](bug-large-change-memory.md)
 - [Compactions of large cells starved loads](bug-loads-behind-merges.md)
 - [A recovery read a log of unbounded size](bug-log-recovery-memory.md)
 - [A repaired layer stayed damaged, and its alarms did not fire](bug-repaired-layer-alarms.md)
@@ -148,6 +149,7 @@ that was known at that release.
 - [A node without an application kept the application's cells unavailable](bug-node-without-application.md)
 - [A running node read the resources of the next version](bug-replaced-jar-resources.md)
 - [A loop that scans and removes took quadratic time](bug-scan-after-remove.md)
+- [Three gaps of the strict schema check (open)](bug-schema-check-gaps.md)
 - [The test kit accepted requests that a node refuses](bug-test-kit-request-sizes.md)
 - [The schema check guessed which removals were renames](bug-undeclared-removals.md)
 - [The schema check missed state that a decoded value opens](bug-unscanned-state.md)

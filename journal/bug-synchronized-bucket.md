@@ -21,3 +21,6 @@ leaves one small object.
 copy's node 0.3 s longer. One lost race shows only that a copy is not slower than the loser's write. Left to try: a bound on that
 write's round trip, or a win by each side. `SynchronizedBucketTest.nodeOnCopyGetsNoShardIfSynchronizationIsFasterThanItsWrites` is
 expected to fail.
+
+**Measured.** The reproducing script kept 100 of 100 writes (1 run). In the simulator, 200 nodes that start together were ready after 7.1 s
+instead of 7.0 s (1 seed each), with about 280 races in all.
