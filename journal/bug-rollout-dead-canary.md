@@ -23,3 +23,6 @@ each action. They now also get the views of leaving nodes, and the rollout fails
 node or shows it unreachable. Unreachability in a drained node's view is ignored, since that node may be shutting down. Test:
 `RolloutCommandTest.surgeChecksSuccessorInViewOfLastNode`. A crash after the last view cannot be seen, and a successor that is
 only paused in that view fails the rollout.
+
+**Still open.** With one node, the tester's script still gets exit code 0, as with 83c3b02. `surgeFailsIfSuccessorCrashesAfterLastView`
+is expected to fail.

@@ -541,6 +541,19 @@ class RolloutCommandTest {
     assertThat(result.stderr()).contains("n9 has a backlog");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "No --admin node remains that could report the crash",
+      withExceptions = AssertionError.class)
+  void surgeFailsIfSuccessorCrashesAfterLastView() {
+    nodes.keySet().retainAll(Set.of("n0"));
+
+    CommandResult result = runRollout(createCommand("stop n0 v2", nodes::clear), "--surge=1");
+
+    checkState(actions.contains("stop n0 v2"), actions);
+    assertThat(result.exitCode()).isEqualTo(1);
+  }
+
   /** Returns once a view that was encoded after this call began has been served. */
   private void awaitCurrentView() {
     var viewCount = new CountDownLatch(2);
