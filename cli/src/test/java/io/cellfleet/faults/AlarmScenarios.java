@@ -71,8 +71,11 @@ class AlarmScenarios extends FleetScenario {
     startFleet();
     long dueEpochMs = System.currentTimeMillis() + 30_000;
     setAlarms("rolled-back-", dueEpochMs);
+    // The gate closes for a version that lacks a cell type in use, unless allowRegressions=true.
+    fleet.setAllowsRegressions(true);
     Host.createJar(directory, RecordingRemovalCell.class);
     runSteps("deploy");
+    fleet.setAllowsRegressions(false);
     Thread.sleep(Math.max(0, dueEpochMs - System.currentTimeMillis()) + 5_000);
     assertThat(sendRequest("recording/rolled-back-0/listEvents", "").status()).isEqualTo(404);
     long failureCount = 0;

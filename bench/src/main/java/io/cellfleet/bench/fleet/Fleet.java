@@ -44,6 +44,7 @@ public final class Fleet implements AutoCloseable {
   private final @Nullable LocalProcesses processes;
   private volatile List<InetSocketAddress> readyEndpoints = List.of();
   private volatile boolean failsOpen;
+  private volatile boolean allowsRegressions;
 
   private Fleet(
       List<NodeAddress> addresses,
@@ -234,6 +235,11 @@ public final class Fleet implements AutoCloseable {
     }
   }
 
+  /** Sets whether later waits for the rollout gate skip its comparison of versions. */
+  public void setAllowsRegressions(boolean allowsRegressions) {
+    this.allowsRegressions = allowsRegressions;
+  }
+
   public void waitForRolloutGate() throws InterruptedException {
     waitForRolloutGate(1);
   }
@@ -250,7 +256,7 @@ public final class Fleet implements AutoCloseable {
           InetSocketAddress endpoint = selectReadyEndpoint();
           NodeMonitor node = endpoint == null ? null : monitors.get(endpoint);
           if (node != null) {
-            node.requireOpenRolloutGate(maxUnavailable);
+            node.requireOpenRolloutGate(maxUnavailable, allowsRegressions);
           }
           return node != null;
         });

@@ -10,6 +10,7 @@ import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,13 +103,17 @@ public final class NodeMonitor {
   }
 
   /** Throws, with the node's reasons, unless the rollout gate is open. */
-  void requireOpenRolloutGate(int maxUnavailable) throws IOException, InterruptedException {
+  void requireOpenRolloutGate(int maxUnavailable, boolean allowsRegressions)
+      throws IOException, InterruptedException {
     if (address.target().hasAdminApi()) {
-      admin.fetchBody(
-          "GET",
-          "/v1/fleet/rollout-gate"
-              + (maxUnavailable > 1 ? "?maxUnavailable=" + maxUnavailable : ""),
-          "");
+      var query = new StringJoiner("&", "?", "").setEmptyValue("");
+      if (maxUnavailable > 1) {
+        query.add("maxUnavailable=" + maxUnavailable);
+      }
+      if (allowsRegressions) {
+        query.add("allowRegressions=true");
+      }
+      admin.fetchBody("GET", "/v1/fleet/rollout-gate" + query, "");
     }
   }
 
