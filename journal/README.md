@@ -106,6 +106,7 @@ that was known at that release.
 
 - [Queries of absent cells split shards](bug-absent-cell-splits.md)
 - [One alarm that exceeded a limit blocked its cell's later alarms](bug-alarm-behind-quarantine.md)
+- [The alarm scenario deployed a failing version without `allowRegressions`](bug-alarm-scenario-gate.md)
 - [Alarms that read the time after some work never fired](bug-alarm-time-livelock.md)
 - [Messages for one receiver stopped all alarms and messages of their node](bug-blocked-messages.md)
 - [Cells in use grew a node beyond its heap](bug-busy-cells-memory.md)
@@ -132,6 +133,7 @@ that was known at that release.
 - [A shard with a large cell never moved over a slow peer link](bug-slow-peer-link-balance.md)
 - [`--read-check witness` served stale reads](bug-suspended-witness.md)
 - [A node on a synchronized copy joined the original fleet](bug-synchronized-bucket.md)
+- [Open: a drain on a throttled store can reach its deadline with a shard left](bug-throttled-drain.md)
 - [A throttled log kept a deleted cell's bytes while it was idle](bug-throttled-log-erasure.md)
 - [One unready node stopped the cleanup of ended incarnations](bug-unready-node-erasure.md)
 
