@@ -19,6 +19,8 @@ therefore not part of the fingerprint, and is recorded with the next new version
 **What no check can detect.** In each case the node has the same input as for a valid deploy.
 
 - Two fields of one type that swap names: the schema is equal to that of the unchanged application, and JSON has no order of components.
+  The class files are those of a version that only reorders the two, which is valid. Recording the order would refuse that version, and
+  a rollback to one that ran on 83c3b02 with another order, since no release has stored any.
 - State that is opened only through reflection: the name and class can be computed from a request.
 - A rename in the deploy that upgrades from 9fe86a9, or after `schema` was deleted: nothing is recorded. A stored value with one missing and one
   unknown member is also what a valid removal and a later addition leave. Refusing to start would block every upgrade from 9fe86a9.

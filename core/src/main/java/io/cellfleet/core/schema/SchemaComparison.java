@@ -52,7 +52,8 @@ final class SchemaComparison {
    * Returns the declared members and then the other recorded ones.
    *
    * @param recordsRemovals false for a version that was accepted before: its node may have
-   *     restarted during the deploy of a later one, whose members are still in use
+   *     restarted during the deploy of a later one, whose members are still in use. No later one
+   *     can have added a required component of state, so its removal is always recorded.
    */
   Stream<RecordedMember> mergeMembers(boolean recordsRemovals) {
     return Stream.concat(
@@ -60,7 +61,8 @@ final class SchemaComparison {
         Maps.filterKeys(recorded, path -> !declared.containsKey(path)).values().stream()
             // The members below a removed one stay as they are, to be compared if it returns.
             .map(entry ->
-                recordsRemovals && hasDeclaredParent(entry.getMember().getPath())
+                (recordsRemovals || isRequiredInState(entry.getMember()))
+                        && hasDeclaredParent(entry.getMember().getPath())
                     ? entry.toBuilder().setRemoved(true).build()
                     : entry));
   }
@@ -69,11 +71,18 @@ final class SchemaComparison {
     SchemaMember previous =
         recorded.getOrDefault(member.getPath(), RecordedMember.getDefaultInstance()).getMember();
     List<String> types = SchemaTypes.mergeTypes(previous.getTypesList(), member.getTypesList());
+    // The merged types of an argument stay Optional after a rollback of the version that chose
+    // that.
+    boolean narrowedArgument =
+        isInArgument(member)
+            && SchemaTypes.lacksEmptyValue(member.getTypesList())
+            && !SchemaTypes.lacksEmptyValue(types);
     return RecordedMember.newBuilder()
         .setMember(
             member.toBuilder()
                 .clearTypes()
                 .addAllTypes(types)
+                .setRequired(member.getRequired() || narrowedArgument)
                 .setTriggerTarget(isTriggerTarget(member.getPath())))
         .build();
   }
@@ -136,11 +145,19 @@ final class SchemaComparison {
 
   /** An argument is stored only if an alarm or message can call its method. */
   private boolean isRequired(SchemaMember member) {
-    int methodEnd = member.getPath().indexOf("()");
-    return methodEnd < 0
-        ? member.getRequired()
-        : SchemaTypes.lacksEmptyValue(member.getTypesList())
-            && isTriggerTarget(member.getPath().substring(0, methodEnd + 2));
+    String path = member.getPath();
+    return isInArgument(member)
+        ? (member.getRequired() || SchemaTypes.lacksEmptyValue(member.getTypesList()))
+            && isTriggerTarget(path.substring(0, path.indexOf("()") + 2))
+        : member.getRequired();
+  }
+
+  private static boolean isRequiredInState(SchemaMember member) {
+    return member.getRequired() && !isInArgument(member);
+  }
+
+  private static boolean isInArgument(SchemaMember member) {
+    return member.getPath().contains("()");
   }
 
   private boolean isTriggerTarget(String path) {

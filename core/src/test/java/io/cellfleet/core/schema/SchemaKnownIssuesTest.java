@@ -10,14 +10,27 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The open bugs of the schema check, which the README lists. */
+/** Histories with rollbacks and restarts. The README lists the one that is expected to fail. */
 class SchemaKnownIssuesTest {
   private static final SchemaMember CELL = SchemaMember.newBuilder().setPath("cart").build();
   private static final SchemaMember STATE =
       SchemaMember.newBuilder().setPath("cart.line").setKind(SchemaMember.Kind.STATE).build();
+  private static final SchemaMember HANDLER =
+      SchemaMember.newBuilder()
+          .setPath("cart.expire()")
+          .setKind(SchemaMember.Kind.METHOD)
+          .setTriggerTarget(true)
+          .build();
+  private static final SchemaMember REQUIRED_ARGUMENT =
+      SchemaMember.newBuilder()
+          .setPath("cart.expire().time")
+          .setKind(SchemaMember.Kind.RECORD_COMPONENT)
+          .addTypes("Instant")
+          .build();
+  private static final SchemaMember OPTIONAL_ARGUMENT =
+      REQUIRED_ARGUMENT.toBuilder().setTypes(0, "Optional<Instant>").build();
 
   @Test
-  @ExpectedToFail(withExceptions = IncompatibleSchemaException.class)
   void acceptsDeclaredRemovalOfRequiredFieldThatRunningVersionAlreadyLacks() {
     SchemaMember time =
         SchemaMember.newBuilder()
@@ -41,6 +54,9 @@ class SchemaKnownIssuesTest {
             SchemaHistory.addVersion(SchemaHistory.addVersion(recorded, running), next)
                 .getFingerprintsList())
         .contains(SchemaHistory.computeFingerprint(next));
+    assertThatThrownBy(() -> SchemaHistory.addVersion(recorded, next))
+        .as("before the version without the field has started again")
+        .hasMessageContaining("first deploy a version in which it is Optional");
   }
 
   @Test
@@ -62,30 +78,22 @@ class SchemaKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void refusesRemovalOfHandlerFieldThatOnlyWithdrawnVersionMadeOptional() {
-    SchemaMember handler =
-        SchemaMember.newBuilder()
-            .setPath("cart.expire()")
-            .setKind(SchemaMember.Kind.METHOD)
-            .setTriggerTarget(true)
-            .build();
-    SchemaMember time =
-        SchemaMember.newBuilder()
-            .setPath("cart.expire().time")
-            .setKind(SchemaMember.Kind.RECORD_COMPONENT)
-            .addTypes("Instant")
-            .build();
     RecordedSchema rolledBack =
         addVersions(
-            buildSchema(CELL, handler, time),
-            buildSchema(CELL, handler, time.toBuilder().setTypes(0, "Optional<Instant>").build()),
-            buildSchema(CELL, handler, time));
+            buildSchema(CELL, HANDLER, REQUIRED_ARGUMENT),
+            buildSchema(CELL, HANDLER, OPTIONAL_ARGUMENT),
+            buildSchema(CELL, HANDLER, REQUIRED_ARGUMENT));
+    ApplicationSchema next =
+        buildSchema(CELL, HANDLER).addReplacedPaths(REQUIRED_ARGUMENT.getPath()).build();
 
-    assertThatThrownBy(() ->
-            SchemaHistory.addVersion(
-                rolledBack, buildSchema(CELL, handler).addReplacedPaths(time.getPath()).build()))
-        .isInstanceOf(IncompatibleSchemaException.class);
+    assertThatThrownBy(() -> SchemaHistory.addVersion(rolledBack, next))
+        .hasMessageContaining("first deploy a version in which it is Optional");
+
+    RecordedSchema redeployed =
+        SchemaHistory.addVersion(rolledBack, buildSchema(CELL, HANDLER, OPTIONAL_ARGUMENT).build());
+    assertThat(SchemaHistory.addVersion(redeployed, next).getFingerprintsList())
+        .contains(SchemaHistory.computeFingerprint(next));
   }
 
   private static ApplicationSchema.Builder buildSchema(SchemaMember... members) {
