@@ -13,19 +13,24 @@ version sees, so the unchanged second element took the JSON of the first.
 that instance keeps the members of its stored element. New instances with one key are matched in order (`ElementMatcher`). They are first
 matched by value only if their number has changed or they are a permutation.
 
-**Undone.** At first every decoded record carried its unknown members to any key, which also fixed the copy. An independent model tester of
+A command also remembers the JSON of each record that it has decoded, with its state and component path (`RecordSources`). Stored at that
+path, under any key, the instance has the unknown members of that JSON. Records without any are remembered too, or their copy would get
+those of the value that it replaces.
+
+**Undone.** At first every decoded record carried its unknown members to any path, in a weak map. An independent model tester of
 that fix found two worse bugs. A copy between two states stored members that mean something else in the target, so the newer version got 500
-or a wrong value. And the weak map entry for each record got a command that scans 300,000 entries quarantined. Left to try: members that
-follow a record only within one schema path, tracked only if there are any.
+or a wrong value. And the weak map entry for each record got a command that scans 300,000 entries quarantined. Hence the path, and a queue of only the last
+MiB of values. It is indexed only when a write meets unknown members, and its garbage does not count towards the allocation limit.
 
 Matching equal values at the same index first was rejected on paper: it swaps the two remaining elements of `[1, 2, 2]` once the first is removed.
 
-**What cannot be fixed.** `put(b, new Line(line.sku(), 9))` gives the runtime the same object as a command that never read `line`. Only an
-analysis of the data flow could relate the two, and it could not tell whether the newer version would have copied the field.
-`rebuiltCopyUnderAnotherKeyHasTheFieldsOfItsSource` is expected to fail.
+**What remains.** `put(b, new Line(line.sku(), 9))` gives the runtime the same object as a command that never read `line`. Only an
+analysis of the data flow could relate the two, and it could not tell whether the newer version would have copied the field. Neither can
+the old version know what a member means in another state. And a record that has left the queue counts as a new one: without that bound, a command that
+reads a large cell page by page would retain all of it.
 
-**Test.** `UnknownFieldTest.elementsWithEqualKeysKeepTheirOwnFields`. `copyOverAnotherKeyKeepsTheFieldsOfThatKey` fails with the undone
-version, and `copyUnderAnotherKeyHasTheFieldsOfItsSource` is expected to fail.
+**Test.** `UnknownFieldTest`. `elementsWithEqualKeysKeepTheirOwnFields` and `copyUnderAnotherKeyHasTheFieldsOfItsSource` failed before.
+`rebuiltCopyUnderAnotherKey…` and `copyAfterManyFurtherReads…` are expected to fail.
 
-**Cost.** One weak map entry for each element of such a list. Unknown members now follow the declared ones in the stored JSON, which every
-version reads in any order.
+**Cost.** One weak map entry for each element of a list with repeated keys, and one queue entry for each record that a command decodes. Unknown members now
+follow the declared ones in the stored JSON, which every version reads in any order.

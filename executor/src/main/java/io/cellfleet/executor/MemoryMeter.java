@@ -38,6 +38,7 @@ final class MemoryMeter implements StateSnapshot {
   private volatile boolean released;
   private volatile long requestedBytes;
   private volatile long scannedEntryCount;
+  private volatile long trackingBytes;
 
   MemoryMeter(StateSnapshot state, ResultBudget budget) {
     this(state, budget, budget.openReservation(), false);
@@ -95,6 +96,11 @@ final class MemoryMeter implements StateSnapshot {
     reserveMemory();
   }
 
+  /** Notes that the runtime has allocated {@code bytes} to track the sources of records. */
+  void countTrackingBytes(int bytes) {
+    trackingBytes = getTrackingBytes() + bytes;
+  }
+
   void countResultBytes(int bytes) {
     resultBytes += bytes;
     reserveMemory();
@@ -121,6 +127,10 @@ final class MemoryMeter implements StateSnapshot {
 
   long getScannedEntryCount() {
     return scannedEntryCount;
+  }
+
+  long getTrackingBytes() {
+    return trackingBytes;
   }
 
   /** Frees the reservation. From then on, whatever needs one is refused. */

@@ -15,7 +15,7 @@ import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.state.Alarms;
 import io.cellfleet.core.state.Outbox;
 import io.cellfleet.core.state.Transaction;
-import io.cellfleet.executor.codec.ElementIndexes;
+import io.cellfleet.executor.codec.RecordSources;
 import io.cellfleet.executor.codec.ValueCodec;
 import java.io.Serializable;
 import java.time.Instant;
@@ -29,15 +29,16 @@ final class TransactionContext implements CellContext {
   private final Transaction transaction;
 
   /** Null in a query, which stores nothing. */
-  private final @Nullable ElementIndexes elementIndexes;
+  private final @Nullable RecordSources recordSources;
 
   private boolean timeRefused;
 
-  TransactionContext(Application application, CellRequest request, Transaction transaction) {
+  TransactionContext(
+      Application application, CellRequest request, Transaction transaction, MemoryMeter meter) {
     this.application = application;
     this.request = request;
     this.transaction = transaction;
-    elementIndexes = request.getCommand() ? new ElementIndexes() : null;
+    recordSources = request.getCommand() ? new RecordSources(meter::countTrackingBytes) : null;
   }
 
   /** Returns whether {@link #getCurrentTime} has thrown, even if cell code caught the error. */
@@ -55,17 +56,17 @@ final class TransactionContext implements CellContext {
     checkNotNull(defaultValue, "The defaultValue of state '%s' is null", name);
     ByteString key = StateKeys.createValueKey(name);
     ValueCodec<T> codec = ValueCodec.forState(type);
+    RecordSources.StateView sources = recordSources == null ? null : recordSources.createView(key);
     return new StoredValue<>() {
       @Override
       public T get() {
         ByteString json = transaction.readKey(key);
-        return json == null ? defaultValue : codec.decodeState(json, name, elementIndexes);
+        return json == null ? defaultValue : codec.decodeState(json, name, sources);
       }
 
       @Override
       public void set(T value) {
-        transaction.writeKey(
-            key, codec.encodeState(value, transaction.readKey(key), elementIndexes));
+        transaction.writeKey(key, codec.encodeState(value, transaction.readKey(key), sources));
       }
 
       @Override
@@ -78,7 +79,7 @@ final class TransactionContext implements CellContext {
   @Override
   public <K, V> StoredMap<K, V> openMap(String name, Class<K> keyType, Class<V> valueType) {
     return new TransactionMap<>(
-        transaction, name, Primitives.wrap(keyType), valueType, elementIndexes);
+        transaction, name, Primitives.wrap(keyType), valueType, recordSources);
   }
 
   @Override

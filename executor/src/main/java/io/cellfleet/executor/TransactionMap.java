@@ -6,7 +6,7 @@ import static com.google.common.base.Preconditions.checkNotNull;
 import com.google.protobuf.ByteString;
 import io.cellfleet.api.StoredMap;
 import io.cellfleet.core.state.Transaction;
-import io.cellfleet.executor.codec.ElementIndexes;
+import io.cellfleet.executor.codec.RecordSources;
 import io.cellfleet.executor.codec.ValueCodec;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,27 +28,27 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
   private final StateKeys.KeyFormat keyFormat;
   private final ByteString entryPrefix;
   private final ValueCodec<V> codec;
-  private final @Nullable ElementIndexes elementIndexes;
+  private final RecordSources.@Nullable StateView sources;
 
   TransactionMap(
       Transaction transaction,
       String name,
       Class<K> keyType,
       Class<V> valueType,
-      @Nullable ElementIndexes elementIndexes) {
-    this.elementIndexes = elementIndexes;
+      @Nullable RecordSources recordSources) {
     this.transaction = transaction;
     this.name = name;
     this.keyType = keyType;
     keyFormat = StateKeys.KeyFormat.forType(keyType);
     entryPrefix = keyFormat.createEntryPrefix(name);
     codec = ValueCodec.forState(valueType);
+    sources = recordSources == null ? null : recordSources.createView(entryPrefix);
   }
 
   @Override
   public Optional<V> get(K key) {
     return Optional.ofNullable(transaction.readKey(encodeKey(key)))
-        .map(json -> codec.decodeState(json, name, elementIndexes));
+        .map(json -> codec.decodeState(json, name, sources));
   }
 
   @Override
@@ -60,7 +60,7 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
   public void put(K key, V value) {
     ByteString entryKey = encodeKey(key);
     ByteString previous = transaction.readKey(entryKey);
-    transaction.writeKey(entryKey, codec.encodeState(value, previous, elementIndexes));
+    transaction.writeKey(entryKey, codec.encodeState(value, previous, sources));
     if (previous == null) {
       writeSize(size() + 1);
     }
@@ -121,7 +121,7 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
         break;
       }
       K key = keyType.cast(keyFormat.decodeKey(entryKey.substring(entryPrefix.size())));
-      entries.add(new Entry<>(key, codec.decodeState(stored.getValue(), name, elementIndexes)));
+      entries.add(new Entry<>(key, codec.decodeState(stored.getValue(), name, sources)));
     }
     return Collections.unmodifiableList(entries);
   }

@@ -188,7 +188,8 @@ final class Watchdog {
     if (usage.runningTicks == 1) {
       usage.initialAllocatedBytes = allocatedBytes;
     }
-    long garbageBytes = meter.getScannedEntryCount() * PARSER_GARBAGE_BYTES;
+    long garbageBytes =
+        meter.getScannedEntryCount() * PARSER_GARBAGE_BYTES + meter.getTrackingBytes();
     if (allocatedBytes - usage.initialAllocatedBytes - garbageBytes <= limits.maxAllocatedBytes()) {
       return Optional.empty();
     }

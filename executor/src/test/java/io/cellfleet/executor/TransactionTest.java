@@ -112,6 +112,9 @@ class TransactionTest {
 
   private static CellContext createContext(Transaction transaction) {
     return new TransactionContext(
-        Application.fromClasses(List.of()), CellRequest.getDefaultInstance(), transaction);
+        Application.fromClasses(List.of()),
+        CellRequest.getDefaultInstance(),
+        transaction,
+        new MemoryMeter(MemoryState.EMPTY, ResultBudget.createForHeap()));
   }
 }

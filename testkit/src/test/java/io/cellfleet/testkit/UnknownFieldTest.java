@@ -33,7 +33,13 @@ class UnknownFieldTest {
     REBUILD_REVERSED,
     REBUILD_WITHOUT_FIRST,
     COPY_FROM_SOURCE,
-    REBUILD_FROM_SOURCE
+    REBUILD_FROM_SOURCE,
+    MOVE_SOURCE,
+    COPY_SCANNED_SOURCE,
+    COPY_AFTER_MANY_READS,
+    COPY_FROM_OTHER_STATE,
+    COPY_FROM_OTHER_COMPONENT,
+    INCREMENT_AND_PREPEND_SOURCE
   }
 
   record Request(Edit edit) {}
@@ -42,12 +48,12 @@ class UnknownFieldTest {
   record OldCart(CellContext context) {
     record Line(@ElementKey String sku, long quantity) {}
 
-    record Lines(List<Line> lines) {}
+    record Lines(List<Line> lines, List<Line> saved) {}
 
     @Command
     public void editLines(Request request) {
       StoredMap<String, Lines> lists = context.openMap("lists", String.class, Lines.class);
-      var lines = new ArrayList<>(lists.get("target").orElseThrow().lines());
+      List<Line> lines = new ArrayList<>(lists.get("target").orElseThrow().lines());
       switch (request.edit()) {
         case SET_FIRST_TO_9 -> lines.set(0, new Line("tea", 9));
         case INCREMENT_ALL -> lines.replaceAll(line -> new Line("tea", line.quantity() + 1));
@@ -55,11 +61,36 @@ class UnknownFieldTest {
         case REVERSE, REBUILD_REVERSED -> Collections.reverse(lines);
         case COPY_FROM_SOURCE, REBUILD_FROM_SOURCE ->
             lines = new ArrayList<>(lists.get("source").orElseThrow().lines());
+        case MOVE_SOURCE -> {
+          Lines source = lists.get("source").orElseThrow();
+          lists.remove("source");
+          lists.put("target", source);
+          return;
+        }
+        case COPY_SCANNED_SOURCE -> lines = lists.scanFirst(2).getFirst().value().lines();
+        case COPY_AFTER_MANY_READS -> {
+          lines = lists.get("source").orElseThrow().lines();
+          for (int count = 0; count < 30_000; count++) {
+            var _ = lists.get("target");
+          }
+        }
+        case COPY_FROM_OTHER_STATE ->
+            lines =
+                context
+                    .openMap("orders", String.class, Lines.class)
+                    .get("source")
+                    .orElseThrow()
+                    .lines();
+        case COPY_FROM_OTHER_COMPONENT -> lines = lists.get("source").orElseThrow().saved();
+        case INCREMENT_AND_PREPEND_SOURCE -> {
+          lines.replaceAll(line -> new Line("tea", line.quantity() + 1));
+          lines.addAll(0, lists.get("source").orElseThrow().lines());
+        }
       }
       if (request.edit().name().startsWith("REBUILD")) {
         lines.replaceAll(line -> new Line(line.sku(), line.quantity()));
       }
-      lists.put("target", new Lines(lines));
+      lists.put("target", new Lines(lines, List.of()));
     }
   }
 
@@ -67,16 +98,18 @@ class UnknownFieldTest {
   record NewCart(CellContext context) {
     record Line(@ElementKey String sku, long quantity, Optional<String> recipient) {}
 
-    record Lines(List<Line> lines) {}
+    record Lines(List<Line> lines, List<Line> saved) {}
 
-    record Assignment(String key, Lines lines) {}
+    record Assignment(String key, List<Line> lines) {}
 
     @Command
     public void editLines(Request request) {}
 
     @Command
     public void setLines(Assignment assignment) {
-      context.openMap("lists", String.class, Lines.class).put(assignment.key(), assignment.lines());
+      var value = new Lines(assignment.lines(), assignment.lines());
+      context.openMap("lists", String.class, Lines.class).put(assignment.key(), value);
+      context.openMap("orders", String.class, Lines.class).put(assignment.key(), value);
     }
 
     @Query
@@ -100,17 +133,52 @@ class UnknownFieldTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1alice, 1bob", "1alice 2alice, 1 2", "1alice, 1\"zoë\\😀"})
-  void copyOverAnotherKeyKeepsTheFieldsOfThatKey(String source, String target) {
-    assertThat(editWithOldVersion(source, target, Edit.COPY_FROM_SOURCE)).isEqualTo(target);
+  @CsvSource({
+    "1alice, 5",
+    "1alice, 1bob",
+    "1, 1bob",
+    "1alice 2carol, 1 2bob",
+    "2alice 2 2carol, 2bob 2bob",
+    "1\"zoë\\😀, 1bob"
+  })
+  void copyUnderAnotherKeyHasTheFieldsOfItsSource(String source, String target) {
+    assertThat(editWithOldVersion(source, target, Edit.COPY_FROM_SOURCE)).isEqualTo(source);
+    assertThat(editWithOldVersion(source, target, Edit.MOVE_SOURCE)).isEqualTo(source);
+    assertThat(editWithOldVersion(source, target, Edit.COPY_SCANNED_SOURCE)).isEqualTo(source);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2alice, 1bob, 2alice 2bob",
+    "3, 1bob, 3 2bob",
+    "1alice, 1bob 2carol, 1alice 2bob 3carol"
+  })
+  void copiedElementLeavesTheFieldsOfRebuiltOnes(String source, String target, String expected) {
+    assertThat(editWithOldVersion(source, target, Edit.INCREMENT_AND_PREPEND_SOURCE))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void copyOfValueBeyondTheTrackingLimitHasTheFieldsOfItsSource() {
+    // The value has each line twice.
+    String source = "1" + "a".repeat(300_000) + " 2" + "b".repeat(300_000);
+    assertThat(editWithOldVersion(source, "5", Edit.MOVE_SOURCE)).isEqualTo(source);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1alice, 1bob", "1alice, 1", "1, 1bob"})
+  void copyFromAnotherSchemaPathKeepsTheFieldsOfItsTarget(String source, String target) {
+    assertThat(editWithOldVersion(source, target, Edit.COPY_FROM_OTHER_STATE)).isEqualTo(target);
+    assertThat(editWithOldVersion(source, target, Edit.COPY_FROM_OTHER_COMPONENT))
+        .isEqualTo(target);
   }
 
   @Test
   @ExpectedToFail(
-      value = "Unknown fields stay with the key under which they were stored",
+      value = "A command retains the sources of only the last MiB that it has read",
       withExceptions = AssertionError.class)
-  void copyUnderAnotherKeyHasTheFieldsOfItsSource() {
-    assertThat(editWithOldVersion("1alice", "5", Edit.COPY_FROM_SOURCE)).isEqualTo("1alice");
+  void copyAfterManyFurtherReadsHasTheFieldsOfItsSource() {
+    assertThat(editWithOldVersion("1alice", "5", Edit.COPY_AFTER_MANY_READS)).isEqualTo("1alice");
   }
 
   @Test
@@ -135,14 +203,13 @@ class UnknownFieldTest {
         .collect(Collectors.joining(" "));
   }
 
-  private static NewCart.Lines parseLines(String text) {
-    return new NewCart.Lines(
-        Stream.of(text.split(" "))
-            .map(line ->
-                new NewCart.Line(
-                    "tea",
-                    Long.parseLong(line.substring(0, 1)),
-                    Optional.of(line.substring(1)).filter(name -> !name.isEmpty())))
-            .toList());
+  private static List<NewCart.Line> parseLines(String text) {
+    return Stream.of(text.split(" "))
+        .map(line ->
+            new NewCart.Line(
+                "tea",
+                Long.parseLong(line.substring(0, 1)),
+                Optional.of(line.substring(1)).filter(name -> !name.isEmpty())))
+        .toList();
   }
 }

@@ -15,20 +15,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Owned by the transaction's thread.
  */
-public final class ElementIndexes {
+final class ElementIndexes {
   /** Compares keys by identity, and does not retain the records that cell code has discarded. */
   private final Map<Object, Integer> indexes =
       new MapMaker().concurrencyLevel(1).initialCapacity(2).weakKeys().makeMap();
-
-  private long unknownMemberCount;
-
-  void countUnknownMember() {
-    unknownMemberCount++;
-  }
-
-  long getUnknownMemberCount() {
-    return unknownMemberCount;
-  }
 
   void addIfKeysRepeat(List<Object> elements, Function<Object, Object> keyFunction) {
     Set<Object> keys = new HashSet<>();

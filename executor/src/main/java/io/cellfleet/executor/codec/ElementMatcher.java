@@ -2,6 +2,7 @@ package io.cellfleet.executor.codec;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Finds the stored element that each element of a rewritten list replaces, among those with its
  * key. Each stored element is used at most once.
  *
- * <p>A decoded instance replaces the element that it was decoded from. The others are matched in
- * order. Only if their number has changed, or they are a permutation of the stored ones, does each
- * first take a stored element that it equals.
+ * <p>A decoded instance replaces the element that it was decoded from, or none if it is a copy from
+ * another list. The others are matched in order. Only if their number has changed, or they are a
+ * permutation of the stored ones, does each first take a stored element that it equals.
  */
 final class ElementMatcher {
   record StoredElement(Object value, ByteString json) {}
@@ -29,18 +30,24 @@ final class ElementMatcher {
   private final List<?> elements;
   private final List<StoredElement> stored;
   private final Function<Object, @Nullable Integer> decodedIndexes;
+  private final Function<Object, RecordSources.@Nullable DecodedRecord> sources;
   private final @Nullable ByteString[] previousJson;
   private final boolean[] storedMatched;
 
-  /** {@code decodedIndexes} returns the index at which an instance was decoded, or null. */
+  /**
+   * {@code decodedIndexes} returns the index at which an instance was decoded, and {@code sources}
+   * its source. Either may return null.
+   */
   ElementMatcher(
       List<?> elements,
       List<StoredElement> stored,
       Function<Object, Object> keyFunction,
-      Function<Object, @Nullable Integer> decodedIndexes) {
+      Function<Object, @Nullable Integer> decodedIndexes,
+      Function<Object, RecordSources.@Nullable DecodedRecord> sources) {
     this.elements = elements;
     this.stored = stored;
     this.decodedIndexes = decodedIndexes;
+    this.sources = sources;
     previousJson = new ByteString[elements.size()];
     storedMatched = new boolean[stored.size()];
     Map<Object, KeyGroup> groups = new HashMap<>();
@@ -71,6 +78,7 @@ final class ElementMatcher {
     if (indexes.size() > 1 || storedIndexes.size() > 1) {
       indexes.removeIf(this::tryMatchDecoded);
       storedIndexes.removeIf(storedIndex -> storedMatched[storedIndex]);
+      removeElementsWithSource(indexes, storedIndexes);
       if (indexes.size() != storedIndexes.size() || isPermutation(indexes, storedIndexes)) {
         matchEqualElements(indexes, storedIndexes);
         indexes.removeIf(index -> previousJson[index] != null);
@@ -93,6 +101,22 @@ final class ElementMatcher {
     previousJson[index] = stored.get(storedIndex).json();
     storedMatched[storedIndex] = true;
     return true;
+  }
+
+  /** Such an element needs no match, but no other may replace the stored one that it is. */
+  private void removeElementsWithSource(List<Integer> indexes, List<Integer> storedIndexes) {
+    Multiset<Object> values = HashMultiset.create();
+    Multiset<ByteString> documents = HashMultiset.create();
+    indexes.removeIf(index -> {
+      RecordSources.DecodedRecord source = sources.apply(elements.get(index));
+      if (source == null) {
+        return false;
+      }
+      ByteString json = source.json();
+      return json == null ? values.add(source.instance()) : documents.add(json);
+    });
+    storedIndexes.removeIf(index ->
+        documents.remove(stored.get(index).json()) || values.remove(stored.get(index).value()));
   }
 
   private boolean isPermutation(List<Integer> indexes, List<Integer> storedIndexes) {

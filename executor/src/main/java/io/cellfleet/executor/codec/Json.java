@@ -2,6 +2,7 @@ package io.cellfleet.executor.codec;
 
 import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
+import io.cellfleet.executor.codec.RecordSources.StateView;
 import java.io.OutputStream;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -63,22 +64,22 @@ public final class Json {
     }
   }
 
-  /** Gives the codecs the document that a parser reads, and the transaction's element indexes. */
+  /** Gives the codecs the document that a parser reads, and the sources of its state. */
   private static final class ReadContext extends ObjectReadContext.Base {
     private final ByteString document;
-    private final @Nullable ElementIndexes elementIndexes;
+    private final @Nullable StateView sources;
 
-    ReadContext(ByteString document, @Nullable ElementIndexes elementIndexes) {
+    ReadContext(ByteString document, @Nullable StateView sources) {
       this.document = document;
-      this.elementIndexes = elementIndexes;
+      this.sources = sources;
     }
   }
 
   private static final class WriteContext extends ObjectWriteContext.Base {
-    private final @Nullable ElementIndexes elementIndexes;
+    private final @Nullable StateView sources;
 
-    WriteContext(@Nullable ElementIndexes elementIndexes) {
-      this.elementIndexes = elementIndexes;
+    WriteContext(@Nullable StateView sources) {
+      this.sources = sources;
     }
   }
 
@@ -91,12 +92,9 @@ public final class Json {
 
   /** Passes the size of each part to {@code sizeListener}, which may throw, before it keeps it. */
   static ByteString writeDocument(
-      Consumer<JsonGenerator> writer,
-      IntConsumer sizeListener,
-      @Nullable ElementIndexes elementIndexes) {
+      Consumer<JsonGenerator> writer, IntConsumer sizeListener, @Nullable StateView sources) {
     BoundedOutput output = new BoundedOutput(sizeListener);
-    try (JsonGenerator generator =
-        FACTORY.createGenerator(new WriteContext(elementIndexes), output)) {
+    try (JsonGenerator generator = FACTORY.createGenerator(new WriteContext(sources), output)) {
       writer.accept(generator);
     }
     return output.content;
@@ -113,22 +111,19 @@ public final class Json {
     return openParser(json, null);
   }
 
-  /** The list elements that are decoded from this parser are added to {@code elementIndexes}. */
-  static JsonParser openParser(ByteString json, @Nullable ElementIndexes elementIndexes) {
-    JsonParser parser =
-        FACTORY.createParser(new ReadContext(json, elementIndexes), json.toByteArray());
+  /** The records that are decoded from this parser are added to {@code sources}. */
+  static JsonParser openParser(ByteString json, @Nullable StateView sources) {
+    JsonParser parser = FACTORY.createParser(new ReadContext(json, sources), json.toByteArray());
     parser.nextToken();
     return parser;
   }
 
-  static @Nullable ElementIndexes findElementIndexes(JsonParser parser) {
-    return ((ReadContext) parser.objectReadContext()).elementIndexes;
+  static @Nullable StateView findSources(JsonParser parser) {
+    return ((ReadContext) parser.objectReadContext()).sources;
   }
 
-  /** Returns the index at which {@code element} was decoded, if that was recorded. */
-  static @Nullable Integer findElementIndex(JsonGenerator generator, Object element) {
-    ElementIndexes elementIndexes = ((WriteContext) generator.objectWriteContext()).elementIndexes;
-    return elementIndexes == null ? null : elementIndexes.findIndex(element);
+  static @Nullable StateView findSources(JsonGenerator generator) {
+    return ((WriteContext) generator.objectWriteContext()).sources;
   }
 
   /** Consumes one value, and returns its bytes in the parser's document. */

@@ -2,6 +2,7 @@ package io.cellfleet.executor.codec;
 
 import static com.google.common.base.Preconditions.checkNotNull;
 
+import io.cellfleet.executor.codec.RecordSources.StateView;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,8 +20,8 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
     if (!parser.isExpectedStartArrayToken()) {
       throw DecodingException.forToken("an array", parser);
     }
-    ElementIndexes elementIndexes = Json.findElementIndexes(parser);
-    long unknownMemberCount = elementIndexes == null ? 0 : elementIndexes.getUnknownMemberCount();
+    StateView sources = Json.findSources(parser);
+    long unknownMemberCount = sources == null ? 0 : sources.getUnknownMemberCount();
     List<Object> elements = new ArrayList<>();
     while (parser.nextToken() != JsonToken.END_ARRAY) {
       try {
@@ -29,10 +30,10 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
         throw e.prependPath(Integer.toString(elements.size()));
       }
     }
-    if (elementIndexes != null
-        && elementIndexes.getUnknownMemberCount() > unknownMemberCount
+    if (sources != null
+        && sources.getUnknownMemberCount() > unknownMemberCount
         && elementCodec instanceof RecordCodec recordCodec) {
-      elementIndexes.addIfKeysRepeat(elements, recordCodec::getKey);
+      sources.getElementIndexes().addIfKeysRepeat(elements, recordCodec::getKey);
     }
     return Collections.unmodifiableList(elements);
   }
@@ -62,12 +63,14 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
       Object element = recordCodec.readValue(previous, Source.STORAGE);
       stored.add(new ElementMatcher.StoredElement(element, Json.sliceFrom(previous, startOffset)));
     }
+    StateView sources = Json.findSources(generator);
     var matcher =
         new ElementMatcher(
             elements,
             stored,
             recordCodec::getKey,
-            element -> Json.findElementIndex(generator, element));
+            element -> sources == null ? null : sources.getElementIndexes().findIndex(element),
+            element -> recordCodec.findSource(generator, element));
     generator.writeStartArray();
     for (int index = 0; index < elements.size(); index++) {
       recordCodec.replaceValue(generator, elements.get(index), matcher.findPreviousJson(index));

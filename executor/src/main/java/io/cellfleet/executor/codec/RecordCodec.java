@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkNotNull;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.executor.codec.RecordSources.StateView;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 
@@ -61,9 +63,20 @@ final class RecordCodec implements TypeCodec {
 
   @Override
   public Object readValue(JsonParser parser, Source source) {
-    Object[] values = new Object[members.size()];
-    ElementIndexes elementIndexes = Json.findElementIndexes(parser);
+    StateView sources = Json.findSources(parser);
+    if (sources == null || !sources.tracksRecord(parser.streamReadContext().getNestingDepth())) {
+      return readMembers(parser, source, sources);
+    }
+    int startOffset = Json.getTokenOffset(parser);
+    long unknownMemberCount = sources.getUnknownMemberCount();
+    Object record = readMembers(parser, source, sources);
+    boolean hasUnknownMember = sources.getUnknownMemberCount() > unknownMemberCount;
+    sources.addSource(record, this, hasUnknownMember ? Json.sliceFrom(parser, startOffset) : null);
+    return record;
+  }
 
+  private Object readMembers(JsonParser parser, Source source, @Nullable StateView sources) {
+    Object[] values = new Object[members.size()];
     Json.forEachMember(
         parser,
         name -> {
@@ -72,8 +85,8 @@ final class RecordCodec implements TypeCodec {
             values[member.getIndex()] = member.readValue(parser, source);
           } else {
             parser.skipChildren();
-            if (elementIndexes != null) {
-              elementIndexes.countUnknownMember();
+            if (sources != null) {
+              sources.countUnknownMember();
             }
           }
         });
@@ -120,19 +133,51 @@ final class RecordCodec implements TypeCodec {
 
   @Override
   public void writeValue(JsonGenerator generator, Object value) {
-    generator.writeStartObject();
-    for (RecordMember member : members.values()) {
-      member.writeMember(generator, value, null);
-    }
+    replaceValue(generator, value, null);
+  }
 
-    generator.writeEndObject();
+  /** An instance with a source has the unknown members of that, whichever value it replaces. */
+  @Override
+  public void replaceValue(
+      JsonGenerator generator, Object value, @Nullable ByteString previousJson) {
+    RecordSources.DecodedRecord source = findSource(generator, value);
+    ByteString inheritedJson = source == null ? previousJson : source.json();
+    if (inheritedJson == null) {
+      writeMembers(generator, value);
+      return;
+    }
+    try (JsonParser previous = Json.openParser(inheritedJson)) {
+      rewriteMembers(generator, value, previous);
+    }
   }
 
   @Override
   public void rewriteValue(JsonGenerator generator, Object value, JsonParser previous) {
-    if (!previous.isExpectedStartObjectToken()) {
+    if (findSource(generator, value) == null) {
+      rewriteMembers(generator, value, previous);
+    } else {
       previous.skipChildren();
       writeValue(generator, value);
+    }
+  }
+
+  RecordSources.@Nullable DecodedRecord findSource(JsonGenerator generator, Object value) {
+    StateView sources = Json.findSources(generator);
+    return sources == null ? null : sources.findSource(value, this);
+  }
+
+  private void writeMembers(JsonGenerator generator, Object value) {
+    generator.writeStartObject();
+    for (RecordMember member : members.values()) {
+      member.writeMember(generator, value, null);
+    }
+    generator.writeEndObject();
+  }
+
+  private void rewriteMembers(JsonGenerator generator, Object value, JsonParser previous) {
+    if (!previous.isExpectedStartObjectToken()) {
+      previous.skipChildren();
+      writeMembers(generator, value);
       return;
     }
     boolean[] written = new boolean[members.size()];

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkNotNull;
 
 import com.google.common.primitives.Primitives;
 import com.google.protobuf.ByteString;
+import io.cellfleet.executor.codec.RecordSources.StateView;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -69,9 +70,9 @@ public final class ValueCodec<T> {
         generator -> codec.writeValue(generator, type.cast(value)), sizeListener, null);
   }
 
-  /** Like {@link #encodeValue}, and matches list elements by {@code elementIndexes} too. */
+  /** Like {@link #encodeValue}, but a record in {@code sources} keeps its own members. */
   public ByteString encodeState(
-      Object value, @Nullable ByteString previousJson, @Nullable ElementIndexes elementIndexes) {
+      Object value, @Nullable ByteString previousJson, @Nullable StateView sources) {
     checkNotNull(value, "Expected a value of %s, got null", type);
     ByteString inheritedJson =
         previousJson != null
@@ -79,10 +80,13 @@ public final class ValueCodec<T> {
                 && Json.readDocument(previousJson, codec::containsUnknownMember)
             ? previousJson
             : null;
+    // Without any unknown member, no record needs a lookup.
+    boolean needsSources =
+        inheritedJson != null || (sources != null && sources.getUnknownMemberCount() > 0);
     return Json.writeDocument(
         generator -> codec.replaceValue(generator, type.cast(value), inheritedJson),
         _ -> {},
-        elementIndexes);
+        needsSources ? sources : null);
   }
 
   /** Decodes a value that any application version stored in the state {@code stateName}. */
@@ -90,9 +94,12 @@ public final class ValueCodec<T> {
     return decodeState(json, stateName, null);
   }
 
-  /** Like {@link #decodeValue}, and adds the value's list elements to {@code elementIndexes}. */
-  public T decodeState(ByteString json, String stateName, @Nullable ElementIndexes elementIndexes) {
-    try (JsonParser parser = Json.openParser(json, elementIndexes)) {
+  /** Like {@link #decodeValue}, and adds the value's records to {@code sources}. */
+  public T decodeState(ByteString json, String stateName, @Nullable StateView sources) {
+    if (sources != null && !(codec instanceof ScalarCodec)) {
+      sources.startValue(json.size());
+    }
+    try (JsonParser parser = Json.openParser(json, sources)) {
       return type.cast(codec.readValue(parser, TypeCodec.Source.STORAGE));
     } catch (DecodingException | JacksonException e) {
       throw new IllegalStateException(

@@ -1,0 +1,137 @@
+package io.cellfleet.executor.codec;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored JSON from which one transaction has decoded each record, so that an instance keeps its
+ * own unknown members under any key.
+ *
+ * <p>Invariant: a source applies only at the schema path from which it was decoded, since a member
+ * can have another meaning in another state or component. Only the records of the last {@link
+ * #MAX_TRACKED_BYTES} of decoded values are retained, or else the last value.
+ *
+ * <p>Owned by the transaction's thread.
+ */
+public final class RecordSources {
+  private static final int MAX_TRACKED_BYTES = 1 << 20;
+
+  /**
+   * An upper bound of what is allocated for one {@link DecodedRecord}, with its slice and
+   * locations.
+   */
+  private static final int SOURCE_GARBAGE_BYTES = 200;
+
+  /**
+   * One decoded record.
+   *
+   * @param codec identifies the component path, since no two components share a codec
+   * @param json null if the record has no unknown member at any depth
+   * @param offset the number of bytes that were decoded before the value that contains the record
+   */
+  record DecodedRecord(
+      Object instance,
+      ByteString stateKey,
+      RecordCodec codec,
+      @Nullable ByteString json,
+      long offset) {}
+
+  private final ElementIndexes elementIndexes = new ElementIndexes();
+  private final IntConsumer garbageListener;
+
+  /** Oldest first. */
+  private final Deque<DecodedRecord> sources = new ArrayDeque<>(2);
+
+  /** Has all but the last {@link #unindexedCount} sources. Only a lookup adds to it. */
+  private final IdentityHashMap<Object, DecodedRecord> index = new IdentityHashMap<>(2);
+
+  private int unindexedCount;
+  private long decodedBytes;
+  private long valueOffset;
+  private long unknownMemberCount;
+
+  /** {@code garbageListener} gets the bytes that are allocated for tracking. */
+  public RecordSources(IntConsumer garbageListener) {
+    this.garbageListener = garbageListener;
+  }
+
+  /** Returns the view of the value or map that {@code stateKey} identifies. */
+  public StateView createView(ByteString stateKey) {
+    return new StateView(stateKey);
+  }
+
+  private void removeOldestSource() {
+    if (unindexedCount == sources.size()) {
+      unindexedCount--;
+      sources.removeFirst();
+    } else {
+      index.remove(sources.removeFirst().instance());
+    }
+  }
+
+  /** The sources of one state. */
+  public final class StateView {
+    private final ByteString stateKey;
+
+    private StateView(ByteString stateKey) {
+      this.stateKey = stateKey;
+    }
+
+    ElementIndexes getElementIndexes() {
+      return elementIndexes;
+    }
+
+    void countUnknownMember() {
+      unknownMemberCount++;
+    }
+
+    /** Returns the number of unknown members that the transaction has decoded in any state. */
+    long getUnknownMemberCount() {
+      return unknownMemberCount;
+    }
+
+    /** Called before a stored value of {@code byteCount} bytes is decoded. */
+    void startValue(int byteCount) {
+      valueOffset = decodedBytes;
+      decodedBytes += byteCount;
+      while (!sources.isEmpty() && !isTracked(sources.getFirst().offset())) {
+        removeOldestSource();
+      }
+    }
+
+    /** Of a value that exceeds the limit, only the outermost record is tracked. */
+    boolean tracksRecord(int nestingDepth) {
+      return nestingDepth == 1 || isTracked(valueOffset);
+    }
+
+    private boolean isTracked(long offset) {
+      return decodedBytes - offset <= MAX_TRACKED_BYTES;
+    }
+
+    void addSource(Object record, RecordCodec codec, @Nullable ByteString json) {
+      sources.addLast(new DecodedRecord(record, stateKey, codec, json, valueOffset));
+      unindexedCount++;
+      garbageListener.accept(SOURCE_GARBAGE_BYTES);
+    }
+
+    /** Returns null unless {@code codec} has decoded {@code record} from this state. */
+    @Nullable DecodedRecord findSource(Object record, RecordCodec codec) {
+      if (unindexedCount > 0) {
+        Iterator<DecodedRecord> newest = sources.descendingIterator();
+        for (; unindexedCount > 0; unindexedCount--) {
+          DecodedRecord source = newest.next();
+          index.put(source.instance(), source);
+        }
+      }
+      DecodedRecord source = index.get(record);
+      return source != null && source.codec().equals(codec) && source.stateKey().equals(stateKey)
+          ? source
+          : null;
+    }
+  }
+}
