@@ -228,7 +228,7 @@ public final class CellApi implements HttpApi {
       return (Route.Endpoint)
           _ ->
               CompletableFuture.completedFuture(
-                  describeUnknownMethod(type, method, kind.isEmpty() && node.hasMixedAppVersions())
+                  describeUnknownMethod(type, method, kind.isEmpty() && mayPeerHaveOtherMethods())
                       .toResponse());
     }
     boolean isCommand = kind.get() == MethodKind.COMMAND;
@@ -253,13 +253,18 @@ public final class CellApi implements HttpApi {
                             new Call.Result(0, QUERY_WITH_BODY::toResponse))));
   }
 
+  /** A node without a live lease does not know its peers. */
+  private boolean mayPeerHaveOtherMethods() {
+    return !node.hasLiveLease() || node.hasMixedAppVersions();
+  }
+
   private Problem describeUnknownMethod(String type, String method, boolean retryable) {
     String detail = application.describeUnknownMethod(type, method);
     return retryable
         ? new Problem(
             HttpResponseStatus.SERVICE_UNAVAILABLE,
             "method_unavailable",
-            detail + ". Other nodes run another version")
+            detail + ". Other nodes may run another version")
         : new Problem(HttpResponseStatus.NOT_FOUND, "unknown_method", detail);
   }
 

@@ -227,6 +227,12 @@ final class CellApiTest extends HttpServerFixture {
   }
 
   @Test
+  void unknownMethodIsRetryableWithoutLiveLease() throws IOException {
+    node.state = "lease_lapsed";
+    assertProblem(fetchResponse("POST /v1/cells/cart/c1/merge", "{}"), 503, "method_unavailable");
+  }
+
+  @Test
   void listsRoutes() throws IOException {
     assertThat(fetchResponse("GET /v1/routes", "").body().replace('"', '\''))
         .isEqualTo(
