@@ -1,6 +1,7 @@
 package io.cellfleet.executor;
 
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.protobuf.ByteString;
 import io.cellfleet.api.InvalidArgumentException;
 import io.cellfleet.api.RejectionException;
 import io.cellfleet.core.proto.CellError;
@@ -11,6 +12,7 @@ import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.state.Transaction;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -104,9 +106,25 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
 
   @Override
   public void retainResult(ExecutionResult result, CompletableFuture<?> response) {
-    if (result instanceof ExecutionResult.Returned returned
-        && budget.needsReservation(returned.body().size())) {
-      releaseAfter(response, budget.forceReserve(returned.body().size()));
+    if (result instanceof ExecutionResult.Returned returned) {
+      long bytes = returned.body().size();
+      for (Optional<ByteString> value : returned.mutations().values()) {
+        bytes += value.orElse(ByteString.EMPTY).size();
+      }
+      retainCopies(bytes, 1, response);
+    }
+  }
+
+  @Override
+  public void retainRecordedResult(ExecutionResult result, CompletableFuture<?> response) {
+    if (result instanceof ExecutionResult.Answered answered) {
+      retainCopies(answered.body().size(), MemoryMeter.RECORDED_RESULT_COPY_COUNT, response);
+    }
+  }
+
+  private void retainCopies(long bytes, int copyCount, CompletableFuture<?> response) {
+    if (budget.needsReservation(bytes)) {
+      releaseAfter(response, budget.forceReserve(copyCount * bytes));
     }
   }
 

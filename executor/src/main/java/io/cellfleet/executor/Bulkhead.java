@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,12 +20,24 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: the type occupies at most half of the pool, and each of its methods at most an
  * eighth. The bound applies when a call starts, because a thread that is stuck cannot be taken
  * back.
+ *
+ * <p>A method builds a value before it can reserve {@link ResultBudget} for it, so only the number
+ * of workers bounds that memory. The methods that have recently built a large value therefore share
+ * {@link #MAX_LARGE_VALUE_WORKERS}, except that each may always have one.
  */
 final class Bulkhead {
   static final int MAX_WORKERS_PER_TYPE = WorkerPool.MAX_WORKER_COUNT / 2;
   static final int MAX_WORKERS_PER_METHOD = WorkerPool.MAX_WORKER_COUNT / 8;
 
+  static final int MAX_LARGE_VALUE_WORKERS = 2;
+
+  /** Longer than a call waits for the budget, and than a refused client's backoff. */
+  private static final Duration LARGE_VALUE_RETENTION = Duration.ofSeconds(10);
+
   private final Multiset<String> runningMethods = HashMultiset.create();
+
+  /** When each method last built a large value. */
+  private final Map<String, Long> largeValueNanosByMethod = new HashMap<>();
 
   /** Has no empty queue. */
   private final Map<String, Queue<Invocation>> waitingByMethod = new LinkedHashMap<>();
@@ -52,6 +66,11 @@ final class Bulkhead {
         .orElse(null);
   }
 
+  /** Limits the further calls of the method of {@code running}, which has built a large value. */
+  synchronized void recordLargeValue(Invocation running) {
+    largeValueNanosByMethod.put(running.getMethod().name(), System.nanoTime());
+  }
+
   synchronized List<Invocation> removeCancelledInvocations() {
     List<Invocation> cancelled = new ArrayList<>();
     for (Queue<Invocation> waiting : waitingByMethod.values()) {
@@ -74,6 +93,16 @@ final class Bulkhead {
 
   private boolean hasCapacity(String method) {
     return runningMethods.size() < MAX_WORKERS_PER_TYPE
-        && runningMethods.count(method) < MAX_WORKERS_PER_METHOD;
+        && runningMethods.count(method) < MAX_WORKERS_PER_METHOD
+        && !(largeValueNanosByMethod.containsKey(method) && exceedsLargeValueLimit(method));
+  }
+
+  private boolean exceedsLargeValueLimit(String method) {
+    long cutoffNanos = System.nanoTime() - LARGE_VALUE_RETENTION.toNanos();
+    largeValueNanosByMethod.values().removeIf(nanos -> nanos - cutoffNanos < 0);
+    return largeValueNanosByMethod.containsKey(method)
+        && runningMethods.contains(method)
+        && largeValueNanosByMethod.keySet().stream().mapToInt(runningMethods::count).sum()
+            >= MAX_LARGE_VALUE_WORKERS;
   }
 }

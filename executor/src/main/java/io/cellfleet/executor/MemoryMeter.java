@@ -20,7 +20,7 @@ final class MemoryMeter implements StateSnapshot {
   private static final int VALUE_OVERHEAD_BYTES = 128;
 
   /** A command's result is also copied into its change, and into its idempotency record. */
-  private static final int RECORDED_RESULT_COPY_COUNT = 3;
+  static final int RECORDED_RESULT_COPY_COUNT = 3;
 
   private final StateSnapshot state;
   private final ResultBudget budget;
@@ -30,6 +30,7 @@ final class MemoryMeter implements StateSnapshot {
   /** Reads beyond the size of the cell repeat earlier ones, whose objects are usually garbage. */
   private long unreadBytes;
 
+  private Runnable largeValueListener = () -> {};
   private long decodedBytes;
   private long writtenBytes;
   private long resultBytes;
@@ -91,7 +92,16 @@ final class MemoryMeter implements StateSnapshot {
     }
   }
 
+  /**
+   * {@code listener} is called when the method has built a value that its reservation did not
+   * cover, and that the workers of a method cannot all hold at once.
+   */
+  void setLargeValueListener(Runnable listener) {
+    largeValueListener = listener;
+  }
+
   void setWrittenBytes(long bytes) {
+    reportIfLarge(bytes - writtenBytes);
     writtenBytes = bytes;
     reserveMemory();
   }
@@ -103,7 +113,16 @@ final class MemoryMeter implements StateSnapshot {
 
   void countResultBytes(int bytes) {
     resultBytes += bytes;
-    reserveMemory();
+    reportIfLarge(resultBytes);
+    try {
+      reserveMemory();
+    } catch (InvocationAbortedError refusal) {
+      // The rest of the result has an unknown size.
+      if (resultBytes > decodedBytes) {
+        largeValueListener.run();
+      }
+      throw refusal;
+    }
   }
 
   void countCommandResultBytes(int bytes) {
@@ -138,6 +157,13 @@ final class MemoryMeter implements StateSnapshot {
     released = true;
     if (hasInitialBytes || requestedBytes > 0) {
       reservation.release();
+    }
+  }
+
+  /** The reservation for the state that the method has read also covers a value made from it. */
+  private void reportIfLarge(long valueBytes) {
+    if (valueBytes - decodedBytes > budget.getLimitBytes() / Bulkhead.MAX_WORKERS_PER_TYPE) {
+      largeValueListener.run();
     }
   }
 

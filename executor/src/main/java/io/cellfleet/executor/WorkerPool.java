@@ -130,6 +130,8 @@ final class WorkerPool {
     Bulkhead bulkhead = getBulkhead(first);
     Invocation next = first;
     while (next != null && !threads.isShutdown()) {
+      Invocation running = next;
+      running.getMeter().setLargeValueListener(() -> bulkhead.recordLargeValue(running));
       resultHandler.accept(next, next.runOnWorker());
       releaseQuerySlot(next);
       next = bulkhead.finishInvocation(next);

@@ -3,6 +3,8 @@ package io.cellfleet.core.cell;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.log.CommitLog;
@@ -60,6 +62,7 @@ public final class CellRunner {
   private final BooleanSupplier hasOlderRevision;
 
   private final Map<CellId, CommandQueue> commandQueues = new HashMap<>();
+  private final Multiset<CellId> queriedCells = HashMultiset.create();
 
   public CellRunner(
       TaskScope scope,
@@ -131,9 +134,11 @@ public final class CellRunner {
     return response.hasRedirect() ? response.toBuilder().setMetHandoff(true).build() : response;
   }
 
-  /** Returns whether the cell has a command running or waiting. */
+  /**
+   * Returns whether a running or waiting call holds the cell, so evicting it would free nothing.
+   */
   public boolean isBusy(CellId cellId) {
-    return commandQueues.containsKey(cellId);
+    return commandQueues.containsKey(cellId) || queriedCells.contains(cellId);
   }
 
   private CompletableFuture<Void> runQuery(Invocation invocation, Shard shard, ResidentCell cell) {
@@ -145,7 +150,9 @@ public final class CellRunner {
             ? scope.compute(
                 () -> ApplicationState.countDifferences(state.data(), request.getArgument()))
             : scope.bind(() -> executor.execute(dateCheck.stampRequest(invocation), state.data()));
+    queriedCells.add(invocation.cellId());
     return execution.thenAccept(result -> {
+      queriedCells.remove(invocation.cellId());
       if (dateCheck.tryDefer(invocation, result, this::restartInvocation)) {
         return;
       }
@@ -210,9 +217,7 @@ public final class CellRunner {
           case CommandOutcome.Write write when write.stampSeconds() != stampSeconds ->
               new CommandOutcome.Unevaluated(write.result());
           case CommandOutcome.Renewal renewal when renewal.stampSeconds() != stampSeconds ->
-              createEvaluator().evaluateRepeat(invocation, state, renewal.record());
-          case CommandOutcome.Repeat repeat ->
-              createEvaluator().evaluateRepeat(invocation, state, repeat.record());
+              new CommandOutcome.Repeat(renewal.record());
           default -> outcome;
         });
   }
@@ -220,12 +225,17 @@ public final class CellRunner {
   private CompletableFuture<Void> applyCurrentOutcome(
       Invocation invocation, CellState state, long observedSequence, CommandOutcome outcome) {
     switch (outcome) {
-      case CommandOutcome.Repeat(IdempotencyRecord record) ->
-          answerRepeat(invocation, observedSequence, record.reply());
+      case CommandOutcome.Repeat(IdempotencyRecord record) -> {
+        if (!invocation.isRepeatOf(record.reply())) {
+          // The other command's record may expire before an earlier attempt of this one arrives.
+          gate.releaseObservation(invocation, observedSequence, CellErrors.KEY_REUSED);
+        } else if (tryRetainReplay(invocation, record.reply())) {
+          return answerRepeat(invocation, state, observedSequence, record);
+        }
+      }
       case CommandOutcome.Renewal renewal -> {
-        StoredReply reply = renewal.record().reply();
-        if (tryRetainReplay(invocation, reply)) {
-          return logChange(invocation, renewal, invocation.buildReplay(config.nodeId(), reply));
+        if (tryRetainReplay(invocation, renewal.record().reply())) {
+          return logRenewal(invocation, renewal);
         }
       }
       case CommandOutcome.Refusal(CellResponse response) -> invocation.refuse(response);
@@ -241,7 +251,7 @@ public final class CellRunner {
                 evaluated -> applyCurrentOutcome(invocation, state, observedSequence, evaluated));
       }
       case CommandOutcome.Write write -> {
-        executor.retainResult(write.result(), invocation.response());
+        executor.retainRecordedResult(write.result(), invocation.response());
         return logChange(
             invocation, write, ForwardResponse.newBuilder().setResponse(write.response()));
       }
@@ -261,14 +271,21 @@ public final class CellRunner {
     return evaluation;
   }
 
-  private void answerRepeat(Invocation invocation, long observedSequence, StoredReply reply) {
-    if (!invocation.isRepeatOf(reply)) {
-      // The other command's record may expire before an earlier attempt of this one arrives.
-      gate.releaseObservation(invocation, observedSequence, CellErrors.KEY_REUSED);
-    } else if (tryRetainReplay(invocation, reply)) {
-      gate.releaseRepeat(
-          invocation, observedSequence, invocation.buildReplay(config.nodeId(), reply));
+  private CompletableFuture<Void> answerRepeat(
+      Invocation invocation, CellState state, long observedSequence, IdempotencyRecord record) {
+    if (createEvaluator().evaluateRepeat(invocation, state, record)
+        instanceof CommandOutcome.Renewal renewal) {
+      return logRenewal(invocation, renewal);
     }
+    gate.releaseRepeat(
+        invocation, observedSequence, invocation.buildReplay(config.nodeId(), record.reply()));
+    return completedFuture(null);
+  }
+
+  private CompletableFuture<Void> logRenewal(
+      Invocation invocation, CommandOutcome.Renewal renewal) {
+    return logChange(
+        invocation, renewal, invocation.buildReplay(config.nodeId(), renewal.record().reply()));
   }
 
   /** Refuses {@code invocation} and returns false if the node has no memory for {@code reply}. */

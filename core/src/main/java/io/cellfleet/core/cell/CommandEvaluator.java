@@ -40,7 +40,11 @@ record CommandEvaluator(
       Optional<IdempotencyRecord> record =
           IdempotencyRecords.findRecord(state, invocation.request());
       if (record.isPresent()) {
-        return Optional.of(evaluateRepeat(invocation, state, record.get()));
+        // A renewal copies the reply, so a large one first needs memory for its replay.
+        return Optional.of(
+            record.get().reply().getBody().size() > config.tuning().largeRecordBytes()
+                ? new CommandOutcome.Repeat(record.get())
+                : evaluateRepeat(invocation, state, record.get()));
       }
     }
     return hasRoomForRecord(state) ? Optional.empty() : Optional.of(TOO_MANY_RECORDS);

@@ -10,7 +10,7 @@ import io.cellfleet.core.state.IdempotencyRecords.IdempotencyRecord;
  * What a command does to one state of its cell. It has no effect until the event loop applies it.
  */
 sealed interface CommandOutcome {
-  /** The command's key has an idempotency record, which the command leaves unchanged. */
+  /** The command's key has an idempotency record, which has not been renewed. */
   record Repeat(IdempotencyRecord record) implements CommandOutcome {}
 
   /**

@@ -36,6 +36,17 @@ record RequestTrace(
     return header.toString();
   }
 
+  /** Returns a copy that can outlive the request, whose memory budgets end with its response. */
+  RequestTrace omitPayloads() {
+    return new RequestTrace(
+        request.toBuilder().clearArgument().build(),
+        response.hasReply()
+            ? response.toBuilder().setReply(response.getReply().toBuilder().clearBody()).build()
+            : response,
+        durations,
+        entryMarks);
+  }
+
   /** Returns the roles of the nodes that have {@code mark}, separated by spaces. */
   String listMarkedRoles(int mark) {
     RequestStages stages = response.getStages();

@@ -44,7 +44,7 @@ final class SlowRequestLog {
 
   void offerRequest(RequestTrace trace) {
     if (1_000 * trace.durations().sumMicros() >= MIN_DURATION.toNanos()) {
-      addRequest(trace);
+      addRequest(trace.omitPayloads());
     }
   }
 

@@ -2,6 +2,8 @@ package io.cellfleet.server.trace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.RequestStages;
@@ -9,7 +11,9 @@ import io.cellfleet.core.spi.JvmMonitor;
 import io.cellfleet.core.trace.Stage;
 import io.cellfleet.core.trace.StageDurations;
 import io.cellfleet.server.eventloop.NodeEventLoop;
+import java.lang.ref.WeakReference;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +64,33 @@ class RequestTracerTest {
       nowNanos += 50 * MILLISECOND;
       assertThat(finishCommand(400)).isPresent();
     }
+  }
+
+  @Test
+  void slowRequestLogKeepsNoArgumentOrResultOnHeap() {
+    var loopReleased = new Semaphore(0);
+    loop.execute(loopReleased::acquireUninterruptibly); // Prevents the flush of the log.
+    try {
+      WeakReference<ByteString> payload = finishSlowCommandWithPayload();
+
+      System.gc();
+
+      assertThat(payload.refersTo(null)).isTrue();
+    } finally {
+      loopReleased.release();
+    }
+  }
+
+  private WeakReference<ByteString> finishSlowCommandWithPayload() {
+    ByteString payload = ByteString.copyFrom(new byte[1 << 20]);
+    assertThat(
+            tracer.finishRequest(
+                CellRequest.newBuilder().setCommand(true).setArgument(payload).build(),
+                CellResponse.newBuilder().setReply(CellReply.newBuilder().setBody(payload)).build(),
+                nowNanos - 2_000 * MILLISECOND,
+                nowNanos))
+        .isPresent();
+    return new WeakReference<>(payload);
   }
 
   /** The command also spends 2 ms outside the core. */
