@@ -1,11 +1,15 @@
 package io.cellfleet.faults;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.cellfleet.bench.history.Json;
 import io.cellfleet.faults.AccountCell.Account;
 import io.cellfleet.faults.AccountCell.Transfer;
 import io.cellfleet.faults.ProbeClient.IndexedTask;
+import io.cellfleet.faults.ProbeClient.Response;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
@@ -22,6 +26,9 @@ final class AccountClients implements CheckedClients {
 
   private final FleetScenario scenario;
   private final AtomicLongArray acknowledgedCounts = new AtomicLongArray(ACCOUNT_COUNT);
+
+  /** The last time at which the scenario kept all nodes stopped. */
+  private volatile long outageEndUs = Long.MIN_VALUE;
 
   AccountClients(FleetScenario scenario) {
     this.scenario = scenario;
@@ -41,12 +48,39 @@ final class AccountClients implements CheckedClients {
             random.nextInt(1, 1_000_000),
             random.ints(ROUTE_LENGTH, 0, ACCOUNT_COUNT).mapToObj(Integer::toString).toList());
     long commandCount =
-        scenario
-            .callMethod(
-                "account/" + index + "/startTransfer", Json.MAPPER.writeValueAsString(transfer))
-            .required("commandCount")
-            .asLong();
+        sendTransfer(
+            "account/" + index + "/startTransfer", Json.MAPPER.writeValueAsString(transfer));
     acknowledgedCounts.accumulateAndGet(index, commandCount, Math::max);
+  }
+
+  /** Commands keep their retries while {@code outage} runs, during which no node may run. */
+  void suspendTimeoutDuring(FleetScenario.Fault outage) throws Exception {
+    outageEndUs = Long.MAX_VALUE;
+    try {
+      outage.injectFault();
+    } finally {
+      outageEndUs = scenario.history.getTimeUs();
+    }
+  }
+
+  /** Returns the account's command count. The retry timeout starts after any outage. */
+  private long sendTransfer(String path, String body) throws InterruptedException {
+    String idempotencyKey = UUID.randomUUID().toString();
+    while (true) {
+      long startUs = scenario.history.getTimeUs();
+      Response response;
+      try {
+        response = scenario.sendRequest(path, body, idempotencyKey);
+      } catch (IllegalStateException failure) {
+        if (startUs > outageEndUs || !failure.getMessage().startsWith("Timed out")) {
+          throw failure;
+        }
+        continue;
+      }
+      checkState(
+          response.status() == 200, "Request to path=%s got %s, expected 200", path, response);
+      return response.body().required("commandCount").asLong();
+    }
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.cellfleet.faults;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Range;
 import io.cellfleet.bench.history.Json;
 import io.cellfleet.faults.LedgerCell.Addition;
 import io.cellfleet.faults.LedgerCell.Names;
@@ -23,6 +24,9 @@ final class RestoreClients implements CheckedClients {
   private final FleetScenario scenario;
   private final Map<Long, Append> appendsByVersion = new ConcurrentHashMap<>();
 
+  /** The versions that were written during each fault. */
+  private final List<Range<Long>> faultVersions = new ArrayList<>();
+
   /** The state in the backup. */
   List<String> backupNames = List.of();
 
@@ -37,6 +41,17 @@ final class RestoreClients implements CheckedClients {
     return Json.MAPPER
         .treeToValue(scenario.callMethod(CELL + "/listNames", ""), Names.class)
         .names();
+  }
+
+  /** Injects {@code fault}. The final check requires that a restore took effect meanwhile. */
+  void expectRestoreDuring(FleetScenario.Fault fault) throws Exception {
+    long startVersion = readVersion();
+    fault.injectFault();
+    faultVersions.add(Range.openClosed(startVersion, readVersion()));
+  }
+
+  private long readVersion() throws InterruptedException {
+    return scenario.sendRequest(CELL + "/getSummary", "").version();
   }
 
   /** The last attempt may follow a restore, which must keep the idempotency record. */
@@ -68,14 +83,14 @@ final class RestoreClients implements CheckedClients {
 
   @Override
   public void checkFinalState() throws Exception {
-    long finalVersion = scenario.sendRequest(CELL + "/getSummary", "").version();
+    long finalVersion = readVersion();
     var expected = new ArrayList<String>();
-    int gapCount = 0;
+    var gapVersions = new ArrayList<Long>();
     int wrongSizeCount = 0;
     for (long version = 1; version <= finalVersion; version++) {
       Append append = appendsByVersion.remove(version);
       if (append == null) {
-        gapCount++;
+        gapVersions.add(version);
         expected = new ArrayList<>(backupNames);
       } else {
         expected.add(append.name());
@@ -85,8 +100,14 @@ final class RestoreClients implements CheckedClients {
     Results results = scenario.results;
     results.recordCheck(
         "versions without an append",
-        "%d of %d, expected %d".formatted(gapCount, finalVersion, restoreCount),
-        gapCount == restoreCount && restoreCount > 0);
+        "%d of %d, expected %d".formatted(gapVersions.size(), finalVersion, restoreCount),
+        gapVersions.size() == restoreCount && restoreCount > 0);
+    for (Range<Long> versions : faultVersions) {
+      results.expectAtLeast(
+          "restores during the fault of versions " + versions,
+          gapVersions.stream().filter(versions::contains).count(),
+          1);
+    }
     results.expectAtMost("appends after the final version", appendsByVersion.size(), 0);
     results.expectAtMost("appends with a wrong size", wrongSizeCount, 0);
     results.recordCheck("final names", expected.size(), expected.equals(listNames()));

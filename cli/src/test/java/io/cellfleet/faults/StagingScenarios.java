@@ -7,8 +7,8 @@ import io.cellfleet.bench.fleet.Polling;
 import io.cellfleet.client.FleetClient;
 import io.cellfleet.client.FleetUnavailableException;
 import io.cellfleet.faults.AccountCell.Account;
+import java.io.BufferedReader;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -26,8 +26,6 @@ import org.junit.jupiter.api.Test;
 /** Backups and restores run during deploys and faults, and a staging node starts on each copy. */
 @Tag("promises")
 class StagingScenarios extends BackupScenario {
-  private static final Duration RESTORE_INTERVAL = Duration.ofSeconds(2);
-
   private final AccountClients accounts = new AccountClients(this);
 
   /** The commands that each complete copy must contain, by its prefix. */
@@ -58,9 +56,7 @@ class StagingScenarios extends BackupScenario {
           runBackup("writers", () -> crashNodes(writers));
           runBackup("pause", () -> pauseNode(findLargestOwner(fleet.getNodes()), 3_000));
           fleet.getProcesses().killNodes(fleet.getNodes());
-          // No write can race with this backup, and a slow one would outlast the clients' retries.
-          maxBackupLatencyMs = 150;
-          copyFleet("crashed");
+          accounts.suspendTimeoutDuring(() -> copyFleet("crashed"));
           restartFleet();
         });
     checkCopies();
@@ -155,8 +151,10 @@ class StagingScenarios extends BackupScenario {
                         owner.equals(entryNode)
                             ? findLargestOwner(listOtherNodes(List.of(owner)))
                             : owner;
-                    pauseNode(target, 2_000);
-                    crashNodes(List.of(target));
+                    clients.expectRestoreDuring(() -> {
+                      pauseNode(target, 2_000);
+                      crashNodes(List.of(target));
+                    });
                     runSteps("steady:3s");
                   }
                 }));
@@ -207,20 +205,15 @@ class StagingScenarios extends BackupScenario {
   }
 
   /**
-   * A restore waits before its first write, so runs overlap here in order that their writes keep
-   * arriving while {@code fault} lasts.
+   * A restore waits for 20 s before its first write. Each run starts once the previous one has
+   * begun to wait, so their writes are at least as frequent as those of consecutive runs without a
+   * wait.
    */
   private void restoreDuring(NodeMonitor entryNode, RestoreClients clients, Fault fault)
       throws Exception {
     var restores = new LinkedBlockingQueue<FutureTask<Integer>>();
     repeatDuring(
-        () -> {
-          var restore = new FutureTask<>(() -> restoreCell(entryNode));
-          restores.add(restore);
-          Thread.startVirtualThread(restore);
-          Thread.sleep(RESTORE_INTERVAL);
-          return null;
-        },
+        () -> restores.add(startRestore(entryNode)),
         () -> {
           clients.restoreCount += restores.take().get();
           fault.injectFault();
@@ -230,17 +223,28 @@ class StagingScenarios extends BackupScenario {
     }
   }
 
-  /** Returns 1 if the restore changed the cell, and otherwise 0. */
-  private int restoreCell(NodeMonitor entryNode) throws IOException, InterruptedException {
-    String output =
-        Host.runCommand(
-            Host.LAUNCHER.toString(),
-            "restore",
-            "--from=s3://cellfleet/copy",
-            "--endpoint=http://127.0.0.1:" + bucket.port(),
-            "--admin=" + entryNode.getAddress().adminUrl(),
-            RestoreClients.CELL);
-    return output.contains(RestoreClients.CELL + ": ") ? 1 : 0;
+  /** Returns after the first line of output. The result is 1 if the cell changed, otherwise 0. */
+  private FutureTask<Integer> startRestore(NodeMonitor entryNode) throws IOException {
+    Process process =
+        new ProcessBuilder(
+                Host.LAUNCHER.toString(),
+                "restore",
+                "--from=s3://cellfleet/copy",
+                "--endpoint=http://127.0.0.1:" + bucket.port(),
+                "--admin=" + entryNode.getAddress().adminUrl(),
+                RestoreClients.CELL)
+            .redirectErrorStream(true)
+            .start();
+    BufferedReader reader = process.inputReader();
+    String firstLine = reader.readLine();
+    var restore =
+        new FutureTask<>(() -> {
+          String output = firstLine + "\n" + reader.readAllAsString();
+          assertThat(process.waitFor()).as("exit code of restore: %s", output).isZero();
+          return output.contains(RestoreClients.CELL + ": ") ? 1 : 0;
+        });
+    Thread.startVirtualThread(restore);
+    return restore;
   }
 
   private static void repeatDuring(Callable<?> action, Fault fault) throws Exception {
