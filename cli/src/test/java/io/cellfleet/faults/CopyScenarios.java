@@ -4,12 +4,16 @@ import static io.cellfleet.faults.ProbeClient.retryRequest;
 import static io.cellfleet.faults.ProbeClient.runConcurrently;
 
 import io.cellfleet.bench.fleet.NodeMonitor;
+import io.cellfleet.bench.fleet.NodeStatus;
+import io.cellfleet.bench.fleet.Polling;
 import io.cellfleet.bench.scenario.ScenarioRunner;
+import io.cellfleet.core.proto.LeaseState;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +38,8 @@ class CopyScenarios extends LedgerScenario {
 
           List<Long> expected = readVersions(replaced, javaClients);
           results.expectAtLeast("lowest version in the copy", Collections.min(expected), 1);
+          // The pause may have ended any lease, but the copy must end none.
+          List<String> incarnations = waitForLiveIncarnations(listOtherNodes(List.of(replaced)));
           // The history has no such writes, so its check fails if one reaches the original.
           List<Integer> statuses =
               runConcurrently(
@@ -49,6 +55,12 @@ class CopyScenarios extends LedgerScenario {
           runSteps("steady:10s");
           List<Long> versions = readVersions(replaced, javaClients);
           results.recordCheck("versions in the copy", versions, versions.equals(expected));
+          List<String> finalIncarnations =
+              waitForLiveIncarnations(listOtherNodes(List.of(replaced)));
+          results.recordTimingCheck(
+              "incarnations beside the copy",
+              finalIncarnations,
+              finalIncarnations.equals(incarnations));
 
           copy.destroyForcibly().waitFor();
           ScenarioRunner.restartNodes(fleet, List.of(replaced));
@@ -78,6 +90,24 @@ class CopyScenarios extends LedgerScenario {
         .pauseNodes(
             fleet.getNodes().stream().map(NodeMonitor::getNodeId).toList(), Duration.ZERO, copy);
     copy.get();
+  }
+
+  private List<String> waitForLiveIncarnations(List<NodeMonitor> nodes) throws Exception {
+    return runConcurrently(
+        nodes.size(),
+        index -> {
+          var incarnation = new AtomicReference<String>();
+          Polling.waitUntil(
+              "a node has a live lease",
+              Duration.ofMinutes(1),
+              () -> {
+                NodeStatus status = nodes.get(index).getStatus();
+                incarnation.set(status.incarnation());
+                return status.state().equals("ready")
+                    && bucket.readLease(status.incarnation()).getState() == LeaseState.LIVE;
+              });
+          return incarnation.get();
+        });
   }
 
   private List<Long> readVersions(NodeMonitor node, LedgerClients clients) throws Exception {

@@ -367,7 +367,8 @@ abstract class FleetScenario {
             .writeReport(directory);
     List<CheckResult.Violation> missedDeadlines =
         check.violations().stream()
-            .filter(violation -> violation.rule() == Rule.RESPONSE_DEADLINE)
+            .filter(violation ->
+                Set.of(Rule.RESPONSE_DEADLINE, Rule.UNREADY_DEADLINE).contains(violation.rule()))
             // A slow machine does not explain why a running node drops a connection.
             .filter(violation -> !violation.message().contains("connection_lost"))
             .toList();

@@ -7,13 +7,12 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 
-/** Faults of the shared log's writer and its standby. Any node may lose its lease through them. */
+/** Faults of the shared log's writer and its standby. Only a paused node may lose its lease. */
 final class LogWriterFaults {
   private final FleetScenario scenario;
 
   LogWriterFaults(FleetScenario scenario) {
     this.scenario = scenario;
-    scenario.permitFencing(scenario.fleet.getNodes());
   }
 
   /** Returns the writer of the busy log, and its standby. */
@@ -83,6 +82,7 @@ final class LogWriterFaults {
 
   private void pauseNodes(List<NodeMonitor> nodes, Duration duration, Runnable onPaused)
       throws Exception {
+    scenario.permitFencing(nodes);
     scenario
         .fleet
         .getProcesses()

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
 import io.cellfleet.bench.fleet.NodeMonitor;
+import io.cellfleet.bench.history.EventType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -140,6 +141,7 @@ class UpgradeScenarios extends LedgerScenario {
     Files.createSymbolicLink(
         directory.resolve("previous-cellfleet"), checkout.resolve("bin/cellfleet"));
     List<LedgerClients> ledgers = startLedgerFleet();
+    history.recordEvent(EventType.EARLIER_RELEASE_SELECTED, "");
     ledgers.forEach(ledger -> ledger.recordsAllAnswers = release != Release.FIRST);
     expectVersions(PREVIOUS, PREVIOUS, PREVIOUS, PREVIOUS);
     return ledgers;

@@ -62,6 +62,16 @@ class ZombieScenarios extends FleetScenario {
     runFault(role, () -> pauseZombie(seconds));
   }
 
+  /** No node may lose its lease. */
+  @Test
+  void keepsLeaseThroughShortPauses() throws Exception {
+    startFleet();
+    for (Role role : Role.values()) {
+      pauseNode(findNodeWithRole(role), 200);
+      runSteps("steady:3s");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"1,LOG_WRITER", "-1,LOG_WRITER", "1,STANDBY", "-1,STANDBY"})
   void survivesWrongWallClock(int offsetHours, Role role) throws Exception {
@@ -84,7 +94,7 @@ class ZombieScenarios extends FleetScenario {
         role,
         () -> {
           setMonotonicRate(rate);
-          writeDuringFault(SERVICE_DEADLINE_MS);
+          writeDuringFault();
           expectFenced(rate == 0);
         });
   }
@@ -98,7 +108,7 @@ class ZombieScenarios extends FleetScenario {
         () -> {
           cutFromStore(zombie);
           history.recordEvent(EventType.STORE_CUT, zombie.getNodeId());
-          writeDuringFault(SERVICE_DEADLINE_MS);
+          writeDuringFault();
           expectFenced(true);
           history.recordEvent(EventType.STORE_RESTORED, zombie.getNodeId());
         });
@@ -122,7 +132,7 @@ class ZombieScenarios extends FleetScenario {
         role,
         () -> {
           cutFromPeers(List.of(zombie), cut);
-          writeDuringFault(2 * SERVICE_DEADLINE_MS);
+          writeDuringFault();
           results.recordCheck(
               "state during the cut", zombie.getStatus().state(), !zombie.isReady());
         });
@@ -145,7 +155,7 @@ class ZombieScenarios extends FleetScenario {
           for (NodeMonitor node : isolatedNodes) {
             cutFromStore(node);
           }
-          writeDuringFault(2 * SERVICE_DEADLINE_MS);
+          writeDuringFault();
           expectFenced(true);
         });
   }
@@ -283,7 +293,7 @@ class ZombieScenarios extends FleetScenario {
   }
 
   /** A fault may take effect late, so this writes every probe cell in rounds until it ends. */
-  private void writeDuringFault(long serviceDeadlineMs) throws Exception {
+  private void writeDuringFault() throws Exception {
     long maxIntervalMs = 0;
     long previousEndUs = faultStartUs;
     while (getElapsedMs(faultStartUs) < FAULT_DURATION.toMillis()) {
@@ -292,7 +302,7 @@ class ZombieScenarios extends FleetScenario {
       maxIntervalMs = Math.max(maxIntervalMs, getElapsedMs(previousEndUs));
       previousEndUs = history.getTimeUs();
     }
-    results.expectWithinMs("longest ms without service", maxIntervalMs, serviceDeadlineMs);
+    results.expectWithinMs("longest ms without service", maxIntervalMs, SERVICE_DEADLINE_MS);
   }
 
   private void setMonotonicRate(int rate) throws IOException {

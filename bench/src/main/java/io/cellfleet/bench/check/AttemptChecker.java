@@ -56,6 +56,9 @@ final class AttemptChecker {
             EventType.UNREACHABLE,
             EventType.UNRESPONSIVE)) {
       long endUs = events.findNext(stop, EventType.READY).map(Event::timeUs).orElse(Long.MAX_VALUE);
+      if (stop.type() == EventType.UNRESPONSIVE && hasKeptLease(events, stop, endUs)) {
+        continue;
+      }
       if (stop.type() == EventType.PAUSED) {
         // A node that resumes from a long pause closes its connections, which may take a moment.
         endUs =
@@ -66,6 +69,15 @@ final class AttemptChecker {
       }
       downtimesByNode.put(stop.node(), new Downtime(stop.timeUs(), endUs));
     }
+  }
+
+  /**
+   * A node that is ready again as the same incarnation has renewed its lease, so it was running.
+   */
+  private static boolean hasKeptLease(EventLog events, Event stop, long readyUs) {
+    return readyUs != Long.MAX_VALUE
+        && events.findLatest(stop.node(), readyUs, EventType.INCARNATION).stream()
+            .anyMatch(incarnation -> incarnation.timeUs() <= stop.timeUs());
   }
 
   /** A fleet that refuses everything breaks no other rule. Call it after all attempts. */

@@ -36,6 +36,9 @@ record CellHistory(
 
     @Nullable Observation recordedRejection;
 
+    /** The start of the first attempt whose result a replay can return. */
+    long firstReplayableStartUs = Long.MAX_VALUE;
+
     Command(Operation operation) {
       this.operation = operation;
     }
@@ -48,6 +51,9 @@ record CellHistory(
       }
       if (attempt.mayHaveApplied() || observation != null) {
         firstRejectableStartUs = Math.min(firstRejectableStartUs, attempt.startUs());
+      }
+      if (observation == null ? attempt.mayHaveApplied() : !observation.reply().replayed()) {
+        firstReplayableStartUs = Math.min(firstReplayableStartUs, attempt.startUs());
       }
       if (observation != null && observation.reply().rejectionRecorded()) {
         recordedRejection = observation;

@@ -13,7 +13,13 @@ record LifecycleChecker(EventLog events, Findings findings) {
   /** Exceeds the lease TTL plus the interval and timeout of the readiness probe. */
   private static final long UNREADY_DEADLINE_US = 6_000_000;
 
+  private static final long FENCED_DEADLINE_US = 3_000_000;
+
+  /** The clock of a paused node may have stopped, and may start a moment after its process. */
+  private static final long RESUME_DELAY_US = 1_000_000;
+
   void checkEvents() {
+    events.findAll(EventType.READY_AFTER_LEASE).forEach(this::checkReadinessAfterLease);
     events.findAll(EventType.TERMINATED).forEach(start -> checkDrain(start, EventType.EXITED));
     events.findAll(EventType.DRAINING).forEach(start -> checkDrain(start, EventType.DRAINED));
     events.findAll(EventType.EXITED).forEach(this::checkExit);
@@ -29,6 +35,26 @@ record LifecycleChecker(EventLog events, Findings findings) {
               "ready at %.3f s without the object leases/%s"
                   .formatted(lookup.timeUs() / 1e6, lookup.detail()));
     }
+  }
+
+  private void checkReadinessAfterLease(Event probe) {
+    Event ended =
+        events.findLatest(probe.node(), probe.timeUs(), EventType.LEASE_ENDED).orElse(probe);
+    long resumedUs =
+        events
+            .findLatest(probe.node(), probe.timeUs(), EventType.PAUSED, EventType.RESUMED)
+            .map(event ->
+                event.type() == EventType.PAUSED
+                    ? probe.timeUs()
+                    : event.timeUs() + RESUME_DELAY_US)
+            .orElse(ended.timeUs());
+    findings.recordCheck(
+        Rule.UNREADY_DEADLINE,
+        probe.timeUs() - Math.max(ended.timeUs(), resumedUs) <= FENCED_DEADLINE_US,
+        probe.node(),
+        () ->
+            "ready at %.3f s, although leases/%s had ended at %.3f s"
+                .formatted(probe.timeUs() / 1e6, probe.detail(), ended.timeUs() / 1e6));
   }
 
   private void checkDrain(Event start, EventType endType) {

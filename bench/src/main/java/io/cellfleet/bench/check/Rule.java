@@ -37,7 +37,9 @@ public enum Rule {
   /** A node exits only after SIGTERM, and with code 0. */
   CLEAN_EXIT(5),
   /** A node is ready only while it has a lease that it can renew. */
-  READY_WITH_LEASE(5);
+  READY_WITH_LEASE(5),
+  /** A running node is not ready 3 s after a peer has fenced its lease. */
+  UNREADY_DEADLINE(5);
 
   final int promiseNumber;
 

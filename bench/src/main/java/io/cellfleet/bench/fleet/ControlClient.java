@@ -1,11 +1,13 @@
 package io.cellfleet.bench.fleet;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.nio.charset.Charset;
 import java.time.Duration;
 
 /**
@@ -30,6 +32,17 @@ public record ControlClient(URI baseUrl, String authorization) {
 
   Response sendRequest(String verb, String path, String body, Duration timeout)
       throws IOException, InterruptedException {
+    return sendRequest(verb, path, body, timeout, UTF_8);
+  }
+
+  /** Each character of the response's body is one byte. */
+  Response fetchBinary(String path) throws IOException, InterruptedException {
+    return sendRequest("GET", path, "", DEFAULT_TIMEOUT, ISO_8859_1);
+  }
+
+  private Response sendRequest(
+      String verb, String path, String body, Duration timeout, Charset responseCharset)
+      throws IOException, InterruptedException {
     if (Thread.interrupted()) {
       throw new InterruptedException();
     }
@@ -50,7 +63,7 @@ public record ControlClient(URI baseUrl, String authorization) {
       try (InputStream stream =
           statusCode < 400 ? connection.getInputStream() : connection.getErrorStream()) {
         return new Response(
-            statusCode, stream == null ? "" : new String(stream.readAllBytes(), UTF_8));
+            statusCode, stream == null ? "" : new String(stream.readAllBytes(), responseCharset));
       }
     } catch (IOException e) {
       throw new IOException("%s %s%s failed".formatted(verb, baseUrl, path), e);

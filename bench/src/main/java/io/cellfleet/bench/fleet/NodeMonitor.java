@@ -1,6 +1,7 @@
 package io.cellfleet.bench.fleet;
 
 import com.google.common.base.Throwables;
+import io.cellfleet.bench.fleet.StoreControl.LeaseStatus;
 import io.cellfleet.bench.history.Event;
 import io.cellfleet.bench.history.EventType;
 import io.cellfleet.bench.history.HistoryWriter;
@@ -38,6 +39,8 @@ public final class NodeMonitor {
   private boolean draining;
   private String recordedIncarnation = "";
   private String verifiedIncarnation = "";
+  private long verifiedFenceCount;
+  private String endedIncarnation = "";
 
   NodeMonitor(
       NodeAddress address,
@@ -122,7 +125,7 @@ public final class NodeMonitor {
     try {
       while (true) {
         long startUs = history.getTimeUs();
-        boolean isNowReady = probeNode();
+        boolean isNowReady = probeNode(startUs);
         if (isNowReady) {
           lastReadyUs = startUs;
         }
@@ -158,7 +161,7 @@ public final class NodeMonitor {
     return Json.MAPPER.readValue(response.body(), NodeStatus.class);
   }
 
-  private boolean probeNode() throws InterruptedException {
+  private boolean probeNode(long startUs) throws InterruptedException {
     try {
       boolean isNowReady =
           admin.sendRequest("GET", address.target().readinessPath, "", PROBE_TIMEOUT).statusCode()
@@ -168,7 +171,7 @@ public final class NodeMonitor {
       }
       reachable = true;
       if (isNowReady) {
-        verifyLease();
+        verifyLease(startUs);
       }
       return isNowReady;
     } catch (IOException e) {
@@ -200,6 +203,9 @@ public final class NodeMonitor {
       history.recordEvent(EventType.SHARDS, getNodeId(), String.join(" ", current.ownedShards()));
     }
     updateDrainState(current.state().equals("draining") && current.ownedShardCount() > 0);
+    if (store != null && current.getFencedPeerCount() != status.getFencedPeerCount()) {
+      store.recordFence();
+    }
     status = current;
   }
 
@@ -211,16 +217,35 @@ public final class NodeMonitor {
     draining = isNowDraining;
   }
 
-  private void verifyLease() throws InterruptedException {
-    if (store != null && !recordedIncarnation.equals(verifiedIncarnation)) {
+  /** Reads the lease of a ready node once, and again whenever a node has fenced some peer. */
+  private void verifyLease(long probeStartUs) throws InterruptedException {
+    if (store == null || recordedIncarnation.isEmpty()) {
+      return;
+    }
+    if (recordedIncarnation.equals(endedIncarnation)) {
+      history.recordEvent(
+          new Event(
+              probeStartUs, EventType.READY_AFTER_LEASE, getNodeId(), endedIncarnation, Map.of()));
+      return;
+    }
+    boolean isNewIncarnation = !recordedIncarnation.equals(verifiedIncarnation);
+    long fenceCount = store.getFenceCount();
+    if (isNewIncarnation || fenceCount != verifiedFenceCount) {
       store
           .findLease(recordedIncarnation)
-          .ifPresent(exists -> {
+          .ifPresent(lease -> {
             verifiedIncarnation = recordedIncarnation;
-            history.recordEvent(
-                exists ? EventType.LEASE_FOUND : EventType.LEASE_MISSING,
-                getNodeId(),
-                verifiedIncarnation);
+            verifiedFenceCount = fenceCount;
+            if (isNewIncarnation) {
+              history.recordEvent(
+                  lease == LeaseStatus.MISSING ? EventType.LEASE_MISSING : EventType.LEASE_FOUND,
+                  getNodeId(),
+                  verifiedIncarnation);
+            }
+            if (lease == LeaseStatus.ENDED) {
+              endedIncarnation = recordedIncarnation;
+              history.recordEvent(EventType.LEASE_ENDED, getNodeId(), endedIncarnation);
+            }
           });
     }
   }

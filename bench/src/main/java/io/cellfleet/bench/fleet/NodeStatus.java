@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
 import java.util.List;
+import java.util.Map;
 
 /** The members of {@code GET /v1/node} that the harness uses. */
 public record NodeStatus(
@@ -16,12 +17,18 @@ public record NodeStatus(
     long ownedShardCount,
     List<String> ownedShards,
     long residentBytes,
-    long memoryLimitBytes) {
-  static final NodeStatus UNKNOWN = new NodeStatus("", "", "", "", 0, List.of(), 0, 0);
+    long memoryLimitBytes,
+    Map<String, Long> counters) {
+  static final NodeStatus UNKNOWN = new NodeStatus("", "", "", "", 0, List.of(), 0, 0, Map.of());
 
   public NodeStatus {
     incarnation = requireNonNullElse(incarnation, "");
     ownedShards = requireNonNullElse(ownedShards, List.of());
+    counters = requireNonNullElse(counters, Map.of());
+  }
+
+  long getFencedPeerCount() {
+    return counters.getOrDefault("peers_fenced", 0L);
   }
 
   /** Returns the share of all cells in a shard, whose name is {@code s} and a hash prefix. */

@@ -1,7 +1,10 @@
 package io.cellfleet.bench.fleet;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import io.cellfleet.bench.history.Json;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -10,16 +13,26 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Reads the counters of the local store and injects its faults. Thread-safe. */
 public final class StoreControl {
   private static final String ACCESS_KEY_ID = "bench";
+  private static final int FRAME_HEADER_BYTES = 8;
+  private static final int LEASE_STATE_FIELD = 3;
+
+  enum LeaseStatus {
+    MISSING,
+    LIVE,
+    ENDED
+  }
 
   private final URI url;
   private final ControlClient client;
   private final @Nullable String bucketPath;
+  private final AtomicLong fenceCount = new AtomicLong();
 
   /** {@code bucketPath} is the fleet's bucket and prefix, or null when leases cannot be read. */
   StoreControl(URI url, @Nullable String bucketPath) {
@@ -76,18 +89,39 @@ public final class StoreControl {
     }
   }
 
-  /** Returns whether the lease exists, or empty when the store does not say. */
-  Optional<Boolean> findLease(String incarnation) throws InterruptedException {
+  /** Notes that some node has fenced a peer, after which each lease should be read again. */
+  void recordFence() {
+    fenceCount.incrementAndGet();
+  }
+
+  long getFenceCount() {
+    return fenceCount.get();
+  }
+
+  /** Returns empty when the store does not say. */
+  Optional<LeaseStatus> findLease(String incarnation) throws InterruptedException {
+    if (bucketPath == null) {
+      return Optional.empty();
+    }
     try {
-      int status =
-          bucketPath == null
-              ? 0
-              : client
-                  .sendRequest("HEAD", "/" + bucketPath + "/leases/" + incarnation, "")
-                  .statusCode();
-      return status == 200 || status == 404 ? Optional.of(status == 200) : Optional.empty();
+      ControlClient.Response response =
+          client.fetchBinary("/" + bucketPath + "/leases/" + incarnation);
+      return switch (response.statusCode()) {
+        case 200 -> Optional.of(parseLease(response.body().getBytes(ISO_8859_1)));
+        case 404 -> Optional.of(LeaseStatus.MISSING);
+        default -> Optional.empty();
+      };
     } catch (IOException e) {
       return Optional.empty();
     }
+  }
+
+  /** The state {@code LIVE} is 0, and so is not encoded. See {@code docs/storage-format.md}. */
+  private static LeaseStatus parseLease(byte[] frame) throws IOException {
+    ByteString payload =
+        ByteString.copyFrom(frame).substring(Math.min(FRAME_HEADER_BYTES, frame.length));
+    return UnknownFieldSet.parseFrom(payload).hasField(LEASE_STATE_FIELD)
+        ? LeaseStatus.ENDED
+        : LeaseStatus.LIVE;
   }
 }

@@ -4,6 +4,8 @@ package io.cellfleet.bench.history;
 public enum EventType {
   /** The nodes run workerd, which exposes no generation and has other deadlines. */
   WORKERD_SELECTED,
+  /** Some nodes run an earlier release, which can mark the reply to a first attempt as replayed. */
+  EARLIER_RELEASE_SELECTED,
   /** All generators of a partitioned run passed the start barrier: time 0 of its report. */
   PARTITIONS_STARTED,
   /** The detail is the step's text; the counters are cumulative. */
@@ -42,6 +44,10 @@ public enum EventType {
   /** The lease of the incarnation in the detail existed when it first reported ready. */
   LEASE_FOUND,
   LEASE_MISSING,
+  /** The lease of the ready incarnation in the detail was first seen to have ended. */
+  LEASE_ENDED,
+  /** A later probe found that incarnation ready. The time is that of the probe's start. */
+  READY_AFTER_LEASE,
   /** The node's shards changed. The detail lists all of them, separated by spaces. */
   SHARDS,
   /** Every cell has been read in full. */

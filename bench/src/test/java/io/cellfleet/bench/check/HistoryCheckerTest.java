@@ -190,6 +190,16 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsRefusedAttemptWhoseResultItsRetryReplays() throws Exception {
+    addStock("a", 5, createError(0, 1, 504), createError(2, 3, 503), createReplay(4, 5, 1, 5));
+    assertViolations();
+    addStock("b", 7, createError(6, 7, 503), createReplay(8, 9, 2, 12));
+    assertViolations(Rule.REFUSAL_NOT_APPLIED);
+    addEvent(0, EventType.EARLIER_RELEASE_SELECTED, "");
+    assertViolations();
+  }
+
+  @Test
   void detectsWriteByFormerOwner() throws Exception {
     generation = 2;
     addStock("a", 5, createSuccess(0, 1, 1, 5));
@@ -297,6 +307,19 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsLateAnswerOfUnresponsiveNodeOnlyIfItLostItsLease() throws Exception {
+    addEvent(0, EventType.INCARNATION, "incarnation1");
+    getStock(Origin.LOAD, createSuccess(0, 1, 0, 0));
+    addEvent(2, EventType.UNRESPONSIVE, "");
+    getStock(Origin.LOAD, createError(3, 14, 503));
+    assertViolations();
+    addEvent(16, EventType.READY, "");
+    assertViolations(Rule.RESPONSE_DEADLINE);
+    addEvent(15, EventType.INCARNATION, "incarnation2");
+    assertViolations();
+  }
+
+  @Test
   void detectsConnectionThatRunningNodeDropped() throws Exception {
     getStock(Origin.LOAD, createSuccess(0, 1, 0, 0));
     getStock(
@@ -350,6 +373,22 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsReadinessWithFencedLeaseUnlessNodeWasPaused() throws Exception {
+    addEvent(0, EventType.LEASE_FOUND, "incarnation1");
+    addEvent(10, EventType.LEASE_ENDED, "incarnation1");
+    addEvent(13, EventType.READY_AFTER_LEASE, "incarnation1");
+    assertViolations();
+    addEvent(14, EventType.READY_AFTER_LEASE, "incarnation1");
+    assertViolations(Rule.UNREADY_DEADLINE);
+    addEvent(11, EventType.PAUSED, "");
+    addEvent(20, EventType.RESUMED, "");
+    addEvent(24, EventType.READY_AFTER_LEASE, "incarnation1");
+    assertViolations();
+    addEvent(25, EventType.READY_AFTER_LEASE, "incarnation1");
+    assertViolations(Rule.UNREADY_DEADLINE);
+  }
+
+  @Test
   void detectsReadinessWhileCutFromStore() throws Exception {
     addEvent(0, EventType.READY, "");
     addEvent(1, EventType.STORE_CUT, "");
@@ -383,13 +422,23 @@ class HistoryCheckerTest {
 
   private AttemptRecord createSuccess(
       long startSeconds, long endSeconds, long version, long available) {
+    return createSuccess(startSeconds, endSeconds, version, available, /* replayed= */ false);
+  }
+
+  private AttemptRecord createReplay(
+      long startSeconds, long endSeconds, long version, long available) {
+    return createSuccess(startSeconds, endSeconds, version, available, /* replayed= */ true);
+  }
+
+  private AttemptRecord createSuccess(
+      long startSeconds, long endSeconds, long version, long available, boolean replayed) {
     var reply =
         new Reply(
             version,
             generation,
             owner,
             false,
-            false,
+            replayed,
             false,
             Json.createObject().put("available", available));
     return new AttemptRecord(
