@@ -17,6 +17,7 @@ import io.cellfleet.simulator.environment.World;
 import io.cellfleet.simulator.messaging.CommittedHistory;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -65,18 +66,25 @@ final class BackupWorkload {
     var source = new SimulatedStore(world, loop, createStallInjector(loop));
     var target = new SimulatedStore(copy, loop, new SimulatedStore.Listener() {});
     TaskScope scope = StoredCells.createScope(world, host, loop, source);
+    Consumer<Map<String, CellState>> check = history.startBackup();
+    // The copy's cells are final before its wait for expiry, which would make backups rare.
+    var copied = new CompletableFuture<Backup.Progress>();
     var backup =
         new Backup(
             scope,
             StoredCells.createClient(scope, source),
             StoredCells.createClient(scope, target),
             Backup.DEFAULT_BYTES_PER_SECOND,
-            _ -> {});
-    Consumer<Map<String, CellState>> check = history.startBackup();
+            progress -> {
+              if (progress.expiryDelay().isPositive()) {
+                copied.complete(progress);
+              }
+            });
     loop.submit(() ->
         loop.observeFuture(
             backup
                 .copyFleet()
+                .applyToEither(copied, progress -> progress)
                 .handle((_, failure) -> Optional.ofNullable(failure).map(Futures::unwrapFailure)),
             failure -> {
               if (failure.isEmpty()) {

@@ -133,7 +133,11 @@ public final class BackupCommand implements Runnable {
   }
 
   private void printProgress(Backup.Progress progress) {
-    if (stopwatch.elapsed().compareTo(nextProgressTime) >= 0) {
+    if (progress.expiryDelay().isPositive()) {
+      output.printProgress(
+          "Waiting %d s, until the commands of deleted cells can no longer be repeated."
+              .formatted(progress.expiryDelay().toSeconds()));
+    } else if (stopwatch.elapsed().compareTo(nextProgressTime) >= 0) {
       nextProgressTime = stopwatch.elapsed().plus(PROGRESS_INTERVAL);
       output.printProgress(
           "Copied %d of %d shards (%s of %s)."

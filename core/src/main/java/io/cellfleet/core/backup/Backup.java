@@ -20,6 +20,7 @@ import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.recovery.BucketReader;
 import io.cellfleet.core.schema.SchemaStore;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -44,10 +45,25 @@ public record Backup(
   private static final Logger logger = LoggerFactory.getLogger(Backup.class);
   private static final int MAX_ATTEMPTS = 5;
 
-  /** The bytes are those read from the source. Merging makes the copy smaller. */
-  public record Progress(int copiedShardCount, int shardCount, long copiedBytes, long totalBytes) {
+  /**
+   * The bytes are those read from the source. Merging makes the copy smaller.
+   *
+   * @param expiryDelay positive only once all shards are copied: the wait for {@link
+   *     DeletedResults}
+   */
+  public record Progress(
+      int copiedShardCount,
+      int shardCount,
+      long copiedBytes,
+      long totalBytes,
+      Duration expiryDelay) {
     Progress addShard(long bytes) {
-      return new Progress(copiedShardCount + 1, shardCount, copiedBytes + bytes, totalBytes);
+      return new Progress(
+          copiedShardCount + 1, shardCount, copiedBytes + bytes, totalBytes, expiryDelay);
+    }
+
+    Progress withExpiryDelay(Duration delay) {
+      return new Progress(copiedShardCount, shardCount, copiedBytes, totalBytes, delay);
     }
   }
 
@@ -67,10 +83,19 @@ public record Backup(
                 .thenCompose(_ -> copyShards(etag, 1))
                 .thenCompose(progress ->
                     copySchema()
+                        .thenCompose(_ -> awaitExpiry(progress))
                         .thenCompose(
                             _ -> targetRequests.writeRequest(BackupRequest.newBuilder(), etag))
                         .thenApply(Backup::requireApplied)
                         .thenApply(_ -> progress)));
+  }
+
+  private CompletableFuture<Void> awaitExpiry(Progress progress) {
+    if (progress.expiryDelay().isZero()) {
+      return completedFuture(null);
+    }
+    progressListener.accept(progress);
+    return scope.sleep(progress.expiryDelay());
   }
 
   private CompletableFuture<Void> checkSource() {

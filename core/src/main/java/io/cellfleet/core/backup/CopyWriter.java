@@ -28,6 +28,7 @@ import io.cellfleet.core.proto.SplitState;
 import io.cellfleet.core.state.CellChanges;
 import io.cellfleet.core.time.ExpiryHorizon;
 import io.cellfleet.core.time.StoreClock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -62,6 +63,9 @@ final class CopyWriter {
   private Backup.Progress progress;
   private @Nullable Throwable firstFailure;
 
+  /** When all idempotency records that the copy omits have expired. */
+  private long expiryNanos;
+
   CopyWriter(Backup backup, List<ShardImage> cut) {
     this.backup = backup;
     this.scope = backup.scope();
@@ -72,9 +76,11 @@ final class CopyWriter {
     // This clock gets no date, so a merge expires no idempotency record.
     this.horizon = new ExpiryHorizon(scope, new StoreClock(scope), _ -> {});
     this.cut = cut;
+    this.expiryNanos = scope.readNanos();
     this.progressListener = backup.progressListener();
     this.progress =
-        new Backup.Progress(0, cut.size(), 0, cut.stream().mapToLong(ShardImage::countBytes).sum());
+        new Backup.Progress(
+            0, cut.size(), 0, cut.stream().mapToLong(ShardImage::countBytes).sum(), Duration.ZERO);
   }
 
   /**
@@ -93,7 +99,9 @@ final class CopyWriter {
                 .deleteKeys(writtenKeys)
                 .thenCompose(_ -> CompletableFuture.failedFuture(failure)))
         .thenCompose(this::writeShardTree)
-        .thenApply(_ -> progress);
+        .thenApply(_ ->
+            progress.withExpiryDelay(
+                Duration.ofNanos(Math.max(0, expiryNanos - scope.readNanos()))));
   }
 
   /** Returns the shard's record in the copy, so far without the older layers. */
@@ -145,7 +153,12 @@ final class CopyWriter {
                 copyBatch(
                     record,
                     LayerStore.countBytes(content.layers(), range),
-                    () -> readMerged(olderLayers, mergedLayers, range)))
+                    () ->
+                        readMerged(olderLayers, mergedLayers, range)
+                            .thenCompose(changes ->
+                                hasDeletion
+                                    ? removeDeletedResults(changes)
+                                    : completedFuture(changes))))
         .thenCompose(layers ->
             target.deleteKeys(Lists.transform(mergedLayers, Layer::getKey)).thenApply(_ -> layers))
         .thenApply(layers -> {
@@ -158,26 +171,22 @@ final class CopyWriter {
   /** {@code olderLayers} are in the source, and {@code newerLayers} in the target. */
   private CompletableFuture<List<CellChange>> readMerged(
       List<Layer> olderLayers, List<Layer> newerLayers, Range<Long> hashes) {
-    long horizonDateSeconds =
-        Math.max(0, backup.source().getEarliestSeconds() - ExpiryHorizon.RETENTION.toSeconds());
     return new ShardContent(newerLayers, List.of())
         .readMerged(scope, targetLayers, hashes, horizon, PRIORITY)
         .thenCompose(newer ->
             new ShardContent(olderLayers, newer)
-                .readMerged(scope, sourceLayers, hashes, horizon, PRIORITY))
-        .thenCompose(
-            changes -> scope.compute(() -> expireDeletedReplies(changes, horizonDateSeconds)));
+                .readMerged(scope, sourceLayers, hashes, horizon, PRIORITY));
   }
 
-  /** A recent record must stay, since a repeat of its command could reach a fleet on the copy. */
-  private static List<CellChange> expireDeletedReplies(
-      List<CellChange> changes, long horizonDateSeconds) {
-    return changes.stream()
-        .flatMap(change ->
-            CellChanges.deletesCell(change)
-                ? CellChanges.mergeByCell(List.of(change), horizonDateSeconds).stream()
-                : Stream.of(change))
-        .toList();
+  private CompletableFuture<List<CellChange>> removeDeletedResults(List<CellChange> changes) {
+    long horizonDateSeconds =
+        Math.max(0, backup.source().getEarliestSeconds() - ExpiryHorizon.RETENTION.toSeconds());
+    return scope
+        .compute(() -> DeletedResults.removeResults(changes, horizonDateSeconds))
+        .thenApply(results -> {
+          expiryNanos = Math.max(expiryNanos, scope.readNanos() + results.expiryDelay().toNanos());
+          return results.remainingChanges();
+        });
   }
 
   private CompletableFuture<List<Layer>> copyBatch(

@@ -122,6 +122,20 @@ public final class IdempotencyRecords {
         .mapToLong(entry -> (long) decodeEpoch(entry.getKey()) * EPOCH_SECONDS);
   }
 
+  /**
+   * Returns the end of the latest epoch in which {@code change} records a result, or 0. The result
+   * of a {@code void} command does not count.
+   */
+  public static long findResultEndSeconds(CellChange change) {
+    return Streams.stream(Table.EMPTY.applyRun(change.getReplies()).scanFrom(ByteString.EMPTY))
+        .filter(entry ->
+            SystemKeys.parseValue(entry.getValue(), StoredReply.parser()).getBody().size()
+                > "{}".length())
+        .mapToLong(entry -> (decodeEpoch(entry.getKey()) + 1L) * EPOCH_SECONDS)
+        .max()
+        .orElse(0);
+  }
+
   /** Adds to {@code run} one of {@code records} from each epoch after {@code dateSeconds}. */
   static ByteString addFutureRecords(ByteString run, Table records, long dateSeconds) {
     Map<ByteString, Optional<ByteString>> samples = new HashMap<>();

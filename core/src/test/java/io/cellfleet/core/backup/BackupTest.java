@@ -30,7 +30,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupTest {
   private final TestEnvironment source = new TestEnvironment(1);
@@ -169,11 +168,36 @@ class BackupTest {
 
   /** Without the record, a repeat that reached a fleet on the copy would create the cell again. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void omitsRecentResultOfDeletedCell() {
     writeAndDeleteCell("secret result");
 
-    assertThat(backUpAndReadCopy()).doesNotContain("secret");
+    var backup = startBackup(source.scope);
+    // The result is then 2 minutes and 45 s old.
+    source.loop.runFor(Duration.ofSeconds(104));
+
+    assertThat(readCopy()).doesNotContain("secret");
+    assertThat(readRequest(source).getMessagesPaused()).isFalse();
+    assertThat(readRequest(target).getIncompleteCopy()).isTrue();
+
+    source.loop.runFor(Duration.ofSeconds(50));
+
+    assertThat(backup).isCompleted();
+    assertThat(readRequest(target).getIncompleteCopy()).isFalse();
+    assertThat(readCopy()).doesNotContain("secret");
+  }
+
+  @Test
+  void keepsRecentResultOfCellThatWasNotDeleted() {
+    source.cellMethod =
+        _ ->
+            new ExecutionResult.Returned(
+                ByteString.copyFromUtf8("recent result"),
+                Map.of(ByteString.copyFromUtf8("key"), Optional.of(ByteString.EMPTY)));
+    writeCell("bob");
+    source.loop.runFor(Duration.ofSeconds(1));
+    writeAndDeleteCell(/* result= */ "{}");
+
+    assertThat(backUpAndReadCopy()).contains("recent result");
   }
 
   private void writeAndDeleteCell(String result) {
@@ -200,21 +224,34 @@ class BackupTest {
     var backup = startBackup(source.scope);
     source.loop.runFor(Duration.ofSeconds(15));
     var _ = backup.resultNow();
+    return readCopy();
+  }
+
+  private String readCopy() {
     return ByteString.copyFrom(target.store.objects.values()).toStringUtf8();
   }
 
   private boolean isPauseRequested() {
-    ByteString frame = source.store.objects.get(BackupRequestStore.KEY);
-    return frame != null
-        && Frames.decode(BackupRequestStore.KEY, frame, BackupRequest.parser()).getMessagesPaused();
+    return readRequest(source).getMessagesPaused();
+  }
+
+  private static BackupRequest readRequest(TestEnvironment environment) {
+    ByteString frame = environment.store.objects.get(BackupRequestStore.KEY);
+    return frame == null
+        ? BackupRequest.getDefaultInstance()
+        : Frames.decode(BackupRequestStore.KEY, frame, BackupRequest.parser());
   }
 
   private void writeCell() {
+    writeCell("alice");
+  }
+
+  private void writeCell(String id) {
     source.scope.spawn(
         node.handleClientRequest(
             CellRequest.newBuilder()
                 .setType("cart")
-                .setId("alice")
+                .setId(id)
                 .setMethod("set")
                 .setCommand(true)
                 .build()));
