@@ -23,5 +23,11 @@ both be of this release. The fault scenario of restores now overlaps its runs, s
 
 **Regression.** An independent model tester of the operator commands restored 300 cells of 130 KB at 0.95 MB/s, which failed. The 16 MiB
 in flight shared the link, so each request took 17 s and expired. `UploadWindow` now admits as many bytes as were completed in the
-last 3 s, between 1 and 16 MiB. Test: `UploadWindowTest`. A fleet that answers slowly also shrinks the window. Requests that are
-already in flight when a link becomes much slower can still expire; the restore must then be run again.
+last 3 s, between 1 and 16 MiB. Test: `UploadWindowTest`. A fleet that answers slowly also shrinks the window.
+
+**A link that slows.** The requests in flight then still expire, which no window can prevent. With a link that fell to 0.4 MB/s
+after 18 MB, the command exited with 1 on a 408, after 138 of 300 cells. An upload that gets 408 or `request_expired`, or loses its
+connection, now resets the window and waits for its turn again, up to three times. It keeps its key, and the 60 s start again
+only if no attempt can have been applied. The same script restores all 300 cells in 118 s (1 run each). Tests:
+`RestoreCommandIT.repeatsUploadsThatSlowLinkHasEndedAndAppliesThemOnce`, and in `UploadWindowTest` one that replaces a test which
+required that no request in flight expires.

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,35 @@ class RestoreCommandIT {
 
     assertThat(readLatestNote()).isEqualTo("later");
     assertThat(response.body()).contains("request_expired");
+  }
+
+  @Test
+  void repeatsUploadsThatSlowLinkHasEndedAndAppliesThemOnce() throws IOException {
+    var attemptCount = new AtomicInteger();
+    try (var proxy = new StubServer()) {
+      proxy.addRoute(
+          "/",
+          exchange -> {
+            HttpRequest request = copyRequest(exchange);
+            int attempt = request.method().equals("POST") ? attemptCount.incrementAndGet() : 0;
+            if (attempt == 1) {
+              return new StubServer.Response(408, "");
+            }
+            StubServer.Response response = sendRequest(request);
+            if (attempt == 2) {
+              fleet.addNote("a", "later");
+              throw new IOException("The connection closes without a response");
+            }
+            return response;
+          });
+
+      CommandResult result = runRestore("--admin=" + proxy.getAddress());
+
+      assertThat(result.exitCode()).as(result.stderr()).isZero();
+      assertThat(result.stdout()).contains("Restored 1 cells");
+    }
+    assertThat(attemptCount).hasValueGreaterThan(2);
+    assertThat(readLatestNote()).isEqualTo("later");
   }
 
   @Test

@@ -7,7 +7,10 @@ import io.cellfleet.cli.CommandException;
 import io.cellfleet.core.cell.RequestDeadline;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.state.CellId;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.net.URLEncoder;
+import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -31,6 +34,9 @@ final class RestoreClient {
   static final Duration START_DELAY = RequestDeadline.STORE_DATE_TIMEOUT.plusSeconds(5);
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** Each one shrinks the window, so a cell that fails more often is too large for the link. */
+  private static final int MAX_SLOW_UPLOADS = 3;
 
   /** An outdated date only makes a deadline earlier. */
   private static final Duration MAX_DATE_AGE = Duration.ofMillis(500);
@@ -83,8 +89,10 @@ final class RestoreClient {
   /**
    * Replaces the application state of {@code cell}, and returns the number of keys that differed.
    * It repeats a retryable error until the timeout, and the restore takes effect at most once.
+   *
+   * @param slowUploadHandler blocks until an attempt that the link was too slow for may be repeated
    */
-  int restoreCell(CellId cell, byte[] state) {
+  int restoreCell(CellId cell, byte[] state, Runnable slowUploadHandler) {
     String path =
         "/v1/restore?type=%s&id=%s&dryRun=%b&deadline="
             .formatted(
@@ -94,15 +102,61 @@ final class RestoreClient {
     Map<String, String> headers = Map.of("Idempotency-Key", UUID.randomUUID().toString());
     // If this process is paused between two attempts, the later one must not outlive the key.
     long maxDateSeconds = recentDateSeconds.get() + TIMEOUT.toSeconds();
-    HttpResponse<String> response =
-        sendWithRetries(() -> {
-          long deadlineDateSeconds =
-              Math.min(recentDateSeconds.get(), maxDateSeconds)
-                  + RequestDeadline.STORE_DATE_TIMEOUT.toSeconds();
-          return admin.sendRequest(
-              "POST", path + deadlineDateSeconds, headers, BodyPublishers.ofByteArray(state));
-        });
-    return AdminClient.parseResult(response, "changedKeyCount").path("changedKeyCount").asInt();
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    boolean mayHaveApplied = false;
+    int slowUploadCount = 0;
+    while (true) {
+      long deadlineDateSeconds =
+          Math.min(recentDateSeconds.get(), maxDateSeconds)
+              + RequestDeadline.STORE_DATE_TIMEOUT.toSeconds();
+      var body = new ByteArrayInputStream(state);
+      HttpResponse<String> response = null;
+      try {
+        response =
+            admin.sendRequest("POST", path + deadlineDateSeconds, headers, publishBody(body));
+        mayHaveApplied |= response.statusCode() == 504;
+      } catch (CommandException failure) {
+        // A node closes the connection of a body that is too slow.
+        mayHaveApplied |= body.available() == 0;
+        if (!(failure.getCause() instanceof IOException)
+            || slowUploadCount == MAX_SLOW_UPLOADS
+            || (mayHaveApplied && hasTimedOut(stopwatch))) {
+          throw failure;
+        }
+      }
+      if (response == null || (isTooSlow(response) && slowUploadCount < MAX_SLOW_UPLOADS)) {
+        slowUploadCount++;
+        slowUploadHandler.run();
+        if (!mayHaveApplied) {
+          maxDateSeconds = recentDateSeconds.get() + TIMEOUT.toSeconds();
+          stopwatch.reset().start();
+        }
+      } else if (isRetryable(response) && !hasTimedOut(stopwatch)) {
+        Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+      } else {
+        return AdminClient.parseResult(response, "changedKeyCount").path("changedKeyCount").asInt();
+      }
+    }
+  }
+
+  /** The client reads {@code body} only as fast as the connection accepts it. */
+  private static BodyPublisher publishBody(ByteArrayInputStream body) {
+    return body.available() == 0
+        ? BodyPublishers.noBody()
+        : BodyPublishers.fromPublisher(BodyPublishers.ofInputStream(() -> body), body.available());
+  }
+
+  private static boolean isTooSlow(HttpResponse<String> response) {
+    return response.statusCode() == 408
+        || AdminClient.parseBody(response).path("code").asString("").equals("request_expired");
+  }
+
+  private static boolean isRetryable(HttpResponse<String> response) {
+    return AdminClient.parseBody(response).path("retryable").asBoolean(false);
+  }
+
+  private static boolean hasTimedOut(Stopwatch stopwatch) {
+    return stopwatch.elapsed().compareTo(TIMEOUT) > 0;
   }
 
   private long requestDate(String method, String path, byte[] body) {
@@ -121,8 +175,7 @@ final class RestoreClient {
     Stopwatch stopwatch = Stopwatch.createStarted();
     while (true) {
       HttpResponse<String> response = attempt.get();
-      if (!AdminClient.parseBody(response).path("retryable").asBoolean(false)
-          || stopwatch.elapsed().compareTo(TIMEOUT) > 0) {
+      if (!isRetryable(response) || hasTimedOut(stopwatch)) {
         return response;
       }
       Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);

@@ -123,7 +123,9 @@ public final class RestoreCommand implements Runnable {
     window.acquireBytes(run.size());
     executor.execute(() -> {
       try {
-        printCell(cell, client.restoreCell(cell, run.toByteArray()));
+        printCell(
+            cell,
+            client.restoreCell(cell, run.toByteArray(), () -> window.reacquireBytes(run.size())));
       } catch (RuntimeException failure) {
         firstFailure.compareAndSet(null, failure);
       } finally {

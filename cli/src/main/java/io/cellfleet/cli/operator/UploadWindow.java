@@ -59,6 +59,27 @@ final class UploadWindow {
     }
   }
 
+  /**
+   * Blocks until an admitted request whose upload was too slow may start again. The link has
+   * slowed, so the earlier completions no longer count.
+   */
+  void reacquireBytes(int byteCount) {
+    releaseExpiredBytes(byteCount);
+    acquireBytes(byteCount);
+  }
+
+  void releaseExpiredBytes(int byteCount) {
+    monitor.enter();
+    try {
+      requestCount--;
+      bytesInFlight -= byteCount;
+      recentCompletions.clear();
+      recentBytes = 0;
+    } finally {
+      monitor.leave();
+    }
+  }
+
   /** Returns whether {@link #acquireBytes} would return at once. */
   boolean hasCapacity(int byteCount) {
     monitor.enter();

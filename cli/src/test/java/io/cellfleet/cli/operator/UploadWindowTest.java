@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Uploads cells over a simulated link that all requests share equally. */
 class UploadWindowTest {
@@ -37,11 +36,11 @@ class UploadWindowTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The window was measured before the link slowed",
-      withExceptions = AssertionError.class)
-  void uploadsEachCellBeforeItsDeadlineAfterLinkHasSlowed() {
+  void repeatsExpiredUploadsBeforeTheirDeadlineAfterLinkHasSlowed() {
     uploadBatches(CELL_BYTES, 100_000_000);
+    for (int count = fillWindow(CELL_BYTES); count > 0; count--) {
+      window.releaseExpiredBytes(CELL_BYTES);
+    }
 
     assertThat(uploadBatches(CELL_BYTES, 950_000))
         .allMatch(duration -> duration.compareTo(RequestDeadline.STORE_DATE_TIMEOUT) < 0);
