@@ -21,8 +21,16 @@ has failed. That ends when the node id or the version is back, so a retry after 
 node drained, and `rollout` exited with 0. The monitors got only the views of ready nodes, and this fix had removed the check after
 each action. They now also get the views of leaving nodes, and the rollout fails at its end if the latest one lacks an upgraded
 node or shows it unreachable. Unreachability in a drained node's view is ignored, since that node may be shutting down. Test:
-`RolloutCommandTest.surgeChecksSuccessorInViewOfLastNode`. A crash after the last view cannot be seen, and a successor that is
-only paused in that view fails the rollout.
+`RolloutCommandTest.surgeChecksSuccessorInViewOfLastNode`.
 
-**Still open.** With one node, the tester's script still gets exit code 0, as with 83c3b02. `surgeFailsIfSuccessorCrashesAfterLastView`
-is expected to fail.
+**After the last view.** With one node the tester's script still got exit code 0, as with 83c3b02. And another independent model
+tester paused a successor for 2 s in the last view: the finished surge failed, and its rollback, which could read no view, started
+one more node. The fleet view now has each node's `cellUrl`. A surge probes a successor's port before it stops the predecessor.
+If that worked and no view follows, a second probe decides, and waits up to 15 s for a paused node. It sends no token. A surge's
+rollback needs a current view. Tests: `surgeChecksPortOfSuccessorAfterLastView`,
+`surgeAcceptsSuccessorThatAnswersAfterItWasAbsentFromLastView` and `surgeRollbackStartsNoNodeWithoutViewOfFleet`.
+
+**Still open** if the command cannot reach the cell ports, or the old nodes are of a release that omits `cellUrl`: nothing can then
+report the crash. Failing every such surge would break those that work today.
+`surgeFailsIfSuccessorWithoutReachablePortCrashesAfterLastView` is expected to fail. A successor that a supervisor restarts between
+the last view and the probe passes, since it runs the new version.

@@ -10,11 +10,16 @@ id `web1-v2`.
 **Fix.** A successor that is starting is adopted and awaited. Each successor's id is checked at every poll, and that of each
 skipped node at the end.
 
-**Limit.** A process that has no lease yet is invisible, so it is still started twice unless the user's command prevents that. The
-tester's script takes this path, and now ends with exit code 1. A duplicate that joins after the rollout's end is reported by the
-next one.
+**Second fix.** A process that has no lease yet is invisible, so it was still started twice. `StartMarker` now records each `start`
+in a temporary file until the node is ready or stopped. A run that finds the file first runs `stop` for that id, and goes on if
+that fails while the node is not in the fleet, since the process may have exited.
 
-**Test.** `RolloutCommandTest.resumedSurgeWaitsForSuccessorThatIsStarting` and `surgeStopsIfSecondSuccessorWithSameIdJoins`, which
-failed before.
+**Still open** if the surge is resumed on another machine, by another user or with another command. The fleet cannot know of the
+process, and `rollout` has no other shared state. Running `stop` before every `start` would cover that, but would give every
+existing script a stop of an id that never ran. A node cannot refuse a duplicate id either, since fleets with shared ids run today.
+The rollout exits with 1 if both join before its end. `surgeResumedElsewhereStopsSuccessorThatHasNoLeaseYet` is expected to fail.
 
-**Cost.** None.
+**Test.** `RolloutCommandTest.resumedSurgeWaitsForSuccessorThatIsStarting`, `surgeStopsIfSecondSuccessorWithSameIdJoins` and
+`resumedSurgeStopsSuccessorThatHasNoLeaseYetBeforeStartingItAgain`, which failed before.
+
+**Cost.** One more `stop` after an interrupted or failed `start`.

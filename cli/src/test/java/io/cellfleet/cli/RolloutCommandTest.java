@@ -34,6 +34,7 @@ class RolloutCommandTest {
   private final Set<String> gateQueries = ConcurrentHashMap.newKeySet();
   private volatile boolean gateOpen = true;
   private volatile boolean previousRelease;
+  private volatile String cellUrl;
   private volatile Runnable gateListener = () -> {};
   private final List<String> actions = new CopyOnWriteArrayList<>();
   private volatile Runnable viewListener = () -> {};
@@ -435,18 +436,43 @@ class RolloutCommandTest {
     assertThat(result.stderr()).contains("n1-v2 runs v2, but has not been ready");
   }
 
+  @ParameterizedTest(name = "stop fails: {0}")
+  @ValueSource(booleans = {true, false})
+  void resumedSurgeStopsSuccessorThatHasNoLeaseYetBeforeStartingItAgain(boolean stopFails) {
+    List<String> command =
+        server.createActionCommand((action, nodeId, version) -> {
+          actions.add(action + " " + nodeId);
+          if (actions.size() == 1 || (actions.size() == 2 && stopFails)) {
+            failCommand();
+          } else if (action.equals("stop")) {
+            nodes.remove(nodeId);
+          } else {
+            startNode(nodeId, version);
+          }
+        });
+    runRollout(command, "--surge=1", "--node-ids=n1");
+
+    CommandResult result = runRollout(command, "--surge=1", "--node-ids=n1");
+
+    assertThat(actions).containsExactly("start n1-v2", "stop n1-v2", "start n1-v2", "stop n1");
+    assertThat(result.exitCode()).as(result.stderr()).isZero();
+  }
+
+  /** A marker belongs to one command, so another command line stands for another machine. */
   @Test
   @ExpectedToFail(
       value = "A process without a lease is invisible",
       withExceptions = AssertionError.class)
-  void resumedSurgeDoesNotStartSuccessorThatHasNoLeaseYet() {
-    List<String> command = createCommand("start n1-v2 v2", () -> {});
-    runRollout(command, "--surge=1", "--node-ids=n1", "--ready-timeout=1s");
+  void surgeResumedElsewhereStopsSuccessorThatHasNoLeaseYet() {
+    runRollout(
+        createCommand("start n1-v2 v2", RolloutCommandTest::failCommand),
+        "--surge=1",
+        "--node-ids=n1");
     checkState(actions.equals(List.of("start n1-v2 v2")), actions);
 
-    runRollout(command, "--surge=1", "--node-ids=n1", "--ready-timeout=1s");
+    runRollout(createCommand(), "--surge=1", "--node-ids=n1");
 
-    assertThat(actions).containsOnlyOnce("start n1-v2 v2");
+    assertThat(actions.get(1)).isNotEqualTo("start n1-v2 v2");
   }
 
   @Test
@@ -541,11 +567,67 @@ class RolloutCommandTest {
     assertThat(result.stderr()).contains("n9 has a backlog");
   }
 
+  @ParameterizedTest(name = "successor crashes: {0}")
+  @ValueSource(booleans = {true, false})
+  void surgeChecksPortOfSuccessorAfterLastView(boolean crashes) throws IOException {
+    nodes.keySet().retainAll(Set.of("n0"));
+    try (var successor = new StubServer()) {
+      cellUrl = "http://" + successor.getAddress();
+      List<String> command =
+          createCommand(
+              "stop n0 v2",
+              () -> {
+                nodes.clear();
+                if (crashes) {
+                  successor.close();
+                }
+              });
+
+      CommandResult result = runRollout(command, "--surge=1");
+
+      assertThat(result.exitCode()).as(result.stderr()).isEqualTo(crashes ? 1 : 0);
+      assertThat(result.stderr().contains("no longer runs v2")).isEqualTo(crashes);
+    }
+  }
+
+  @Test
+  void surgeAcceptsSuccessorThatAnswersAfterItWasAbsentFromLastView() throws IOException {
+    try (var successor = new StubServer()) {
+      cellUrl = "http://" + successor.getAddress();
+
+      CommandResult result = runRollout(createStopThatHidesSuccessor(), "--surge=1");
+
+      assertThat(result.exitCode()).as(result.stderr()).isZero();
+    }
+  }
+
+  @Test
+  void surgeRollbackStartsNoNodeWithoutViewOfFleet() {
+    CommandResult result = runRollout(createStopThatHidesSuccessor(), "--surge=1", "--rollback");
+
+    assertThat(actions).containsExactly("start n0-v2 v2", "stop n0 v2");
+    assertThat(result.stderr()).contains("The rollback failed", "/v1/fleet returned 503");
+  }
+
+  /** The last view of a fleet of one node lacks its successor. */
+  private List<String> createStopThatHidesSuccessor() {
+    nodes.keySet().retainAll(Set.of("n0"));
+    return createCommand(
+        "stop n0 v2",
+        () -> {
+          nodes.compute("n0", (_, node) -> node.deepCopy().put("state", "draining"));
+          awaitCurrentView();
+          nodes.remove("n0-v2");
+          awaitCurrentView();
+          viewListener = nodes::clear;
+        });
+  }
+
   @Test
   @ExpectedToFail(
-      value = "No --admin node remains that could report the crash",
+      value = "Neither an --admin node nor the successor's port can report the crash",
       withExceptions = AssertionError.class)
-  void surgeFailsIfSuccessorCrashesAfterLastView() {
+  void surgeFailsIfSuccessorWithoutReachablePortCrashesAfterLastView() {
     nodes.keySet().retainAll(Set.of("n0"));
 
     CommandResult result = runRollout(createCommand("stop n0 v2", nodes::clear), "--surge=1");
@@ -592,7 +674,7 @@ class RolloutCommandTest {
 
   private void startNode(String nodeId, String version) {
     ObjectNode node = createNode(nodeId, "ready", version);
-    node.putObject("counters").put("incarnations_started", 1);
+    node.put("cellUrl", cellUrl).putObject("counters").put("incarnations_started", 1);
     nodes.put(nodeId, node);
   }
 

@@ -211,6 +211,7 @@ final class Reporter {
         .setIncarnation(lease.getIncarnation())
         .setAppVersion(lease.getAppVersion())
         .setZone(lease.getZone())
+        .setCellUrl(lease.getCellUrl())
         .setStartDateSeconds(lease.getStartDateSeconds());
   }
 }

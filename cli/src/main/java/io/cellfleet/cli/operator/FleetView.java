@@ -20,6 +20,7 @@ record FleetView(String servedBy, List<Node> nodes, List<Failure> failures, List
       String state,
       String appVersion,
       String zone,
+      String cellUrl,
       long startDateSeconds,
       long ownedShardCount,
       long residentCellCount,
@@ -29,6 +30,11 @@ record FleetView(String servedBy, List<Node> nodes, List<Failure> failures, List
       Map<String, Long> counters,
       JsonNode hotCells,
       JsonNode recentMoves) {
+    Node {
+      // Earlier releases omit it.
+      cellUrl = Strings.nullToEmpty(cellUrl);
+    }
+
     boolean isReady() {
       return state.equals("ready");
     }

@@ -33,6 +33,9 @@ final class NodeReplacement {
   private @Nullable UpgradedNodeMonitor monitor;
   private boolean drainStarted;
 
+  /** From the stop of a successor that an earlier run has started until its new start. */
+  private boolean stoppingEarlierSuccessor;
+
   NodeReplacement(String nodeId, Rollout.Settings settings, FleetView fleet) {
     this.nodeId = nodeId;
     this.settings = settings;
@@ -67,15 +70,29 @@ final class NodeReplacement {
         || (monitor != null && fleet.findNode(nodeId).filter(node -> !node.isLeaving()).isEmpty());
   }
 
+  /** If an earlier run may have started the successor, this only stops that process. */
   void startSuccessor(FleetView fleet) throws IOException {
-    action = new RolloutAction(Kind.START, successorId, nodeId, settings, fleet);
+    stoppingEarlierSuccessor =
+        !StartMarker.forNode(successorId, settings.command()).createFile()
+            && !stoppingEarlierSuccessor;
+    action =
+        stoppingEarlierSuccessor
+            ? new RolloutAction(Kind.STOP, successorId, successorId, settings, fleet)
+            : new RolloutAction(Kind.START, successorId, nodeId, settings, fleet);
     phase = Phase.STARTING_SUCCESSOR;
+  }
+
+  boolean isStoppingEarlierSuccessor() {
+    return stoppingEarlierSuccessor;
   }
 
   void startDrain(FleetView fleet) throws IOException {
     if (settings.surgeCount() > 0 && !fleet.isInService(successorId)) {
       throw new CommandException(
           "%s left the fleet before it replaced %s".formatted(successorId, nodeId));
+    }
+    if (monitor != null) {
+      monitor.probePort();
     }
     action =
         new RolloutAction(
@@ -90,6 +107,12 @@ final class NodeReplacement {
         action == null ? new Outcome.InProgress() : action.pollOutcome(fleet, fleetError);
     if (!(outcome instanceof Outcome.InProgress)) {
       action = null;
+      // The stop command may fail because that process has already exited.
+      if (stoppingEarlierSuccessor
+          && (outcome instanceof Outcome.Succeeded || fleet.findNode(successorId).isEmpty())) {
+        phase = Phase.NEEDS_SUCCESSOR;
+        return new Outcome.InProgress();
+      }
       Phase nextPhase = phase == Phase.REPLACING ? Phase.DONE : Phase.AWAITING_DRAIN;
       phase = outcome instanceof Outcome.Failed ? Phase.FAILED : nextPhase;
       if (monitor == null && phase != Phase.FAILED) {

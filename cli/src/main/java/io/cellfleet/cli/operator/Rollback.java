@@ -37,7 +37,8 @@ final class Rollback {
             new Rollout(
                 settings.forRollback(version, nodeIds, stopped.listFailedNodes()),
                 client,
-                stopped.fetchFleetForRollback(),
+                // A surge that no node reports on would start successors and stop nothing.
+                settings.surgeCount() > 0 ? client.getFleet() : stopped.fetchFleetForRollback(),
                 progressHandler);
         String stopReason = rollback.run().stopReason();
         if (stopReason != null) {

@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces the nodes that do not run the target version. The fleet is its only persistent state.
+ * Replaces the nodes that do not run the target version. Its only persistent state is the fleet,
+ * and each {@link StartMarker}.
  *
  * <p>Invariants: at most {@code maxUnavailable} nodes are unavailable, which the gate cannot ensure
  * because it does not count stopped nodes; at most {@code surgeCount} successors run beside a node
@@ -260,7 +261,8 @@ final class Rollout {
       // A surge may have stopped every node through which the fleet is read.
       replacements.stream()
           .flatMap(replacement -> replacement.findMonitor().stream())
-          .forEach(monitor -> monitor.checkLatestView().ifPresent(this::stopRollout));
+          .forEach(
+              monitor -> monitor.checkLatestView(fleetError != null).ifPresent(this::stopRollout));
     }
   }
 
@@ -402,7 +404,11 @@ final class Rollout {
         canaryPassed = !listReplacedNodes().isEmpty();
         for (NodeReplacement replacement : needingSuccessor) {
           replacement.startSuccessor(fleet);
-          printProgress(replacement.successorId + ": starting");
+          printProgress(
+              replacement.successorId
+                  + (replacement.isStoppingEarlierSuccessor()
+                      ? ": stopping, since an earlier run may have started it"
+                      : ": starting"));
         }
       }
     } catch (IOException failure) {

@@ -121,6 +121,7 @@ final class RolloutAction {
 
   private Outcome createSuccess() {
     outputFile.toFile().deleteOnExit();
+    StartMarker.forNode(nodeId, settings.command()).deleteFile();
     return new Outcome.Succeeded(stopwatch.elapsed());
   }
 

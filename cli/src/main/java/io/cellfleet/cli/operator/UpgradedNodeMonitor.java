@@ -13,6 +13,7 @@ import java.util.Optional;
  */
 final class UpgradedNodeMonitor {
   private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
   private static final String INCARNATION_COUNTER = "incarnations_started";
 
   private final Rollout.Settings settings;
@@ -20,6 +21,9 @@ final class UpgradedNodeMonitor {
   private final Stopwatch absentTime = Stopwatch.createUnstarted();
   private FleetView.Node monitored;
   private boolean missingFromLatestView;
+
+  /** The node's cell port has answered this machine, so a later failure is significant. */
+  private boolean portReachable;
 
   UpgradedNodeMonitor(FleetView.Node monitored, Rollout.Settings settings) {
     this.monitored = monitored;
@@ -73,9 +77,21 @@ final class UpgradedNodeMonitor {
         : Optional.empty();
   }
 
-  /** Returns why the rollout must fail if no further view follows. */
-  Optional<String> checkLatestView() {
-    return missingFromLatestView ? Optional.of(describeAbsence()) : Optional.empty();
+  /** Must be called while the node is ready, before the views of the fleet can end. */
+  void probePort() {
+    portReachable = PortProbe.getsResponse(monitored.cellUrl(), PROBE_TIMEOUT);
+  }
+
+  /**
+   * Returns why the rollout must fail if no further view follows. If the latest one is outdated,
+   * the node's port shows whether it has since exited, or resumed from a pause.
+   */
+  Optional<String> checkLatestView(boolean viewOutdated) {
+    boolean running =
+        viewOutdated && portReachable
+            ? PortProbe.getsResponse(monitored.cellUrl(), REJOIN_TIMEOUT)
+            : !missingFromLatestView;
+    return running ? Optional.empty() : Optional.of(describeAbsence());
   }
 
   private String describeAbsence() {

@@ -49,6 +49,7 @@ final class FleetJson {
         .put("storeUnavailable", FleetHealth.isStoreUnavailable(node))
         .put("appVersion", node.getAppVersion())
         .put("zone", node.getZone())
+        .put("cellUrl", node.getCellUrl())
         .put("startDateSeconds", node.getStartDateSeconds())
         .put("ownedShardCount", node.getOwnedShardCount())
         .put("residentCellCount", node.getResidentCellCount())
