@@ -21,3 +21,8 @@ it.
 successor, kept the old node too, and reported success. It now repeats that `stop` once the replacement is ready, without the gate,
 and reports the extra node as a failure if the command fails again. Tests: `RolloutCommandTest.surgeRollbackRepeatsStopThatHadNoEffect`
 and `surgeRollbackKeepsNodeThatIsItsOwnReplacement`.
+
+**No fix for a `stop` that fails twice.** The exit code does not say whether the signal is still on its way, as after an `ssh`
+that timed out. In both cases the fleet shows the same ready node, for any length of time. A rollback that removed the replacement
+would leave the fleet one node short in the one case, and would report success. So it keeps the capacity, fails, and names the
+extra node. `surgeRollbackLeavesNoExtraNodeAfterStopThatFailedTwice` is expected to fail.

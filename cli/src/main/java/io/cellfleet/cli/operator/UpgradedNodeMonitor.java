@@ -88,7 +88,7 @@ final class UpgradedNodeMonitor {
    */
   Optional<String> checkLatestView(boolean viewOutdated) {
     boolean running =
-        viewOutdated && portReachable
+        (viewOutdated && portReachable)
             ? PortProbe.getsResponse(monitored.cellUrl(), REJOIN_TIMEOUT)
             : !missingFromLatestView;
     return running ? Optional.empty() : Optional.of(describeAbsence());
