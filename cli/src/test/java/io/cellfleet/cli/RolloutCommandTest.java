@@ -427,6 +427,53 @@ class RolloutCommandTest {
   }
 
   @Test
+  void surgeDoesNotTakeIndexOfNodeForNumericVersion() {
+    nodes.clear();
+    List.of("n0", "node-1", "node-2", "node-3").forEach(nodeId -> startNode(nodeId, "1"));
+
+    CommandResult result = runRollout(createCommand(), "--surge=1", "--to-version=2");
+
+    assertThat(result.exitCode()).as(result.stderr()).isZero();
+    assertThat(nodes).containsOnlyKeys("n0-2", "node-1-2", "node-2-2", "node-3-2");
+  }
+
+  @Test
+  void surgeStopsNoNodeIfIdOfSuccessorIsTaken() {
+    startNode("n1-2", "v1");
+
+    CommandResult result = runRollout(createCommand(), "--surge=1", "--to-version=2");
+
+    assertThat(actions).isEmpty();
+    assertThat(result.stderr()).contains("the successor of n1 would have the id n1-2");
+  }
+
+  @Test
+  void surgeRollbackReplacesCrashedSuccessorWhoseIdExtendsAnother() {
+    List.of("shop-v1", "shop-2-v1").forEach(nodeId -> startNode(nodeId, "v1"));
+    List<String> command =
+        createCommand(
+            "stop shop-2-v1 v2", () -> nodes.keySet().removeIf(id -> id.startsWith("shop-2")));
+
+    CommandResult result =
+        runRollout(
+            command, "--surge=1", "--rollback", "--node-ids=shop-2-v1", "--ready-timeout=10s");
+
+    assertThat(result.stderr()).contains("Rolled back to v1");
+    assertThat(listVersions()).hasSize(7).containsOnly("v1");
+  }
+
+  @Test
+  void surgeReplacesStoppedNodeWhoseIdExtendsAnother() {
+    startNode("shop-v2", "v2");
+
+    assertThat(runRollout(createCommand(), "--surge=1", "--node-ids=shop-v1,shop-2").stderr())
+        .contains("shop-v2 could be the successor of both shop-v1 and shop-2");
+    assertThat(runRollout(createCommand(), "--surge=1", "--node-ids=shop-2-v1").exitCode())
+        .isZero();
+    assertThat(actions).containsExactly("start shop-2-v1-v2 v2", "stop shop-2-v1 v2");
+  }
+
+  @Test
   void resumedSurgeWaitsForSuccessorThatIsStarting() {
     nodes.put("n1-v2", createNode("n1-v2", "starting", "v2"));
 

@@ -105,7 +105,7 @@ final class RestoreClients implements CheckedClients {
     for (Range<Long> versions : faultVersions) {
       results.expectAtLeast(
           "restores during the fault of versions " + versions,
-          gapVersions.stream().filter(versions::contains).count(),
+          gapVersions.stream().filter(versions).count(),
           1);
     }
     results.expectAtMost("appends after the final version", appendsByVersion.size(), 0);

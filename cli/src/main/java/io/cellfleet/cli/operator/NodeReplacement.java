@@ -40,11 +40,13 @@ final class NodeReplacement {
     this.nodeId = nodeId;
     this.settings = settings;
     successorId =
-        settings.surgeCount() > 0 ? buildSuccessorId(nodeId, settings.version(), fleet) : nodeId;
+        settings.surgeCount() > 0
+            ? SuccessorIds.buildSuccessorId(nodeId, settings.version(), fleet)
+            : nodeId;
     if (settings.surgeCount() > 0) {
       // An interrupted rollout may have left a successor, which may still be starting.
       monitor =
-          findRunningSuccessor(successorId, fleet)
+          SuccessorIds.findRunningSuccessor(successorId, settings.version(), fleet)
               .map(node -> new UpgradedNodeMonitor(node, settings))
               .orElse(null);
     }
@@ -125,51 +127,5 @@ final class NodeReplacement {
   /** A node that has drained into its successor takes nothing from the fleet while it exits. */
   boolean isUnavailable(FleetView fleet) {
     return phase == Phase.REPLACING && (settings.surgeCount() == 0 || fleet.isInService(nodeId));
-  }
-
-  /**
-   * Returns the id of the node into which an earlier surge has drained {@code nodeId}. A stopped
-   * node reports no version, so any suffix of its id may be the one that the surge replaced.
-   */
-  static Optional<String> findCompletedSuccessor(
-      String nodeId, Rollout.Settings settings, FleetView fleet) {
-    if (settings.surgeCount() == 0 || fleet.findNode(nodeId).isPresent()) {
-      return Optional.empty();
-    }
-    for (int end = nodeId.length(); end > 0; end = nodeId.lastIndexOf('-', end - 1)) {
-      String baseId = nodeId.substring(0, end);
-      String successorId = baseId + "-" + settings.version();
-      if ((baseId.equals(nodeId) || !settings.nodeIds().contains(baseId))
-          && findRunningSuccessor(successorId, fleet)
-              .filter(node -> node.appVersion().equals(settings.version()))
-              .isPresent()) {
-        return Optional.of(successorId);
-      }
-    }
-    return Optional.empty();
-  }
-
-  private static Optional<FleetView.Node> findRunningSuccessor(
-      String successorId, FleetView fleet) {
-    return fleet.findNode(successorId).filter(node -> node.isReachable() && !node.isLeaving());
-  }
-
-  /** Replaces the suffix that an earlier surge added, so ids do not grow with each deploy. */
-  private static String buildSuccessorId(String nodeId, String version, FleetView fleet) {
-    String suffix =
-        fleet
-            .findNode(nodeId)
-            .map(node -> "-" + node.appVersion())
-            .filter(nodeId::endsWith)
-            .orElse("");
-    String baseId = nodeId.substring(0, nodeId.length() - suffix.length());
-    // After a stopped surge, a node and its successor both run, and each needs its own successor.
-    boolean baseIdShared =
-        fleet.nodes().stream()
-            .filter(node -> !node.nodeId().equals(nodeId) && !node.appVersion().equals(version))
-            .anyMatch(node ->
-                node.nodeId().equals(baseId)
-                    || node.nodeId().equals(baseId + "-" + node.appVersion()));
-    return (baseIdShared ? nodeId : baseId) + "-" + version;
   }
 }

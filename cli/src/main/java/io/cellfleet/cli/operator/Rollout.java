@@ -51,7 +51,8 @@ final class Rollout {
       int surgeCount,
       boolean allowRegressions,
       boolean allowDowntime,
-      List<String> failedNodeIds) {
+      List<String> failedNodeIds,
+      boolean isRollback) {
     Settings forRollback(
         String previousVersion, List<String> changedNodeIds, List<String> failedNodeIds) {
       return new Settings(
@@ -65,7 +66,8 @@ final class Rollout {
           surgeCount,
           /* allowRegressions= */ true,
           allowDowntime,
-          failedNodeIds);
+          failedNodeIds,
+          /* isRollback= */ true);
     }
   }
 
@@ -203,8 +205,7 @@ final class Rollout {
             ? fleet.nodes().stream().map(FleetView.Node::nodeId).toList()
             : settings.nodeIds();
     nodeIds.stream()
-        .map(nodeId ->
-            NodeReplacement.findCompletedSuccessor(nodeId, settings, fleet).orElse(nodeId))
+        .map(nodeId -> SuccessorIds.findCompletedSuccessor(nodeId, settings, fleet).orElse(nodeId))
         .distinct()
         .sorted(
             Comparator.comparing(this::needsGate)
@@ -218,6 +219,9 @@ final class Rollout {
             checkIdIsUnique(nodeId);
           }
         });
+    if (settings.surgeCount() > 0) {
+      SuccessorIds.listConflicts(nodeIds, settings, fleet).forEach(this::stopRollout);
+    }
     printProgress(
         "%d nodes to restart; %d already run %s"
             .formatted(replacements.size(), skipped.size(), settings.version()));

@@ -136,7 +136,8 @@ public final class RolloutCommand implements Runnable {
             surgeCount,
             allowRegressions,
             allowDowntime,
-            /* failedNodeIds= */ List.of());
+            /* failedNodeIds= */ List.of(),
+            /* isRollback= */ false);
     FleetReader client = options.createClient();
     var rollout = new Rollout(settings, client, client.getFleet(), output::printProgress);
     Rollout.Result result = rollout.run();
