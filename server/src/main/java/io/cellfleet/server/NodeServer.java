@@ -183,7 +183,7 @@ public final class NodeServer implements AutoCloseable {
     nodeFuture.complete(hosted.node());
     ProcessMonitor process = ProcessMonitor.getInstance();
     LagProbe.startProbing(
-        loop,
+        loop.getNettyLoop(),
         lagNanos -> {
           metrics.recordEventLoopLag(lagNanos);
           process.pollCollectors();

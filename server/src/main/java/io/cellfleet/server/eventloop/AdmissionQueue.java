@@ -3,6 +3,7 @@ package io.cellfleet.server.eventloop;
 import io.cellfleet.core.cell.RequestDeadline;
 import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.spi.Scheduler;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -12,7 +13,8 @@ import java.util.function.LongConsumer;
 
 /**
  * The one queue in which requests for cells, from clients or forwarded by peers, wait for the event
- * loop, and the one place that refuses them for lack of CPU time.
+ * loop. It refuses them for lack of CPU time, as {@link ConcurrencyLimit} does before they reach
+ * it.
  *
  * <p>Each iteration of the event loop starts requests for only a short time slice. Heartbeats, log
  * appends, timers and the requests in progress therefore come first, and all excess load shows as
@@ -40,7 +42,11 @@ public final class AdmissionQueue {
     PEER
   }
 
-  /** A queue that has not been empty for this long is a standing queue. */
+  /**
+   * A queue is standing once it has not been empty for this long or its delay exceeds {@link
+   * #MAX_BURST_DELAY}, and stays so for as long. Refusals empty the queue, which must not earn the
+   * same overload another burst.
+   */
   static final Duration BURST_DURATION = Duration.ofSeconds(1);
 
   private static final Duration MAX_BURST_DELAY = Duration.ofMillis(300);
@@ -51,41 +57,58 @@ public final class AdmissionQueue {
       MAX_STANDING_DELAY.multipliedBy(3).dividedBy(4);
 
   /** A delay in a shorter queue comes from a stall or a cold JVM, and refusals would not help. */
-  private static final int MIN_OVERLOAD_LENGTH = 512;
+  static final int MIN_OVERLOAD_LENGTH = 512;
 
-  private static final long MIN_SLICE_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long MIN_SLICE_NANOS = 400_000;
   private static final long MAX_SLICE_NANOS = Duration.ofMillis(4).toNanos();
 
-  /** A slice is this many times shorter than the wait for it, so other work cannot starve it. */
-  private static final int WAIT_PER_SLICE = 8;
+  /**
+   * A slice is this many times shorter than the other work before it, which so cannot starve it.
+   * Time without a CPU does not count: longer slices would then only delay the requests in
+   * progress.
+   */
+  private static final int WORK_PER_SLICE = 8;
 
   private record Entry(Request request, Source source, long submitNanos) {}
 
   private final Scheduler scheduler;
   private final Clock clock;
+  private final Clock cpuClock;
   private final LongConsumer delayObserver;
   private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
   private final AtomicInteger length = new AtomicInteger();
   private final AtomicBoolean sliceScheduled = new AtomicBoolean();
   private long backlogStartNanos;
-  private long sliceEndNanos;
+  private long sliceEndCpuNanos;
   private long windowStartNanos;
   private int windowStartedCount;
 
-  /** The length from which a client's request would wait too long. */
-  private volatile int fullLength = Integer.MAX_VALUE;
+  /** The length from which a client's request would wait too long in a standing queue. */
+  private volatile int fullLength = MIN_OVERLOAD_LENGTH;
+
+  /** When a burst's limits were last exceeded. A refusal does not count: it would renew itself. */
+  private volatile long lastOverloadNanos;
 
   /** {@code delayObserver} gets the delay in nanoseconds of the first request of each slice. */
   public AdmissionQueue(Scheduler scheduler, Clock clock, LongConsumer delayObserver) {
+    this(
+        scheduler,
+        clock,
+        ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
+        delayObserver);
+  }
+
+  AdmissionQueue(Scheduler scheduler, Clock clock, Clock cpuClock, LongConsumer delayObserver) {
+    this.cpuClock = cpuClock;
     this.scheduler = scheduler;
     this.clock = clock;
     this.delayObserver = delayObserver;
-    this.sliceEndNanos = clock.readNanos();
+    this.lastOverloadNanos = clock.readNanos() - BURST_DURATION.toNanos();
   }
 
   /** Returns whether a client's request that is submitted now would probably be refused. */
   public boolean isFull() {
-    return length.get() >= fullLength;
+    return length.get() >= fullLength && isStanding(clock.readNanos());
   }
 
   public void submitRequest(Source source, Request request) {
@@ -102,26 +125,33 @@ public final class AdmissionQueue {
             backlogStartNanos = clock.readNanos();
             windowStartNanos = backlogStartNanos;
             windowStartedCount = 0;
-            runSlice();
+            runSlice(MIN_SLICE_NANOS);
           });
     }
   }
 
-  private void runSlice() {
+  private void runNextSlice() {
+    long workNanos = cpuClock.readNanos() - sliceEndCpuNanos;
+    runSlice(Math.clamp(workNanos / WORK_PER_SLICE, MIN_SLICE_NANOS, MAX_SLICE_NANOS));
+  }
+
+  private void runSlice(long sliceNanos) {
     Entry first = entries.peek();
     if (first != null) {
       long nowNanos = clock.readNanos();
       long delayNanos = nowNanos - first.submitNanos();
       delayObserver.accept(delayNanos);
       updateFullLength(nowNanos);
-      long waitNanos = Math.min(delayNanos, nowNanos - sliceEndNanos);
-      if (processEntries(
-          Math.clamp(waitNanos / WAIT_PER_SLICE, MIN_SLICE_NANOS, MAX_SLICE_NANOS))) {
-        scheduler.schedule(NodeEventLoop.AFTER_NEXT_POLL, this::runSlice);
+      if (nowNanos - backlogStartNanos > BURST_DURATION.toNanos()
+          || (delayNanos > MAX_BURST_DELAY.toNanos() && length.get() > MIN_OVERLOAD_LENGTH)) {
+        lastOverloadNanos = nowNanos;
+      }
+      if (processEntries(sliceNanos)) {
+        sliceEndCpuNanos = cpuClock.readNanos();
+        scheduler.schedule(NodeEventLoop.AFTER_NEXT_POLL, this::runNextSlice);
         return;
       }
     }
-    fullLength = Integer.MAX_VALUE;
     sliceScheduled.set(false);
     if (!entries.isEmpty()) {
       scheduleFirstSlice();
@@ -136,7 +166,7 @@ public final class AdmissionQueue {
     long startNanos = clock.readNanos();
 
     long remainingNanos = sliceNanos;
-    sliceEndNanos = startNanos;
+    long sliceEndNanos = startNanos;
     Entry entry;
     while (remainingNanos > 0 && (entry = entries.poll()) != null) {
       boolean isAdmitted =
@@ -159,16 +189,14 @@ public final class AdmissionQueue {
     if (windowNanos < MAX_STANDING_DELAY.toNanos()) {
       return;
     }
-    if (isStanding(nowNanos)) {
-      long startedCount = windowStartedCount * TARGET_STANDING_DELAY.toNanos() / windowNanos;
-      fullLength = (int) Math.max(MIN_OVERLOAD_LENGTH, startedCount);
-    }
+    long startedCount = windowStartedCount * TARGET_STANDING_DELAY.toNanos() / windowNanos;
+    fullLength = (int) Math.max(MIN_OVERLOAD_LENGTH, startedCount);
     windowStartNanos = nowNanos;
     windowStartedCount = 0;
   }
 
   private boolean isStanding(long nowNanos) {
-    return nowNanos - backlogStartNanos > BURST_DURATION.toNanos();
+    return nowNanos - lastOverloadNanos < BURST_DURATION.toNanos();
   }
 
   private long computeMaxDelayNanos(Source source, int queueLength, long nowNanos) {

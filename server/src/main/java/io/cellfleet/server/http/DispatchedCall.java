@@ -2,6 +2,7 @@ package io.cellfleet.server.http;
 
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.AdmissionQueue;
+import io.cellfleet.server.eventloop.ConcurrencyLimit;
 import io.cellfleet.server.eventloop.FatalErrors;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.netty.channel.Channel;
@@ -34,13 +35,25 @@ record DispatchedCall(
       ConnectionProblems.OVERLOADED.toResponse();
 
   void submitToEventLoop() {
-    if (call.needsAdmission() && server.admissionQueue.isFull()) {
-      responseHandler.accept(OVERLOAD_RESPONSE.retain());
-    } else if (call.needsAdmission()) {
-      server.admissionQueue.submitRequest(AdmissionQueue.Source.CLIENT, this);
-    } else {
+    if (!call.needsAdmission()) {
       NodeEventLoop.runOnLoop(server.loop.getNettyLoop(), this::start);
+      return;
     }
+    ConcurrencyLimit.Permit permit =
+        server.admissionQueue.isFull() ? null : server.concurrencyLimit.tryAcquire();
+    if (permit == null) {
+      responseHandler.accept(OVERLOAD_RESPONSE.retain());
+      return;
+    }
+    Consumer<FullHttpResponse> releasingHandler =
+        response -> {
+          permit.release();
+          responseHandler.accept(response);
+        };
+    server.admissionQueue.submitRequest(
+        AdmissionQueue.Source.CLIENT,
+        new DispatchedCall(
+            server, channel, call, receivedNanos, responseExecutor, releasingHandler));
   }
 
   @Override

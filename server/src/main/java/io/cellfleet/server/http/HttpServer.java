@@ -6,6 +6,8 @@ import com.google.common.collect.Maps;
 import io.cellfleet.core.cell.RequestDeadline;
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.AdmissionQueue;
+import io.cellfleet.server.eventloop.ConcurrencyLimit;
+import io.cellfleet.server.eventloop.LagProbe;
 import io.cellfleet.server.eventloop.Listener;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +58,7 @@ public final class HttpServer {
   final Observer observer;
   final NodeEventLoop loop;
   final AdmissionQueue admissionQueue;
+  final ConcurrencyLimit concurrencyLimit = new ConcurrencyLimit(System::nanoTime);
 
   private final HttpApi api;
 
@@ -95,6 +99,9 @@ public final class HttpServer {
         new Listener(
             loop, ioLoops, pauseDetector, address, limits.connections(), this::installHandlers);
     loop.scheduleRepeating(TrafficMonitor.INTERVAL, traffic::endInterval);
+    Stream.concat(ioLoops.stream(), Stream.of(loop.getNettyLoop()))
+        .distinct()
+        .forEach(probed -> LagProbe.startProbing(probed, concurrencyLimit.createLagObserver()));
   }
 
   /** Returns the bound address. Thread-safe. */

@@ -25,6 +25,7 @@ final class AdmissionQueueTest {
   private final List<Long> startDelaysNanos = new ArrayList<>();
   private final List<Source> refusals = new ArrayList<>();
   private long nowNanos;
+  private long descheduledNanos;
   private long reportedDelayNanos;
   private boolean checksFullness;
   private int earlyRefusalCount;
@@ -43,6 +44,7 @@ final class AdmissionQueueTest {
             }
           },
           () -> nowNanos,
+          () -> nowNanos - descheduledNanos,
           delayNanos -> reportedDelayNanos = delayNanos);
 
   @Test
@@ -52,11 +54,56 @@ final class AdmissionQueueTest {
     }
 
     tasks.remove().run();
-    assertThat(startDelaysNanos).hasSize(10);
+    assertThat(startDelaysNanos).hasSize(4);
 
     offerLoad(0, 0, 1000);
     assertThat(startDelaysNanos).hasSize(2500);
-    assertThat(reportedDelayNanos).isEqualTo(249 * MILLISECOND);
+    assertThat(reportedDelayNanos).isEqualTo((2500 - 4) * START_COST_NANOS);
+  }
+
+  @Test
+  void lengthensSliceAfterOtherWorkButNotAfterTimeWithoutCpu() {
+    for (int index = 0; index < 100; index++) {
+      submitRequest(Source.CLIENT);
+    }
+    tasks.remove().run();
+
+    nowNanos += 24 * MILLISECOND;
+    tasks.remove().run();
+    assertThat(startDelaysNanos).hasSize(4 + 30);
+
+    nowNanos += 24 * MILLISECOND;
+    descheduledNanos += 24 * MILLISECOND;
+    tasks.remove().run();
+    assertThat(startDelaysNanos).hasSize(4 + 30 + 4);
+  }
+
+  @Test
+  void absorbsNoFurtherBurstRightAfterRefusals() {
+    offerLoad(5000, 0, 1);
+    offerLoad(0, 0, 500);
+    assertThat(tasks).isEmpty();
+    assertThat(refusals).isNotEmpty();
+
+    refusals.clear();
+    offerLoad(2500, 0, 1);
+    offerLoad(0, 0, 500);
+    assertThat(refusals).isNotEmpty();
+  }
+
+  @Test
+  void absorbsRepeatedBurstsAgainAfterOverload() {
+    checksFullness = true;
+    offerLoad(20, 0, 3000);
+    for (int burst = 0; burst < 10; burst++) {
+      refusals.clear();
+      earlyRefusalCount = 0;
+      offerLoad(2000, 0, 1);
+      offerLoad(0, 0, 500);
+      if (burst >= 3) {
+        assertThat(earlyRefusalCount + refusals.size()).as("refusals in burst %d", burst).isZero();
+      }
+    }
   }
 
   @Test
@@ -100,7 +147,7 @@ final class AdmissionQueueTest {
     assertThat(refusals).isEmpty();
     assertThat(startDelaysNanos).hasSize(10_000);
 
-    offerLoad(8, 0, 500);
+    offerLoad(8, 0, 1500);
     earlyRefusalCount = 0;
     offerLoad(2500, 0, 1);
     offerLoad(0, 0, 1000);
