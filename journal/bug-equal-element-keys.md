@@ -17,6 +17,9 @@ A command also remembers the JSON of each record that it has decoded, with its s
 path, under any key, the instance has the unknown members of that JSON. Records without any are remembered too, or their copy would get
 those of the value that it replaces.
 
+Two independent model testers found that the indexes were those of the first read, so a command that stored a list twice shifted its fields. Each write now
+updates them.
+
 **Undone.** At first every decoded record carried its unknown members to any path, in a weak map. An independent model tester of
 that fix found two worse bugs. A copy between two states stored members that mean something else in the target, so the newer version got 500
 or a wrong value. And the weak map entry for each record got a command that scans 300,000 entries quarantined. Hence the path, and a queue of only the last

@@ -29,6 +29,8 @@ class UnknownFieldTest {
     SET_FIRST_TO_9,
     INCREMENT_ALL,
     REMOVE_FIRST,
+    REMOVE_FIRST_AND_STORE_TWICE,
+    PREPEND_EQUAL,
     REVERSE,
     REBUILD_REVERSED,
     REBUILD_WITHOUT_FIRST,
@@ -58,6 +60,11 @@ class UnknownFieldTest {
         case SET_FIRST_TO_9 -> lines.set(0, new Line("tea", 9));
         case INCREMENT_ALL -> lines.replaceAll(line -> new Line("tea", line.quantity() + 1));
         case REMOVE_FIRST, REBUILD_WITHOUT_FIRST -> lines.removeFirst();
+        case REMOVE_FIRST_AND_STORE_TWICE -> {
+          lines.removeFirst();
+          lists.put("target", new Lines(lines, List.of()));
+        }
+        case PREPEND_EQUAL -> lines.addFirst(new Line("tea", lines.getFirst().quantity()));
         case REVERSE, REBUILD_REVERSED -> Collections.reverse(lines);
         case COPY_FROM_SOURCE, REBUILD_FROM_SOURCE ->
             lines = new ArrayList<>(lists.get("source").orElseThrow().lines());
@@ -124,6 +131,8 @@ class UnknownFieldTest {
     "1alice 2bob, INCREMENT_ALL, 2alice 3bob",
     "2alice 2bob, REMOVE_FIRST, 2bob",
     "2alice 2, REMOVE_FIRST, 2",
+    "1alice, PREPEND_EQUAL, 1 1alice",
+    "7alice 7bob 7carol 7dave, REMOVE_FIRST_AND_STORE_TWICE, 7bob 7carol 7dave",
     "2alice 2bob 2, REVERSE, 2 2bob 2alice",
     "1alice 2bob, REBUILD_REVERSED, 2bob 1alice",
     "1alice 2bob 2carol, REBUILD_WITHOUT_FIRST, 2bob 2carol"
@@ -156,6 +165,13 @@ class UnknownFieldTest {
   void copiedElementLeavesTheFieldsOfRebuiltOnes(String source, String target, String expected) {
     assertThat(editWithOldVersion(source, target, Edit.INCREMENT_AND_PREPEND_SOURCE))
         .isEqualTo(expected);
+  }
+
+  @Test
+  void elementsOfValueBeyondTheTrackingLimitKeepTheirFieldsIfStoredTwice() {
+    String stored = "7" + "a".repeat(600_000) + " 7bob 7carol 7dave";
+    assertThat(editWithOldVersion("1", stored, Edit.REMOVE_FIRST_AND_STORE_TWICE))
+        .isEqualTo("7bob 7carol 7dave");
   }
 
   @Test

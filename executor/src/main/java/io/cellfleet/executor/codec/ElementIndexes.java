@@ -9,9 +9,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The indexes at which one transaction has decoded list elements that their keys do not identify.
- * Only lists with unknown members are recorded, so an application without another version has no
- * cost.
+ * The indexes at which one transaction has last decoded or stored list elements that their keys do
+ * not identify. Only lists with unknown members are recorded, so an application without another
+ * version has no cost.
  *
  * <p>Owned by the transaction's thread.
  */
@@ -20,7 +20,7 @@ final class ElementIndexes {
   private final Map<Object, Integer> indexes =
       new MapMaker().concurrencyLevel(1).initialCapacity(2).weakKeys().makeMap();
 
-  void addIfKeysRepeat(List<Object> elements, Function<Object, Object> keyFunction) {
+  void addIfKeysRepeat(List<?> elements, Function<Object, Object> keyFunction) {
     Set<Object> keys = new HashSet<>();
     if (!elements.stream().map(keyFunction).allMatch(keys::add)) {
       for (int index = 0; index < elements.size(); index++) {

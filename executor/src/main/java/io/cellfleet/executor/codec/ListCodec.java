@@ -76,6 +76,10 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
       recordCodec.replaceValue(generator, elements.get(index), matcher.findPreviousJson(index));
     }
     generator.writeEndArray();
+    if (sources != null) {
+      // A further write of the transaction replaces this list.
+      sources.getElementIndexes().addIfKeysRepeat(elements, recordCodec::getKey);
+    }
   }
 
   @Override
