@@ -175,6 +175,19 @@ class SchemaCheckTest {
         void run() { load().open(context); }
         """,
         """
+        enum E implements Opener { X { public void open(CellContext c) { c.openMap("x", Long.class, %s.class); } } }
+        void run(String name) { E.valueOf(name).open(context); }
+        """,
+        """
+        enum E implements Opener { X; public void open(CellContext c) { c.openMap("x", Long.class, %s.class); } }
+        void run() { for (Opener opener : EnumSet.allOf(E.class)) opener.open(context); }
+        """,
+        """
+        static final List<Opener> openers = new ArrayList<>();
+        static class Plugin { static { openers.add(c -> c.openMap("x", Long.class, %s.class)); } static void load() {} }
+        void run() { Plugin.load(); openers.getFirst().open(context); }
+        """,
+        """
         interface F { Object open(String name, Class<Long> key, Class<?> value); }
         void run() { F f = context::openMap; f.open("x", Long.class, %s.class); }
         """

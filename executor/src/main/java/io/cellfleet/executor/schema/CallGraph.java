@@ -18,6 +18,7 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
@@ -57,6 +58,26 @@ final class CallGraph {
         Type.getInternalName(type),
         // The initializer of an enum instantiates the classes of its constants.
         node -> (node.access & Opcodes.ACC_STATIC) == 0 || node.name.equals("<clinit>"));
+    visitMethods();
+  }
+
+  /**
+   * Adds the static initializers that run without a read of a static field: that of each class
+   * whose code runs, and of each enum whose constants the JDK can look up by its class literal.
+   */
+  void addInitializers() {
+    for (MethodCode method : List.copyOf(methods)) {
+      addMethod(method.owner(), "<clinit>", "()V");
+      for (AbstractInsnNode instruction : method.node().instructions) {
+        if (instruction instanceof LdcInsnNode literal
+            && literal.cst instanceof Type type
+            && type.getSort() == Type.OBJECT
+            && classFiles.listHierarchy(loader, type.getInternalName()).stream()
+                .anyMatch(node -> (node.access & Opcodes.ACC_ENUM) != 0)) {
+          addMethod(type.getInternalName(), "<clinit>", "()V");
+        }
+      }
+    }
     visitMethods();
   }
 

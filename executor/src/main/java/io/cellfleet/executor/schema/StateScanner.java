@@ -53,8 +53,9 @@ public final class StateScanner {
   }
 
   /**
-   * Also returns what is opened by a method reference, or by the methods of a decoded argument or
-   * stored value. That code is part of each later result of this scanner.
+   * Also returns what is opened by a method reference, by the methods of a decoded argument or
+   * stored value, or by objects that any static initializer creates. That code is part of each
+   * later result of this scanner.
    */
   public List<StateDeclaration> findIndirectStates(List<Class<?>> argumentTypes) {
     Set<Class<?>> decodedTypes = new HashSet<>();
@@ -63,6 +64,7 @@ public final class StateScanner {
     argumentTypes.forEach(type -> addDecodedType(type, decodedTypes));
     do {
       methodCount = graph.getMethods().size();
+      graph.addInitializers();
       states = resolveStates(this::traceCallsAndReferences);
       states.forEach(state -> addDecodedType(state.valueType(), decodedTypes));
     } while (graph.getMethods().size() > methodCount);
