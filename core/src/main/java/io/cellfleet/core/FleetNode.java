@@ -24,6 +24,7 @@ import io.cellfleet.core.rollout.GateDecision;
 import io.cellfleet.core.rollout.GateQuery;
 import io.cellfleet.core.routing.ClientRequest;
 import io.cellfleet.core.routing.ClientResponse;
+import io.cellfleet.core.schema.RunningVersionCheck;
 import io.cellfleet.core.schema.SchemaHistory;
 import io.cellfleet.core.schema.SchemaImport;
 import io.cellfleet.core.schema.SchemaStore;
@@ -91,12 +92,15 @@ public final class FleetNode implements Node {
     successionCheck = new SuccessionCheck(identity, leases);
     // These checks run beside the probe, which takes more round trips than they do.
     List<String> cellTypes = SchemaHistory.listCellTypes(config.schema().getMembersList());
+    var applicationCheck = new ApplicationCheck(scope, leases, cellTypes);
+    var versionCheck =
+        new RunningVersionCheck(config.appVersion(), applicationCheck::listAppVersions);
     CompletableFuture<Void> compatible =
-        new SchemaStore(bucket, config.schema())
+        new SchemaStore(bucket, config.schema(), versionCheck)
             .recordSchema(
                 CompletableFuture.allOf(
                     new BackupRequestStore(scope, bucket).checkCopyComplete(),
-                    new ApplicationCheck(scope, leases, cellTypes).checkFleet()));
+                    applicationCheck.checkFleet()));
     // The root is created before any lease, so a missing root beside a lease is damage, not a new
     // fleet.
     CompletableFuture<Boolean> initialized = leases.containsAnyLease();

@@ -41,6 +41,14 @@ public record ApplicationCheck(TaskScope scope, LeaseStore leases, List<String> 
                 : failIfRenewed(sample));
   }
 
+  /** Reads every lease, and returns the distinct application versions of the live ones. */
+  public CompletableFuture<List<String>> listAppVersions() {
+    return leases
+        .listIncarnations(Priority.OWNERSHIP)
+        .thenCompose(this::readApplicationLeases)
+        .thenApply(live -> live.stream().map(Lease::getAppVersion).distinct().toList());
+  }
+
   /**
    * For a node without an application, which may have joined before the first node with one. Runs
    * {@code drain} when such a node joins, so that only nodes with the application own shards.

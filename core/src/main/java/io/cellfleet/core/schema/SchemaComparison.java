@@ -68,9 +68,10 @@ final class SchemaComparison {
   }
 
   private RecordedMember mergeMember(SchemaMember member) {
-    SchemaMember previous =
-        recorded.getOrDefault(member.getPath(), RecordedMember.getDefaultInstance()).getMember();
-    List<String> types = SchemaTypes.mergeTypes(previous.getTypesList(), member.getTypesList());
+    RecordedMember previous =
+        recorded.getOrDefault(member.getPath(), RecordedMember.getDefaultInstance());
+    List<String> types =
+        SchemaTypes.mergeTypes(previous.getMember().getTypesList(), member.getTypesList());
     // The merged types of an argument stay Optional after a rollback of the version that chose
     // that.
     boolean narrowedArgument =
@@ -78,6 +79,7 @@ final class SchemaComparison {
             && SchemaTypes.lacksEmptyValue(member.getTypesList())
             && !SchemaTypes.lacksEmptyValue(types);
     return RecordedMember.newBuilder()
+        .addAllRequiringVersions(previous.getRequiringVersionsList())
         .setMember(
             member.toBuilder()
                 .clearTypes()
@@ -144,7 +146,7 @@ final class SchemaComparison {
   }
 
   /** An argument is stored only if an alarm or message can call its method. */
-  private boolean isRequired(SchemaMember member) {
+  boolean isRequired(SchemaMember member) {
     String path = member.getPath();
     return isInArgument(member)
         ? (member.getRequired() || SchemaTypes.lacksEmptyValue(member.getTypesList()))

@@ -45,7 +45,7 @@ public final class SchemaHistory {
     var comparison = new SchemaComparison(recorded, schema);
     long fingerprint = computeFingerprint(schema);
     boolean fingerprintRecorded = recorded.getFingerprintsList().contains(fingerprint);
-    boolean newVersion = !fingerprintRecorded && !isPartiallyRecorded(recorded, schema);
+    boolean newVersion = isNewVersion(recorded, schema);
     if (newVersion) {
       List<String> problems = comparison.listProblems();
       if (!problems.isEmpty()) {
@@ -83,6 +83,11 @@ public final class SchemaHistory {
       result.addMembers(member);
     }
     return result.build();
+  }
+
+  static boolean isNewVersion(RecordedSchema recorded, ApplicationSchema schema) {
+    return !recorded.getFingerprintsList().contains(computeFingerprint(schema))
+        && !isPartiallyRecorded(recorded, schema);
   }
 
   /**

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * nothing. The object needs no write id, since each write is valid whenever the content that it
  * replaces is current.
  */
-public record SchemaStore(Bucket bucket, ApplicationSchema schema) {
+public record SchemaStore(
+    Bucket bucket, ApplicationSchema schema, RunningVersionCheck versionCheck) {
   public static final String KEY = "schema";
 
   /**
@@ -35,7 +36,13 @@ public record SchemaStore(Bucket bucket, ApplicationSchema schema) {
   }
 
   private CompletableFuture<Void> updateObject(RecordedSchema recorded, @Nullable String etag) {
-    RecordedSchema updated = SchemaHistory.addVersion(recorded, schema);
+    return versionCheck
+        .checkUpdate(recorded, SchemaHistory.addVersion(recorded, schema), schema)
+        .thenCompose(updated -> writeIfChanged(recorded, updated, etag));
+  }
+
+  private CompletableFuture<Void> writeIfChanged(
+      RecordedSchema recorded, RecordedSchema updated, @Nullable String etag) {
     return updated.equals(recorded)
         ? completedFuture(null)
         : bucket

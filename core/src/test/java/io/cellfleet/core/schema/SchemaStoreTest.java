@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.FleetNode;
 import io.cellfleet.core.bucket.CorruptObjectException;
+import io.cellfleet.core.config.NodeConfig;
+import io.cellfleet.core.config.Tuning;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.RecordedSchema;
+import io.cellfleet.core.proto.SchemaMember;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
@@ -17,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SchemaStoreTest {
   private TestEnvironment environment = new TestEnvironment(1);
@@ -76,6 +81,44 @@ class SchemaStoreTest {
     assertThat(requests).containsOnly(new StoreRequest.Get(SchemaStore.KEY));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"cart.line", "cart.expire()"})
+  void refusesRemovalOfFieldWhileVersionThatRequiresItRuns(String parentPath) {
+    boolean method = parentPath.endsWith("()");
+    ApplicationSchema parents =
+        createSchema("cart").toBuilder()
+            .addMembers(
+                SchemaMember.newBuilder()
+                    .setPath(parentPath)
+                    .setKind(method ? SchemaMember.Kind.METHOD : SchemaMember.Kind.STATE)
+                    .setTriggerTarget(method))
+            .build();
+    SchemaMember time =
+        SchemaMember.newBuilder()
+            .setPath(parentPath + ".time")
+            .setKind(SchemaMember.Kind.RECORD_COMPONENT)
+            .build();
+    var required =
+        parents.toBuilder().addMembers(time.toBuilder().addTypes("Instant").setRequired(!method));
+    var optional = parents.toBuilder().addMembers(time.toBuilder().addTypes("Optional<Instant>"));
+    var removed = parents.toBuilder().addReplacedPaths(time.getPath());
+    FleetNode first = createNode("v1", required);
+    assertThat(runLoop(first.start())).isCompleted();
+    FleetNode canary = createNode("v2", optional);
+    assertThat(runLoop(canary.start())).isCompleted();
+    assertThat(runLoop(canary.stop())).isCompleted();
+
+    assertThat(runLoop(createNode("v3", removed).start()))
+        .isCompletedExceptionally()
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContaining("the running version v1 cannot read");
+
+    assertThat(runLoop(first.stop())).isCompleted();
+    assertThat(runLoop(createNode("v2", optional).start())).isCompleted();
+    assertThat(runLoop(createNode("v3", removed).start())).isCompleted();
+  }
+
   @Test
   void refusesToStartOnDamagedObject() {
     environment.store.objects.put(SchemaStore.KEY, ByteString.copyFromUtf8("damaged object"));
@@ -103,7 +146,8 @@ class SchemaStoreTest {
   }
 
   private CompletableFuture<Void> recordSchema(String... cellTypes) {
-    return new SchemaStore(environment.createBucket(), createSchema(cellTypes))
+    var versionCheck = new RunningVersionCheck("v1", () -> completedFuture(List.of()));
+    return new SchemaStore(environment.createBucket(), createSchema(cellTypes), versionCheck)
         .recordSchema(completedFuture(null));
   }
 
@@ -114,6 +158,22 @@ class SchemaStoreTest {
   private CompletableFuture<Void> startNode(String... cellTypes) {
     return runLoop(
         new FleetNode(TestEnvironment.createConfig(cellTypes), environment.services).start());
+  }
+
+  private FleetNode createNode(String appVersion, ApplicationSchema.Builder schema) {
+    var config =
+        new NodeConfig(
+            appVersion,
+            "localhost",
+            1,
+            "",
+            appVersion,
+            schema.build(),
+            "",
+            1L << 30,
+            Duration.ofMillis(2),
+            Tuning.DEFAULT);
+    return new FleetNode(config, environment.services);
   }
 
   private <T> T runLoop(T operation) {
