@@ -18,7 +18,9 @@ The first version failed its own test: the overflow had also broken the initiali
 at start-up.
 
 **What remains.** A class of the JDK cannot be loaded again, so one whose initializer overflows fails until a restart, and the node logs that.
-Exiting instead would let one cell's data end each of its owners.
+Exiting instead would let one cell's data end each of its owners. Two ways to prevent the overflow were rejected on paper. A depth limit below the
+real end of the stack needs a counter at every call and return, or samples and a far larger stack, and it misses recursion within the JDK. Skipping
+`catch` and `finally` blocks near the end of the stack would leave locks held, and misses a first use outside such a block.
 
 **Test.** `InitializerTest.stackOverflowInInitializerAffectsOnlyItsCell`, which failed before. The JDK's case is expected to fail.
 

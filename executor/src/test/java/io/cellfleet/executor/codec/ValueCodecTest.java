@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ValueCodecTest {
   enum Color {
@@ -211,5 +212,12 @@ class ValueCodecTest {
   void describesDecimalWithAFormatThatNoGeneratorMapsToAFloat() {
     assertThat(new SchemaRegistry().describeType(BigDecimal.class))
         .isEqualTo(Map.of("type", "number", "format", "double"));
+  }
+
+  /** Generators choose a binary floating-point type for a number in at least one language. */
+  @Test
+  @ExpectedToFail(value = "Results have JSON numbers", withExceptions = AssertionError.class)
+  void describesDecimalWithATypeThatKeepsEveryDigit() {
+    assertThat(new SchemaRegistry().describeType(BigDecimal.class)).containsEntry("type", "string");
   }
 }
