@@ -9,7 +9,7 @@
 next, and an `OutOfMemoryError` outside cell code ends the process.
 
 **Fix.** The cancellation checks in cell code also sample the worker's allocation (`HeapGuard`). After each further MiB, a call waits while less than a
-reserve of the heap is free. If a full collection does not free the reserve, the call fails: with `cell_memory_exceeded` if it has allocated an eighth of the
+reserve of the heap is free. If a full collection does not free the reserve, the call fails: with `cell_memory_exceeded` if it retains an eighth of the
 heap, and otherwise with 429. A call that waits for 500 ms also gets 429.
 
 The first version took its first sample at a call's 32nd check. One node exited in 16 runs of five bursts, with eight cells and arrays of 1 MiB on the small
@@ -25,5 +25,5 @@ allocate over 1 MiB wait for the collector.
 
 **A bug of this fix.** An independent model tester of it found that cell code could catch the guard's error, as `catch (Exception e)` around
 `Method.invoke` does, and 13 of 157 commands then stored their fallback value. The guard now remembers its error, and the call fails with it
-whatever cell code did. `HeapGuardTest.stopsCallBeforeTheHeapIsFull` has both forms, which fail without that. Still open: the guard blames a
-call by its allocation, garbage included, so a correct cell can be quarantined while others fill the heap.
+whatever cell code did. `HeapGuardTest.stopsCallBeforeTheHeapIsFull` has both forms, which fail without that. Two more bugs have their own entries: [blame for garbage](bug-heap-blame.md), and a
+[caught error of the JVM](bug-caught-heap-error.md).

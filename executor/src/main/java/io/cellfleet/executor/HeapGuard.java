@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * own allocations would fail and end the process. The {@link Watchdog} is too late for that: a
  * worker can allocate hundreds of megabytes between two ticks.
  *
- * <p>Invariant: a cell is blamed only if the reserve is still in use after a full collection. Each
- * worker owns one instance.
+ * <p>Invariant: a call is stopped only if the reserve is still in use after a full collection or a
+ * timeout. Its cell is blamed only if its end frees {@link #BLAME_BYTES} more than other calls can
+ * account for. Each worker owns one instance.
  */
 final class HeapGuard {
   /** The heap is full, but not through this call, which may therefore be repeated. */
@@ -27,6 +28,9 @@ final class HeapGuard {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final long RESERVE_BYTES =
       Math.max(HEAP_BYTES / 16, Math.min(48 << 20, HEAP_BYTES / 8));
+
+  /** A call that retains this much of a full heap is defective. */
+  private static final long BLAME_BYTES = HEAP_BYTES / 8;
 
   /** The number of checks between two samples of the worker's allocation, while that is low. */
   private static final int MAX_SAMPLE_INTERVAL = 32;
@@ -40,9 +44,20 @@ final class HeapGuard {
   /** Well below the timeout of a call, which would quarantine its cell. */
   private static final Duration WAIT_TIMEOUT = Duration.ofMillis(500);
 
+  /** The time for two full collections, and for the end of a call between them. */
+  private static final Duration MEASUREMENT_TIMEOUT = Duration.ofMillis(1500);
+
+  private static final int MAX_CAUSE_COUNT = 16;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
   private static final Lock COLLECTION_LOCK = new ReentrantLock();
 
+  /**
+   * Until then the other calls that allocate much wait, so that a stopped call's memory can be
+   * measured.
+   */
+  private static volatile long measurementEndNanos = System.nanoTime();
+
+  private final AllocationAccount account = new AllocationAccount();
   private int sampleInterval = 1;
   private int remainingCheckCount = 1;
 
@@ -55,12 +70,18 @@ final class HeapGuard {
   private volatile boolean delayed;
 
   /**
-   * The error that this guard has thrown into the current call, which cell code may have caught.
+   * The error that this guard or the JVM has thrown into the current call, which cell code may have
+   * caught.
    */
   private @Nullable OutOfMemoryError failure;
 
+  /** The heap in use when this guard stopped the call as a possible cause, or else 0. */
+  private long usedBytesAtFailure;
+
   /** Called between invocations. */
   void resetCall() {
+    account.markStopped();
+    endMeasurement();
     failure = null;
     sampleInterval = 1;
     remainingCheckCount = 1;
@@ -70,7 +91,7 @@ final class HeapGuard {
     }
   }
 
-  /** Returns and forgets the error that the calling thread's guard has thrown, if any. */
+  /** Returns and forgets the heap error of the calling thread's call, if any. */
   static Optional<Throwable> takeFailure() {
     if (!(Thread.currentThread() instanceof WorkerThread worker)) {
       return Optional.empty();
@@ -79,6 +100,60 @@ final class HeapGuard {
     Optional<Throwable> taken = Optional.ofNullable(guard.failure);
     guard.failure = null;
     return taken;
+  }
+
+  /** Makes the call fail if {@code caught} is, or wraps, the JVM's refusal of an allocation. */
+  void inspectCaught(Throwable caught) {
+    Throwable cause = caught;
+    for (int count = 0; failure == null && cause != null && count < MAX_CAUSE_COUNT; count++) {
+      // The JDK also throws this class for a size that no heap permits, which is no shortage.
+      if (cause instanceof OutOfMemoryError error
+          && String.valueOf(error.getMessage()).startsWith("Java heap space")) {
+        failure = error;
+      }
+      cause = cause.getCause();
+    }
+  }
+
+  /** Called before cell code runs. */
+  void startCall() {
+    account.startInterval();
+  }
+
+  /**
+   * Returns whether the call, which has ended with an {@link OutOfMemoryError}, has retained or
+   * requested {@link #BLAME_BYTES}. May run a full collection.
+   *
+   * @param sharedBytes the memory of the node's results, which may have been freed meanwhile
+   */
+  boolean isCauseOfShortage(long sharedBytes) {
+    try {
+      // The JVM's own error means that the call's request would have taken the reserve.
+      long peakBytes = usedBytesAtFailure > 0 ? usedBytesAtFailure : HEAP_BYTES - RESERVE_BYTES;
+      long maxRemainingBytes = peakBytes - sharedBytes - BLAME_BYTES;
+      if (account.getOtherBytes() > maxRemainingBytes) {
+        return false;
+      }
+      if (getUsedBytes() + account.getOtherBytes() <= maxRemainingBytes) {
+        return true;
+      }
+      delayed = true;
+      System.gc();
+      return getUsedBytes() + account.getOtherBytes() <= maxRemainingBytes;
+    } finally {
+      endMeasurement();
+    }
+  }
+
+  private void endMeasurement() {
+    if (usedBytesAtFailure > 0) {
+      usedBytesAtFailure = 0;
+      setMeasurementTimeout(Duration.ZERO);
+    }
+  }
+
+  private static void setMeasurementTimeout(Duration timeout) {
+    measurementEndNanos = System.nanoTime() + timeout.toNanos();
   }
 
   boolean isCallDelayed() {
@@ -109,37 +184,73 @@ final class HeapGuard {
 
   /** Waits until the reserve is free, or throws. The call has allocated {@code callBytes}. */
   void waitForReserve(long callBytes) {
+    if (isReserveInUse() || (failure == null && isMeasuring())) {
+      account.markStopped();
+      // Cell code may have caught an earlier failure.
+      if (failure == null) {
+        failure = waitForCollector(callBytes);
+      }
+      if (failure != null) {
+        account.markRunning(callBytes);
+        throw failure;
+      }
+    }
+    account.markRunning(callBytes);
+  }
+
+  /** Returns the error with which the call must stop, or null if it may continue. */
+  private @Nullable OutOfMemoryError waitForCollector(long callBytes) {
+    delayed = true;
     long startNanos = System.nanoTime();
-    while (isReserveInUse() && !Thread.currentThread().isInterrupted()) {
-      delayed = true;
+    while ((isReserveInUse() || isMeasuring()) && !Thread.currentThread().isInterrupted()) {
       long waitedNanos = System.nanoTime() - startNanos;
-      // One call fails at a time, since its memory may be enough for the others.
-      if (waitedNanos >= COLLECTION_DELAY.toNanos() && COLLECTION_LOCK.tryLock()) {
+      if (isMeasuring()) {
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      } else if (waitedNanos >= COLLECTION_DELAY.toNanos() && COLLECTION_LOCK.tryLock()) {
+        // One call fails at a time, since its memory may be enough for the others.
         try {
-          System.gc();
-          if (isReserveInUse()) {
-            failure =
-                callBytes < HEAP_BYTES / 8
-                    ? new SharedShortageError()
-                    : new OutOfMemoryError(
-                        "The call allocated %d bytes, and the node's heap is nearly full"
-                            .formatted(callBytes));
-            throw failure;
-          }
+          return collectGarbage(callBytes);
         } finally {
           COLLECTION_LOCK.unlock();
         }
       } else if (waitedNanos >= WAIT_TIMEOUT.toNanos()) {
-        failure = new SharedShortageError();
-        throw failure;
+        return new SharedShortageError();
       } else {
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       }
     }
+    return null;
+  }
+
+  /** {@code callBytes} includes garbage, so only the end of the call shows what it retains. */
+  private @Nullable OutOfMemoryError collectGarbage(long callBytes) {
+    if (callBytes < BLAME_BYTES) {
+      System.gc();
+      return isReserveInUse() ? new SharedShortageError() : null;
+    }
+    setMeasurementTimeout(MEASUREMENT_TIMEOUT);
+    // What another call frees during the collection is still in use after it.
+    account.startInterval();
+    System.gc();
+    usedBytesAtFailure = getUsedBytes();
+    if (!isReserveInUse()) {
+      endMeasurement();
+      return null;
+    }
+    return new OutOfMemoryError(
+        "The call allocated %d bytes, and the node's heap is nearly full".formatted(callBytes));
+  }
+
+  private static boolean isMeasuring() {
+    return System.nanoTime() - measurementEndNanos < 0;
   }
 
   private static boolean isReserveInUse() {
+    return getUsedBytes() > HEAP_BYTES - RESERVE_BYTES;
+  }
+
+  private static long getUsedBytes() {
     Runtime runtime = Runtime.getRuntime();
-    return runtime.totalMemory() - runtime.freeMemory() > HEAP_BYTES - RESERVE_BYTES;
+    return runtime.totalMemory() - runtime.freeMemory();
   }
 }

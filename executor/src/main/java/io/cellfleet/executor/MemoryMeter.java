@@ -35,6 +35,7 @@ final class MemoryMeter implements StateSnapshot {
   private long writtenBytes;
   private long resultBytes;
   private int resultCopyCount = 1;
+  private long initialBudgetBytes;
   private boolean refused;
   private volatile boolean released;
   private volatile long requestedBytes;
@@ -87,8 +88,12 @@ final class MemoryMeter implements StateSnapshot {
    * while the node has large results, it starts only if the heap has room.
    */
   void waitForHeap() {
-    if (budget.getReservedBytes() > 0 && Thread.currentThread() instanceof WorkerThread worker) {
-      worker.getHeapGuard().waitForReserve(0);
+    if (Thread.currentThread() instanceof WorkerThread worker) {
+      worker.getHeapGuard().startCall();
+      initialBudgetBytes = budget.getReservedBytes();
+      if (initialBudgetBytes > 0) {
+        worker.getHeapGuard().waitForReserve(0);
+      }
     }
   }
 
@@ -98,6 +103,18 @@ final class MemoryMeter implements StateSnapshot {
    */
   void setLargeValueListener(Runnable listener) {
     largeValueListener = listener;
+  }
+
+  /** Returns whether the method, which has thrown an {@link OutOfMemoryError}, is to blame. */
+  boolean isCauseOfShortage() {
+    if (isContended()) {
+      return false;
+    }
+    // A reserved result can have a copy in each stage.
+    long sharedBytes =
+        RECORDED_RESULT_COPY_COUNT * Math.max(initialBudgetBytes, budget.getReservedBytes());
+    return !(Thread.currentThread() instanceof WorkerThread worker)
+        || worker.getHeapGuard().isCauseOfShortage(sharedBytes);
   }
 
   void setWrittenBytes(long bytes) {

@@ -79,8 +79,9 @@ public final class TransactionRunner {
       if (thrown instanceof HeapGuard.SharedShortageError) {
         return Failure.RESULTS_OVERLOADED;
       }
+      boolean sharedShortage = thrown instanceof OutOfMemoryError && !meter.isCauseOfShortage();
       exceptionListener.accept(request, thrown);
-      if (thrown instanceof OutOfMemoryError && meter.isContended()) {
+      if (sharedShortage) {
         return Failure.RESULTS_OVERLOADED;
       }
       if (recovery.test(thrown)) {

@@ -55,6 +55,13 @@ public final class WorkerThread extends Thread {
     }
   }
 
+  /** Called at the start of a {@code catch} block, whose frame may have any type for its value. */
+  public static void inspectCaught(Object caught) {
+    if (currentThread() instanceof WorkerThread worker && caught instanceof Throwable thrown) {
+      worker.heapGuard.inspectCaught(thrown);
+    }
+  }
+
   private void abortInvocation() {
     // An error in a static initializer would make that class unusable for every other cell.
     boolean initializingClass =

@@ -38,6 +38,34 @@ public record HeapFillingCell(CellContext context) {
     return new Count(count);
   }
 
+  /** The test fills the heap when the method reads its state. */
+  @Query
+  public Count discardArraysAndReadState() {
+    long count = discardArrays().count() + context.openValue("count", Long.class, 0L).get();
+    return new Count(count + discardArrays().count());
+  }
+
+  /** Has no check between its read and its allocation. */
+  @Query
+  public Count readStateAndAllocateArray() {
+    long count = context.openValue("count", Long.class, 0L).get();
+    return new Count(count + new byte[31 << 20].length);
+  }
+
+  @Query
+  public Count catchRefusedAllocation() {
+    try {
+      return (Count) getClass().getMethod("readStateAndAllocateArray").invoke(this);
+    } catch (ReflectiveOperationException _) {
+      return new Count(-1);
+    }
+  }
+
+  @Query
+  public Count allocateHugeArray() {
+    return new Count(new byte[1 << 30].length);
+  }
+
   @Query
   public Count retainWithinJdk() {
     return new Count(

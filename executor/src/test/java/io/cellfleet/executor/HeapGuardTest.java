@@ -2,11 +2,16 @@ package io.cellfleet.executor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.spi.StateSnapshot;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +41,23 @@ class HeapGuardTest {
     assertThat(runMethod("discardArrays")).isEqualTo("{'count':10000}");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"discardArraysAndReadState", "readStateAndAllocateArray"})
+  void blamesNoCallForMemoryThatOthersRetain(String method) throws Exception {
+    assertThat(runMethod(method)).startsWith("OVERLOADED");
+  }
+
+  @Test
+  void discardsResultOfCallThatCaughtTheErrorOfTheJvm() throws Exception {
+    assertThat(runMethod("catchRefusedAllocation")).startsWith("OVERLOADED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"allocateHugeArray", "retainWithinJdk"})
+  void blamesCallWhoseOwnAllocationTheJvmRefuses(String method) throws Exception {
+    assertThat(runMethod(method)).contains("cell_memory_exceeded");
+  }
+
   @Test
   void startsNoCallOnAFullHeapWhileLargeResultsAreInProgress() throws Exception {
     assertThat(runMethod("countNothing")).startsWith("OVERLOADED");
@@ -60,15 +82,34 @@ class HeapGuardTest {
     List<byte[]> residentState = new ArrayList<>();
     if (request.getMethod().equals("countNothing")) {
       var _ = budget.forceReserve(1 << 20);
-      // Seven eighths of the heap, which leaves less than the reserve.
-      Stream.generate(() -> new byte[(4 << 20) - 64]).limit(56).forEach(residentState::add);
+      fillHeap(residentState);
     }
+    var state =
+        new StateSnapshot() {
+          @Override
+          public ByteString get(ByteString key) {
+            if (residentState.isEmpty()) {
+              fillHeap(residentState);
+            }
+            return null;
+          }
+
+          @Override
+          public Iterator<Map.Entry<ByteString, ByteString>> scanFrom(ByteString fromKey) {
+            return Collections.emptyIterator();
+          }
+        };
     var call =
-        new FutureTask<>(() ->
-            runner.runMeteredTransaction(request, new MemoryMeter(MemoryState.EMPTY, budget)));
+        new FutureTask<>(
+            () -> runner.runMeteredTransaction(request, new MemoryMeter(state, budget)));
     new WorkerThread(call).start();
     ExecutionResult result = call.get();
     residentState.clear();
     ChildJvm.writeResult(directory, TestHost.formatResult(result));
+  }
+
+  /** Retains seven eighths of the heap, which leaves less than the reserve. */
+  private static void fillHeap(List<byte[]> arrays) {
+    Stream.generate(() -> new byte[(4 << 20) - 64]).limit(56).forEach(arrays::add);
   }
 }
