@@ -28,17 +28,24 @@ import org.slf4j.LoggerFactory;
 /**
  * Tells a peer that uses this node's bucket from one whose bucket is synchronized with it. Whatever
  * can be read can have been copied, so both nodes create one new key at the same time, each only if
- * it is absent. Two successes prove two buckets. One success proves one bucket, unless a copy is
- * faster than the difference between the two writes.
+ * it is absent. Two successes prove two buckets. One success can also mean that a copy was faster
+ * than the difference between the two writes, so races repeat, with the winner delayed, until each
+ * side has won at nearly the same delay.
  *
  * <p>Invariant: each of {@code tokens} is that of a node on this bucket. Proven peers share their
- * lowest token, so a node needs about one race in its lifetime, and not one per peer.
+ * lowest token, so a node races with about one peer in its lifetime.
  */
 public final class BucketChallenger {
   private static final Logger logger = LoggerFactory.getLogger(BucketChallenger.class);
 
   /** The timeout of a challenge, whose answer may wait for the store. */
   static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /** The difference between the delays at which each side must have won. */
+  private static final long DELAY_RESOLUTION_MILLIS = 50;
+
+  /** A node that loses to a peer with this delay is too slow for any further race to show more. */
+  private static final long MAX_DELAY_MILLIS = 1_600;
 
   private final TaskScope scope;
   private final Bucket bucket;
@@ -87,7 +94,8 @@ public final class BucketChallenger {
         () ->
             peer.proven || scope.hasElapsed(startNanos, TIMEOUT)
                 ? completedFuture(peer.proven)
-                : compareTokens(call, () -> runRace(peer, call));
+                : compareTokens(
+                    call, () -> runRace(peer, call, 0, -MAX_DELAY_MILLIS, MAX_DELAY_MILLIS));
     return compareTokens(
         call, () -> scope.limitWait(races.submit(1, raceIfNeeded), TIMEOUT, false));
   }
@@ -105,29 +113,65 @@ public final class BucketChallenger {
                 : completedFuture(response.isPresent()));
   }
 
+  /**
+   * Searches for the delay at which the winner changes.
+   *
+   * @param delayMillis by how much this node writes after the peer; negative if it writes first
+   * @param wonMillis the highest delay with which this node has won
+   * @param lostMillis the lowest delay with which it has lost
+   */
   private CompletableFuture<Boolean> runRace(
-      Member peer, Function<BucketChallenge, CompletableFuture<Optional<PeerResponse>>> call) {
+      Member peer,
+      Function<BucketChallenge, CompletableFuture<Optional<PeerResponse>>> call,
+      long delayMillis,
+      long wonMillis,
+      long lostMillis) {
     long raceId = scope.getRandom().nextLong();
-    return call.apply(BucketChallenge.newBuilder().setRaceId(raceId).build())
-        .thenCombine(
-            tryCreate(raceId),
-            (response, created) -> {
+    CompletableFuture<Optional<PeerResponse>> answer =
+        scope
+            .sleep(Duration.ofMillis(Math.max(0, -delayMillis)))
+            .thenCompose(_ -> call.apply(BucketChallenge.newBuilder().setRaceId(raceId).build()));
+    return scope
+        .sleep(Duration.ofMillis(Math.max(0, delayMillis)))
+        .thenCompose(_ -> tryCreate(raceId))
+        .thenCompose(created ->
+            answer.thenCompose(response -> {
               scope.spawn(bucket.deleteKeys(List.of(getKey(raceId))));
               if (response.isEmpty() || !response.get().hasBucketChallenge()) {
-                return false;
+                return completedFuture(false);
               }
               BucketChallengeResult result = response.get().getBucketChallenge();
-              if (created && result.getCreated()) {
-                logger.error(
-                    "Refusing node {}, which uses another bucket although its lease is in this one; stop the synchronization of the two buckets",
-                    peer);
-                peer.foreign = true;
-                peer.proven = false;
-              } else if (created != result.getCreated()) {
-                addToken(result.getBucketToken());
+              if (created == result.getCreated()) {
+                if (created) {
+                  refusePeer(peer);
+                }
+                return completedFuture(false);
               }
-              return created != result.getCreated();
-            });
+              long lowMillis = created ? delayMillis : wonMillis;
+              long highMillis = created ? lostMillis : delayMillis;
+              if (highMillis - lowMillis > DELAY_RESOLUTION_MILLIS) {
+                return runRace(
+                    peer, call, selectDelay(lowMillis, highMillis), lowMillis, highMillis);
+              }
+              addToken(result.getBucketToken());
+              return completedFuture(true);
+            }));
+  }
+
+  /** Doubles the delay until the winner changes, and then bisects. */
+  private static long selectDelay(long wonMillis, long lostMillis) {
+    long maxStepMillis =
+        Math.max(DELAY_RESOLUTION_MILLIS, Math.min(Math.abs(wonMillis), Math.abs(lostMillis)));
+    long stepMillis = Math.min(maxStepMillis, (lostMillis - wonMillis) / 2);
+    return wonMillis >= 0 ? wonMillis + stepMillis : lostMillis - stepMillis;
+  }
+
+  private static void refusePeer(Member peer) {
+    logger.error(
+        "Refusing node {}, which uses another bucket although its lease is in this one; stop the synchronization of the two buckets",
+        peer);
+    peer.foreign = true;
+    peer.proven = false;
   }
 
   /** The object is missing after a conflict if the challenger has given up and deleted it. */

@@ -14,6 +14,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node on a copy of the fleet's bucket, while the two are synchronized in both directions. */
@@ -28,16 +30,35 @@ class SynchronizedBucketTest {
 
   @Test
   void nodeOnCopyGetsNoShardOfOriginalFleet() {
-    checkFleetsStaySeparate(Duration.ofMillis(500));
+    checkFleetsStaySeparate(Duration.ofMillis(500), Duration.ZERO);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 500, 700})
+  void slowNodeOnCopyGetsNoShardIfSynchronizationIsFasterThanItsWrites(int requestDelayMillis) {
+    checkFleetsStaySeparate(Duration.ofMillis(100), Duration.ofMillis(requestDelayMillis));
+  }
+
+  @Test
+  void slowNodeOnSameBucketGetsShards() {
+    TestNode entry = fleet.startNode("entry");
+    TestNode slow = fleet.createNode("slow", 1L << 30);
+    slow.delayStoreRequests(
+        Duration.ofMillis(500), request -> request instanceof StoreRequest.Create);
+    slow.start();
+    fleet.runSeconds(60);
+
+    assertThat(slow.sendRequest(buildCommand(fleet.findCellOwnedBy("slow", entry))).hasReply())
+        .isTrue();
   }
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void nodeOnCopyGetsNoShardIfSynchronizationIsFasterThanItsWrites() {
-    checkFleetsStaySeparate(Duration.ZERO);
+  void nodeOnCopyGetsNoShardIfSynchronizationIsInstantaneous() {
+    checkFleetsStaySeparate(Duration.ZERO, Duration.ZERO);
   }
 
-  private void checkFleetsStaySeparate(Duration copyDelay) {
+  private void checkFleetsStaySeparate(Duration copyDelay, Duration requestDelay) {
     TestNode original = fleet.startNode("original");
     fleet.startNode("peer");
     fleet.runSeconds(30);
@@ -61,7 +82,12 @@ class SynchronizedBucketTest {
     copyProbes(copy, environment.store, copyDelay);
     copyProbes(environment.store, copy, copyDelay);
     TestNode staging = fleet.createNode("staging", 1L << 30);
-    staging.store = copy;
+    staging.store =
+        (request, pool, timeout) ->
+            environment
+                .scope
+                .sleep(requestDelay)
+                .thenCompose(_ -> copy.send(request, pool, timeout));
     staging.start();
 
     fleet.runSeconds(60);
@@ -74,7 +100,7 @@ class SynchronizedBucketTest {
   }
 
   @Test
-  void nodeThatJoinsNeedsOneRaceAndLeavesNoObject() {
+  void nodeThatJoinsDoesNotRaceWithEachPeerAndLeavesNoObject() {
     for (int index = 0; index < 6; index++) {
       fleet.startNode("node" + index);
     }
@@ -89,7 +115,9 @@ class SynchronizedBucketTest {
 
     assertThat(fleet.startNode("joining").node.isReady()).isTrue();
 
-    assertThat(racedKeys).as("the start-up check and one race").hasSize(2);
+    assertThat(racedKeys)
+        .as("the start-up check, and fewer races than the 6 peers")
+        .hasSizeBetween(3, 6);
     assertThat(environment.store.objects.subMap("probes/", "probes0")).isEmpty();
   }
 
@@ -97,7 +125,12 @@ class SynchronizedBucketTest {
     source.handler =
         request -> {
           if (request instanceof StoreRequest.Create create && create.key().startsWith("probes/")) {
-            environment.scope.schedule(delay, () -> target.applyRequest(request));
+            Runnable copy = () -> target.applyRequest(request);
+            if (delay.isZero()) {
+              copy.run();
+            } else {
+              environment.scope.schedule(delay, copy);
+            }
           }
           return source.applyRequest(request);
         };
