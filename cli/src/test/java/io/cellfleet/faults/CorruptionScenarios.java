@@ -13,7 +13,6 @@ import io.cellfleet.faults.ProbeClient.Response;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -89,11 +88,7 @@ class CorruptionScenarios extends FleetScenario {
         ConcurrentHashMultiset.create(
             runConcurrently(
                 expected.size(), index -> classifyCell(index, key, expected.get(index))));
-    var permitted = new HashSet<>(Set.of("latest", "error"));
-    if (kind == ObjectKind.LAST_SEGMENT && damage == Damage.DELETE) {
-      // Nothing references the last segment; docs/guarantees.md states this limit.
-      permitted.add("last write lost");
-    }
+    Set<String> permitted = Set.of("latest", "error");
     // Every owner may have records in a segment of the one shared log.
     boolean isContained = outcomes.contains("latest") || key.startsWith("logs/");
     results.recordCheck(

@@ -21,7 +21,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -36,19 +35,6 @@ class KnownIssuesTest {
   private final TestFleet fleet = new TestFleet();
   private final TestEnvironment environment = fleet.environment;
   private final NavigableMap<String, ByteString> objects = environment.store.objects;
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void detectsDeletionOfNewestSegments() {
-    TestNode owner = startNodeWithShards();
-    Set<String> earlierKeys = Set.copyOf(objects.keySet());
-    checkState(owner.sendRequest(buildCommand("id")).hasReply());
-    owner.kill();
-    fleet.runSeconds(1);
-    checkState(objects.subMap("logs/", "logs0").keySet().retainAll(earlierKeys));
-
-    assertVersionOrDamage(1);
-  }
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)

@@ -36,6 +36,7 @@ final class HostedLog {
   private final DeletionQueue deletions;
   private final LogDescriptor descriptor;
   private final LogWriter writer;
+  private final MarkWriter marks;
 
   /** By client, in arrival order. No queue is empty. */
   private final Map<String, Queue<RetainedBatch>> retainedBatches = new LinkedHashMap<>();
@@ -54,12 +55,14 @@ final class HostedLog {
       LeaseKeeper lease,
       DeletionQueue deletions,
       LogDescriptor descriptor,
-      LogWriter writer) {
+      LogWriter writer,
+      MarkWriter marks) {
     this.scope = scope;
     this.lease = lease;
     this.deletions = deletions;
     this.descriptor = descriptor;
     this.writer = writer;
+    this.marks = marks;
   }
 
   LogDescriptor getDescriptor() {
@@ -75,7 +78,8 @@ final class HostedLog {
   }
 
   /**
-   * Completes with true once {@code batch} is in the bucket, or with false if the log stops first.
+   * Completes with true once {@code batch} is in the bucket and its slot is marked, or with false
+   * if the log stops first.
    */
   CompletableFuture<Boolean> appendBatch(LogBatch batch) {
     if (writer.isStopped()) {
@@ -88,7 +92,13 @@ final class HostedLog {
         .computeIfAbsent(batch.getIncarnation(), _ -> new ArrayDeque<>())
         .add(new RetainedBatch(index, lastAppendNanos, batch));
     retainedBytes += batch.getSerializedSize();
-    return writer.awaitConfirmation(index);
+    marks.prepareMarks();
+    return writer
+        .awaitConfirmation(index)
+        .thenCompose(confirmed ->
+            confirmed
+                ? marks.markSlot(writer.getHighestConfirmedSlot()).thenApply(_ -> true)
+                : completedFuture(false));
   }
 
   /**

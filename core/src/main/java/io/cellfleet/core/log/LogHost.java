@@ -45,6 +45,7 @@ public final class LogHost {
   private static final int OWN_LOG_WINDOW = 6;
 
   private static final int SHARED_LOG_WINDOW = 40;
+  private static final int SEGMENTS_PER_MARK = 4;
   private static final Duration OWN_LOG_INTERVAL = Duration.ofMillis(25);
   private static final Duration TRUNCATION_INTERVAL = Duration.ofMillis(500);
 
@@ -203,6 +204,17 @@ public final class LogHost {
   }
 
   private void addLog(LogDescriptor descriptor, Duration minInterval, Runnable sealHandler) {
+    var marks =
+        new MarkWriter(
+            scope,
+            bucket,
+            lease,
+            deletions,
+            descriptor,
+            () -> sharedLogInterval.get().multipliedBy(SEGMENTS_PER_MARK));
+    if (descriptor.getNumber() > 0) {
+      marks.prepareMarks();
+    }
     logs.add(
         new HostedLog(
             scope,
@@ -216,7 +228,8 @@ public final class LogHost {
                 descriptor,
                 new SegmentPacer(sharedLogInterval),
                 minInterval,
-                sealHandler)));
+                sealHandler),
+            marks));
   }
 
   private CompletableFuture<Void> releaseLaggingClients(HostedLog log) {

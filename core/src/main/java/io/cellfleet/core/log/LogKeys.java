@@ -3,6 +3,8 @@ package io.cellfleet.core.log;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.WrittenLog;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.LongStream;
 
 /** The keys of log segments and of the objects that hold an incarnation's records. */
 public final class LogKeys {
@@ -25,6 +27,16 @@ public final class LogKeys {
 
   static String getSlotKey(LogDescriptor log, long slot) {
     return getLogPrefix(log) + HexFormat.of().toHexDigits(slot, SLOT_DIGITS);
+  }
+
+  static String getMarkPrefix(LogDescriptor log) {
+    return "marks/" + log.getWriter() + "-" + log.getNumber() + "/";
+  }
+
+  static List<String> listMarkKeys(LogDescriptor log, long firstIndex, long endIndex) {
+    return LongStream.range(firstIndex, endIndex)
+        .mapToObj(index -> getMarkPrefix(log) + HexFormat.of().toHexDigits(index, SLOT_DIGITS))
+        .toList();
   }
 
   static long parseSlot(String key) {

@@ -60,6 +60,7 @@ public final class LogReader {
   private final Priority priority;
 
   private final ConcurrencyLimiter limiter;
+  private final MarkReader marks;
   private long highestDataSlot;
   private int largestSegmentBytes;
 
@@ -78,6 +79,7 @@ public final class LogReader {
     this.leases = leases;
     this.log = log;
     this.priority = priority;
+    this.marks = new MarkReader(bucket, leases, log, priority);
   }
 
   /** Returns a bound on the segments in memory, which the readers of several logs can share. */
@@ -92,13 +94,33 @@ public final class LogReader {
 
   /** Like {@link #readUnsealed}, for all of the log's clients. */
   public CompletableFuture<LogContent> readUnsealedBatches() {
-    return readWrittenLog()
+    CompletableFuture<Long> markedSlot = marks.readMarkedSlot();
+    return markedSlot
+        .thenCompose(_ -> readWrittenLog())
         .thenCompose(written -> findExtent(written.getFloorSlot()))
         .thenCompose(this::addUnlistedSlots)
-        .thenCompose(this::readBatches);
+        .thenCompose(extent -> readVerifiedBatches(extent, markedSlot));
   }
 
+  /** Reads a log that is sealed or closed after {@code extent}. */
   CompletableFuture<LogContent> readBatches(Extent extent) {
+    return readVerifiedBatches(extent, marks.readMarkedSlot());
+  }
+
+  static CorruptObjectException reportMissingSlot(LogDescriptor log, long slot) {
+    return new CorruptObjectException(
+        LogKeys.getSlotKey(log, slot), "is missing, although its writer confirmed it");
+  }
+
+  private CompletableFuture<LogContent> readVerifiedBatches(
+      Extent extent, CompletableFuture<Long> markedSlot) {
+    return readSegments(extent)
+        .thenCombine(
+            markedSlot.thenCompose(slot -> marks.verifyLastSlot(extent.lastSlot(), slot)),
+            (content, _) -> content);
+  }
+
+  private CompletableFuture<LogContent> readSegments(Extent extent) {
     var content = new LogContent();
     Map<String, CompletableFuture<Void>> leaseReads = new HashMap<>();
     return readRequiredSegment(extent.lastSlot(), extent)
@@ -242,9 +264,7 @@ public final class LogReader {
                 : readWrittenLog()
                     .thenApply(written -> {
                       if (slot > written.getFloorSlot()) {
-                        throw new CorruptObjectException(
-                            LogKeys.getSlotKey(log, slot),
-                            "is missing, although its writer confirmed it");
+                        throw reportMissingSlot(log, slot);
                       }
                       return Segment.getDefaultInstance();
                     }));

@@ -105,7 +105,9 @@ public final class LogSealer {
                     bucket.deleteKeys(
                         keys.stream()
                             .filter(key -> LogKeys.parseSlot(key) <= extent.lastSlot())
-                            .toList())));
+                            .toList())))
+        .thenCompose(_ -> bucket.listKeys(LogKeys.getMarkPrefix(log), "", Priority.SWEEP))
+        .thenCompose(bucket::deleteKeys);
   }
 
   /**
@@ -203,6 +205,7 @@ public final class LogSealer {
         });
   }
 
+  /** Publishes that no recovery needs a slot up to {@code lastSlot}, or any mark. */
   private CompletableFuture<Void> publishFloor(long lastSlot) {
     return leases
         .readLease(log.getWriter(), priority)
@@ -211,11 +214,14 @@ public final class LogSealer {
           // A closed log has no seals, so a delayed segment can still land in any slot of the
           // window.
           long floorSlot = lastSlot + (written.getClosed() ? log.getWindow() : 0);
-          if (written.getFloorSlot() >= floorSlot) {
+          if (written.getFloorSlot() >= floorSlot
+              && written.getFirstMark() == written.getEndMark()) {
             return completedFuture(null);
           }
           Lease.Builder raised = lease.value().toBuilder();
-          WrittenLogs.getBuilder(raised, log).setFloorSlot(floorSlot);
+          WrittenLogs.getBuilder(raised, log)
+              .setFloorSlot(Math.max(floorSlot, written.getFloorSlot()))
+              .setFirstMark(written.getEndMark());
           return leases
               .writeLease(raised, lease.etag(), priority)
               .thenCompose(_ -> publishFloor(lastSlot));

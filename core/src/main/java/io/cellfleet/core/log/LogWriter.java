@@ -37,7 +37,7 @@ final class LogWriter {
   private static final long IN_FLIGHT_BYTES_PER_SLOT = 192 << 10;
 
   /** Without new batches, another segment starts when the latest one has been pending this long. */
-  private static final Duration HEDGE_DELAY = Duration.ofMillis(200);
+  static final Duration HEDGE_DELAY = Duration.ofMillis(200);
 
   /** A started slot that holds the batches with indexes {@code firstIndex..lastIndex}. */
   private record StartedSlot(
@@ -132,6 +132,10 @@ final class LogWriter {
   /** Returns the highest slot that this writer has started, or 0. */
   long getLatestSlot() {
     return getNextSlot() - 1;
+  }
+
+  long getHighestConfirmedSlot() {
+    return highestConfirmedSlot;
   }
 
   long getUnconfirmedBytes() {

@@ -35,11 +35,12 @@ class HostedLogTest {
             .build();
     var lease = new LeaseKeeper(scope, new LeaseStore(scope, bucket), initial, _ -> {});
     environment.loop.awaitResult(lease.acquireLease());
+    var deletions = new DeletionQueue(scope, environment.storeClock, bucket);
     var log =
         new HostedLog(
             scope,
             lease,
-            new DeletionQueue(scope, environment.storeClock, bucket),
+            deletions,
             descriptor,
             new LogWriter(
                 scope,
@@ -48,7 +49,8 @@ class HostedLogTest {
                 descriptor,
                 new SegmentPacer(() -> Duration.ofMillis(2)),
                 Duration.ZERO,
-                () -> {}));
+                () -> {}),
+            new MarkWriter(scope, bucket, lease, deletions, descriptor, () -> Duration.ZERO));
     scope.repeat(Duration.ofMillis(500), log::truncate);
     environment.store.handler =
         request ->

@@ -12,7 +12,7 @@ import java.util.Optional;
 /** Deletes, truncates or flips a bit of one object per simulation. */
 public final class ObjectCorruption {
   private static final List<String> PREFIXES =
-      List.of("leases/", "members/", "shards/", "logs/", "layers/", "records/");
+      List.of("leases/", "members/", "shards/", "logs/", "marks/", "layers/", "records/");
 
   private enum Damage {
     DELETE,
@@ -62,17 +62,8 @@ public final class ObjectCorruption {
 
   private List<String> findCandidates(String prefix, Damage damage) {
     return world.bucket().getObjects(prefix).entrySet().stream()
-        .filter(object ->
-            damage == Damage.DELETE
-                ? !isNewestSegment(object.getKey())
-                : !object.getValue().body().isEmpty())
+        .filter(object -> damage == Damage.DELETE || !object.getValue().body().isEmpty())
         .map(Map.Entry::getKey)
         .toList();
-  }
-
-  /** No object references the newest segment of a log, so its loss cannot be detected. */
-  private boolean isNewestSegment(String key) {
-    String directory = key.substring(0, key.lastIndexOf('/') + 1);
-    return key.startsWith("logs/") && world.bucket().getObjects(directory).lastKey().equals(key);
   }
 }

@@ -1,0 +1,186 @@
+package io.cellfleet.core.log;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cellfleet.core.async.CoalescingTask;
+import io.cellfleet.core.async.Futures;
+import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.async.Watermark;
+import io.cellfleet.core.bucket.Bucket;
+import io.cellfleet.core.bucket.CasResult;
+import io.cellfleet.core.bucket.CorruptObjectException;
+import io.cellfleet.core.bucket.DeletionQueue;
+import io.cellfleet.core.bucket.Priority;
+import io.cellfleet.core.lease.LeaseKeeper;
+import io.cellfleet.core.proto.LogDescriptor;
+import io.cellfleet.core.proto.LogMark;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records how far one log reaches, in objects that must exist. Without them, a log whose newest
+ * segments were deleted would equal one whose writer crashed before it sent them.
+ *
+ * <p>Invariant: a mark names only a confirmed slot, and the lease lists a mark that names at least
+ * the slot of each acknowledged record. Several marks take turns, so that a slow PUT delays nobody.
+ * They are replaced by a new set now and then, which bounds the versions of each key.
+ */
+final class MarkWriter {
+  private static final int MARKS_PER_SET = 8;
+  private static final int WRITES_PER_SET = 2_048;
+
+  private record Mark(String key, @Nullable String etag, long setIndex) {}
+
+  private final TaskScope scope;
+  private final Bucket bucket;
+  private final LeaseKeeper lease;
+  private final DeletionQueue deletions;
+  private final LogDescriptor log;
+  private final CoalescingTask writeTask;
+  private final Watermark markedSlot = new Watermark();
+
+  /** The marks of the current set that have no PUT in flight, least recently written first. */
+  private final Queue<Mark> idleMarks = new ArrayDeque<>();
+
+  /** The lease lists the marks from this index to {@code endIndex}. */
+  private long firstIndex;
+
+  private long endIndex;
+  private int setWriteCount;
+  private long requiredSlot;
+  private long startedSlot;
+  private long startNanos;
+  private boolean creatingSet;
+
+  MarkWriter(
+      TaskScope scope,
+      Bucket bucket,
+      LeaseKeeper lease,
+      DeletionQueue deletions,
+      LogDescriptor log,
+      Supplier<Duration> minInterval) {
+    this.scope = scope;
+    this.bucket = bucket;
+    this.lease = lease;
+    this.deletions = deletions;
+    this.log = log;
+    this.writeTask = new CoalescingTask(scope, minInterval, this::writeNextMark);
+  }
+
+  /** Creates the first set, unless that has begun. */
+  void prepareMarks() {
+    if (endIndex == 0) {
+      createSet();
+    }
+  }
+
+  /** Completes once a mark that the lease lists names {@code confirmedSlot} or a later one. */
+  CompletableFuture<Void> markSlot(long confirmedSlot) {
+    if (confirmedSlot > requiredSlot) {
+      requiredSlot = confirmedSlot;
+      writeTask.requestRun();
+    }
+    return markedSlot.awaitValue(confirmedSlot);
+  }
+
+  private void writeNextMark() {
+    if (markedSlot.getValue() >= requiredSlot || idleMarks.isEmpty()) {
+      return;
+    }
+    // Under throttling, overlapping marks would take the store's rate from the segments.
+    boolean due =
+        markedSlot.getValue() >= startedSlot
+            || (requiredSlot > startedSlot && !bucket.isThrottled())
+            || scope.hasElapsed(startNanos, LogWriter.HEDGE_DELAY);
+    if (!due) {
+      return;
+    }
+    Mark mark = idleMarks.remove();
+    long slot = requiredSlot;
+    startedSlot = slot;
+    startNanos = scope.readNanos();
+    scope.schedule(LogWriter.HEDGE_DELAY, writeTask::requestRun);
+    scope.spawn(writeMark(mark, slot).thenAccept(written -> finishWrite(mark, slot, written)));
+    if (++setWriteCount == WRITES_PER_SET) {
+      createSet();
+    }
+  }
+
+  /** Returns the new version, or nothing if somebody else has changed or deleted the object. */
+  private CompletableFuture<Optional<Mark>> writeMark(Mark mark, long slot) {
+    LogMark value =
+        LogMark.newBuilder().setWriteId(scope.getRandom().nextLong()).setSlot(slot).build();
+    return CorruptObjectException.recoverWith(
+        bucket
+            .compareAndSet(mark.key(), mark.etag(), value, LogMark.parser(), Priority.COMMIT)
+            .thenApply(result ->
+                result instanceof CasResult.Applied<LogMark>
+                    ? Optional.of(new Mark(mark.key(), result.current().etag(), mark.setIndex()))
+                    : Optional.empty()),
+        _ -> completedFuture(Optional.empty()));
+  }
+
+  private void finishWrite(Mark mark, long slot, Optional<Mark> written) {
+    if (mark.setIndex() == getSetIndex()) {
+      written.ifPresentOrElse(
+          current -> {
+            idleMarks.add(current);
+            markedSlot.advanceTo(slot);
+            dropEarlierSets();
+          },
+          this::createSet);
+    }
+    if (markedSlot.getValue() < requiredSlot) {
+      writeTask.requestRun();
+    }
+  }
+
+  private long getSetIndex() {
+    return endIndex - MARKS_PER_SET;
+  }
+
+  private void createSet() {
+    if (!creatingSet) {
+      creatingSet = true;
+      scope.spawn(publishSet(endIndex));
+    }
+  }
+
+  private CompletableFuture<Void> publishSet(long setIndex) {
+    long setEndIndex = setIndex + MARKS_PER_SET;
+    return Futures.mapAll(
+            LogKeys.listMarkKeys(log, setIndex, setEndIndex),
+            key -> writeMark(new Mark(key, /* etag= */ null, setIndex), 0))
+        .thenCompose(marks ->
+            lease
+                .updateLeaseNow(draft -> WrittenLogs.getBuilder(draft, log).setEndMark(setEndIndex))
+                .thenRun(() -> {
+                  creatingSet = false;
+                  endIndex = setEndIndex;
+                  setWriteCount = 0;
+                  startedSlot = 0;
+                  idleMarks.clear();
+                  marks.forEach(mark -> mark.ifPresentOrElse(idleMarks::add, this::createSet));
+                  writeTask.requestRun();
+                }));
+  }
+
+  /** Every write of the current set names a slot at least as high as all earlier sets do. */
+  private void dropEarlierSets() {
+    long setIndex = getSetIndex();
+    if (firstIndex < setIndex) {
+      List<String> keys = LogKeys.listMarkKeys(log, firstIndex, setIndex);
+      firstIndex = setIndex;
+      scope.spawn(
+          lease
+              .updateLease(draft -> WrittenLogs.getBuilder(draft, log).setFirstMark(setIndex))
+              .thenCompose(_ -> deletions.eraseSegments(keys)));
+    }
+  }
+}

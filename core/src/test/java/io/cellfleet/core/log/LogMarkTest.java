@@ -1,0 +1,151 @@
+package io.cellfleet.core.log;
+
+import static io.cellfleet.core.testing.TestFleet.buildCommand;
+import static io.cellfleet.core.testing.TestFleet.buildQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.testing.TestEnvironment;
+import io.cellfleet.core.testing.TestFleet;
+import io.cellfleet.core.testing.TestFleet.TestNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LogMarkTest {
+  private final TestFleet fleet = new TestFleet();
+  private final TestEnvironment environment = fleet.environment;
+  private final NavigableMap<String, ByteString> segments =
+      environment.store.objects.subMap("logs/", true, "logs0", false);
+  private final NavigableMap<String, ByteString> marks =
+      environment.store.objects.subMap("marks/", true, "marks0", false);
+
+  @AfterEach
+  void checkInvariants() {
+    assertThat(environment.invariantViolations).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void reportsDeletionOfNewestSegments(int nodeCount) {
+    List<TestNode> nodes = startNodes(nodeCount);
+    Set<String> earlierKeys = Set.copyOf(segments.keySet());
+    writeAndCrash(nodes);
+
+    segments.keySet().retainAll(earlierKeys);
+
+    assertDamageReported("logs/");
+  }
+
+  @Test
+  void reportsDeletionOfSegmentsTogetherWithMarks() {
+    writeAndCrash(startNodes(3));
+
+    segments.clear();
+    marks.clear();
+
+    assertDamageReported("marks/");
+  }
+
+  @Test
+  void acknowledgesNothingBeforeItsMarkAndRecoversWithoutIt() {
+    TestNode owner = startNodes(1).getFirst();
+    owner.delayStoreRequests(
+        Duration.ofHours(1),
+        request ->
+            request instanceof StoreRequest.Replace replace && replace.key().startsWith("marks/"));
+
+    var response = owner.node.handleClientRequest(buildCommand("id").build());
+    fleet.runSeconds(1);
+
+    assertThat(response).isNotDone();
+    owner.kill();
+    assertThat(queryNewNode().getReply().getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void runningWriterReplacesDeletedMarks() {
+    TestNode owner = startNodes(1).getFirst();
+    marks.clear();
+
+    assertThat(owner.sendRequest(buildCommand("id")).hasReply()).isTrue();
+
+    fleet.runSeconds(2);
+    owner.kill();
+    assertThat(queryNewNode().getReply().getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void boundsVersionsOfEachMarkAndStillReportsDeletion() {
+    List<TestNode> nodes = startNodes(1);
+    Multiset<String> writtenKeys = HashMultiset.create();
+    environment.store.handler =
+        request -> {
+          if (request instanceof StoreRequest.Replace replace
+              && replace.key().startsWith("marks/")) {
+            writtenKeys.add(replace.key());
+          }
+          return environment.store.applyRequest(request);
+        };
+    for (int index = 0; index < 5_000; index++) {
+      assertThat(nodes.getFirst().sendRequest(buildCommand("other")).hasReply()).isTrue();
+    }
+    fleet.runSeconds(30);
+
+    assertThat(writtenKeys.entrySet()).allMatch(entry -> entry.getCount() < 1_000);
+    assertThat(marks.size()).isLessThanOrEqualTo(16);
+    Set<String> earlierKeys = Set.copyOf(segments.keySet());
+    writeAndCrash(nodes);
+    segments.keySet().retainAll(earlierKeys);
+    assertDamageReported("logs/");
+  }
+
+  @Test
+  void deletesMarksOfEndedWriter() {
+    List<TestNode> nodes = startNodes(1);
+    String incarnation = nodes.getFirst().getIncarnation();
+    writeAndCrash(nodes);
+    assertThat(marks.keySet()).anyMatch(key -> key.contains(incarnation));
+
+    assertThat(queryNewNode().getReply().getVersion()).isEqualTo(1);
+    fleet.runSeconds(120);
+
+    assertThat(marks.keySet()).noneMatch(key -> key.contains(incarnation));
+  }
+
+  private List<TestNode> startNodes(int count) {
+    List<TestNode> nodes =
+        IntStream.range(0, count).mapToObj(index -> fleet.startNode("node" + index)).toList();
+    fleet.runSeconds(60);
+    return nodes;
+  }
+
+  private void writeAndCrash(List<TestNode> nodes) {
+    assertThat(nodes.getFirst().sendRequest(buildCommand("id")).hasReply()).isTrue();
+    nodes.forEach(TestNode::kill);
+    fleet.runSeconds(1);
+  }
+
+  private CellResponse queryNewNode() {
+    TestNode reader = fleet.startNode("reader");
+    fleet.runSeconds(15);
+    return reader.sendRequest(buildQuery("id"));
+  }
+
+  private void assertDamageReported(String keyPrefix) {
+    CellResponse response = queryNewNode();
+    assertThat(response.getError().getKind()).as("%s", response).isEqualTo(ErrorKind.DATA_CORRUPT);
+    assertThat(response.getError().toString()).contains("key=" + keyPrefix);
+  }
+}
