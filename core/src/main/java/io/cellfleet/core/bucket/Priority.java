@@ -11,6 +11,8 @@ public enum Priority {
    * they back off one by one instead of waiting for the node's rate limit.
    */
   OWNERSHIP(false, 64),
+  /** Log marks, of which each follows a segment that the rate limit has admitted. */
+  MARK(false, 64),
   /** The bulk of a recovery. */
   RECOVERY(true, 192),
   RESTORE(true, 32),

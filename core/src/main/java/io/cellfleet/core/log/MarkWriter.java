@@ -1,5 +1,6 @@
 package io.cellfleet.core.log;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.async.CoalescingTask;
@@ -10,10 +11,13 @@ import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.CasResult;
 import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.bucket.DeletionQueue;
+import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogMark;
+import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.spi.StoreResult;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -35,7 +39,9 @@ final class MarkWriter {
   private static final int MARKS_PER_SET = 8;
   private static final int WRITES_PER_SET = 2_048;
 
-  private record Mark(String key, @Nullable String etag, long setIndex) {}
+  private static final Duration HEDGE_CHECK_INTERVAL = Duration.ofMillis(50);
+
+  private record Mark(String key, @Nullable String etag, long setIndex, long slot) {}
 
   private final TaskScope scope;
   private final Bucket bucket;
@@ -43,6 +49,7 @@ final class MarkWriter {
   private final DeletionQueue deletions;
   private final LogDescriptor log;
   private final CoalescingTask writeTask;
+  private final CoalescingTask hedgeTask;
   private final Watermark markedSlot = new Watermark();
 
   /** The marks of the current set that have no PUT in flight, least recently written first. */
@@ -71,6 +78,7 @@ final class MarkWriter {
     this.deletions = deletions;
     this.log = log;
     this.writeTask = new CoalescingTask(scope, minInterval, this::writeNextMark);
+    this.hedgeTask = new CoalescingTask(scope, HEDGE_CHECK_INTERVAL, writeTask::requestRun);
   }
 
   /** Creates the first set, unless that has begun. */
@@ -93,46 +101,66 @@ final class MarkWriter {
     if (markedSlot.getValue() >= requiredSlot || idleMarks.isEmpty()) {
       return;
     }
-    // Under throttling, overlapping marks would take the store's rate from the segments.
-    boolean due =
-        markedSlot.getValue() >= startedSlot
-            || (requiredSlot > startedSlot && !bucket.isThrottled())
-            || scope.hasElapsed(startNanos, LogWriter.HEDGE_DELAY);
-    if (!due) {
+    hedgeTask.requestRun();
+    if (requiredSlot <= startedSlot && !scope.hasElapsed(startNanos, LogWriter.HEDGE_DELAY)) {
       return;
     }
     Mark mark = idleMarks.remove();
     long slot = requiredSlot;
     startedSlot = slot;
     startNanos = scope.readNanos();
-    scope.schedule(LogWriter.HEDGE_DELAY, writeTask::requestRun);
-    scope.spawn(writeMark(mark, slot).thenAccept(written -> finishWrite(mark, slot, written)));
+    scope.spawn(attemptWrite(mark, slot));
     if (++setWriteCount == WRITES_PER_SET) {
       createSet();
     }
   }
 
+  /** A throttled attempt is not repeated, since the next mark supersedes it. */
+  private CompletableFuture<Void> attemptWrite(Mark mark, long slot) {
+    LogMark value = buildValue(slot);
+    var request =
+        new StoreRequest.Replace(
+            mark.key(), Frames.encode(mark.key(), value), requireNonNull(mark.etag()));
+    return bucket
+        .getSender()
+        .attemptWrite(() -> request, request.body().size(), /* failureCount= */ 0, Priority.MARK)
+        .thenCompose(result ->
+            switch (result) {
+              case StoreResult.Stored(String etag) ->
+                  completedFuture(Optional.of(new Mark(mark.key(), etag, mark.setIndex(), slot)));
+              case StoreResult.Throttled _ -> completedFuture(Optional.of(mark));
+              default -> writeMark(mark, value);
+            })
+        .thenAccept(written -> finishWrite(mark, written));
+  }
+
+  private LogMark buildValue(long slot) {
+    return LogMark.newBuilder().setWriteId(scope.getRandom().nextLong()).setSlot(slot).build();
+  }
+
   /** Returns the new version, or nothing if somebody else has changed or deleted the object. */
-  private CompletableFuture<Optional<Mark>> writeMark(Mark mark, long slot) {
-    LogMark value =
-        LogMark.newBuilder().setWriteId(scope.getRandom().nextLong()).setSlot(slot).build();
+  private CompletableFuture<Optional<Mark>> writeMark(Mark mark, LogMark value) {
     return CorruptObjectException.recoverWith(
         bucket
             .compareAndSet(mark.key(), mark.etag(), value, LogMark.parser(), Priority.COMMIT)
             .thenApply(result ->
                 result instanceof CasResult.Applied<LogMark>
-                    ? Optional.of(new Mark(mark.key(), result.current().etag(), mark.setIndex()))
+                    ? Optional.of(
+                        new Mark(
+                            mark.key(), result.current().etag(), mark.setIndex(), value.getSlot()))
                     : Optional.empty()),
         _ -> completedFuture(Optional.empty()));
   }
 
-  private void finishWrite(Mark mark, long slot, Optional<Mark> written) {
+  private void finishWrite(Mark mark, Optional<Mark> written) {
     if (mark.setIndex() == getSetIndex()) {
       written.ifPresentOrElse(
           current -> {
             idleMarks.add(current);
-            markedSlot.advanceTo(slot);
-            dropEarlierSets();
+            if (current.slot() > 0) {
+              markedSlot.advanceTo(current.slot());
+              dropEarlierSets();
+            }
           },
           this::createSet);
     }
@@ -156,7 +184,7 @@ final class MarkWriter {
     long setEndIndex = setIndex + MARKS_PER_SET;
     return Futures.mapAll(
             LogKeys.listMarkKeys(log, setIndex, setEndIndex),
-            key -> writeMark(new Mark(key, /* etag= */ null, setIndex), 0))
+            key -> writeMark(new Mark(key, /* etag= */ null, setIndex, 0), buildValue(0)))
         .thenCompose(marks ->
             lease
                 .updateLeaseNow(draft -> WrittenLogs.getBuilder(draft, log).setEndMark(setEndIndex))
