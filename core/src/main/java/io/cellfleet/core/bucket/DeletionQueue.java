@@ -8,6 +8,7 @@ import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -17,11 +18,16 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>Deletes share the store's write rate with commits, so they never come in bursts. The queue
  * spreads its backlog evenly over a period, which makes its rate follow the rate at which keys
- * arrive. That period is longer while the store throttles this node.
+ * arrive. That period is longer while the store throttles this node, and a backlog from before is
+ * then spread over minutes.
  */
 public final class DeletionQueue {
   private static final Duration PERIOD = Duration.ofSeconds(5);
   private static final Duration THROTTLED_PERIOD = Duration.ofSeconds(30);
+
+  /** The longest time for which throttling delays a key, beside the retries of its batch. */
+  private static final Duration CATCH_UP_PERIOD = Duration.ofMinutes(3);
+
   private static final int MAX_BATCHES_IN_FLIGHT = 8;
 
   /** {@code erased} completes once no write can create {@code key} again. */
@@ -36,10 +42,16 @@ public final class DeletionQueue {
   /** Layers and roll-ups are few and large, so they go before the many segments. */
   private final Queue<Entry> layers = new ArrayDeque<>();
 
-  private final Queue<Entry> segments = new ArrayDeque<>();
+  private final Deque<Entry> segments = new ArrayDeque<>();
   private final Queue<Repeat> repeats = new ArrayDeque<>();
   private int inFlightBatchCount;
   private long throttleNanos;
+  private int arrivalCount;
+  private int previousArrivalCount;
+
+  /** The largest backlog of the current throttling episode. */
+  private int peakBacklogSize;
+
   private boolean batchScheduled;
   private boolean retainingLayers;
 
@@ -50,7 +62,13 @@ public final class DeletionQueue {
   }
 
   public void startTimers() {
-    scope.repeat(PERIOD, this::enqueueDueRepeats);
+    scope.repeat(
+        PERIOD,
+        () -> {
+          previousArrivalCount = arrivalCount;
+          arrivalCount = 0;
+          enqueueDueRepeats();
+        });
   }
 
   /** Postpones or resumes the deletion of layers and roll-ups, which a backup may be reading. */
@@ -103,12 +121,14 @@ public final class DeletionQueue {
 
   private void enqueueDueRepeats() {
     while (!repeats.isEmpty() && repeats.element().timer().hasElapsed(Bucket.MAX_WRITE_DELAY)) {
-      enqueueEntry(segments, repeats.remove().entry());
+      segments.addFirst(repeats.remove().entry());
+      scheduleBatch();
     }
   }
 
   private void enqueueEntry(Queue<Entry> queue, Entry entry) {
     queue.add(entry);
+    arrivalCount++;
     scheduleBatch();
   }
 
@@ -116,6 +136,18 @@ public final class DeletionQueue {
     if (batchScheduled || getBacklogSize() == 0 || inFlightBatchCount >= MAX_BATCHES_IN_FLIGHT) {
       return;
     }
+
+    batchScheduled = true;
+    scope.schedule(
+        scope.addJitter(Comparators.min(PERIOD, computeInterval())),
+        () -> {
+          batchScheduled = false;
+          sendBatch();
+          scheduleBatch();
+        });
+  }
+
+  private Duration computeInterval() {
     if (bucket.isThrottled()) {
       throttleNanos = scope.readNanos();
     }
@@ -123,15 +155,23 @@ public final class DeletionQueue {
     Duration period =
         Comparators.max(
             PERIOD, THROTTLED_PERIOD.minusNanos((scope.readNanos() - throttleNanos) / 2));
-    Duration interval = period.multipliedBy(Bucket.DELETE_BATCH_SIZE).dividedBy(getBacklogSize());
-    batchScheduled = true;
-    scope.schedule(
-        scope.addJitter(Comparators.min(PERIOD, interval)),
-        () -> {
-          batchScheduled = false;
-          sendBatch();
-          scheduleBatch();
-        });
+    double keysPerSecond = getBacklogSize() * 1e3 / period.toMillis();
+    if (scope.hasElapsed(throttleNanos, THROTTLED_PERIOD)) {
+      peakBacklogSize = 0;
+    } else {
+      if (peakBacklogSize == 0) {
+        // The earlier rate of arrivals is one that the store no longer permits.
+        arrivalCount = 0;
+        previousArrivalCount = 0;
+      }
+      peakBacklogSize = Math.max(peakBacklogSize, getBacklogSize());
+      keysPerSecond =
+          Math.min(
+              keysPerSecond,
+              (double) previousArrivalCount / PERIOD.toSeconds()
+                  + (double) peakBacklogSize / CATCH_UP_PERIOD.toSeconds());
+    }
+    return Duration.ofNanos((long) (Bucket.DELETE_BATCH_SIZE * 1e9 / keysPerSecond));
   }
 
   private int getBacklogSize() {

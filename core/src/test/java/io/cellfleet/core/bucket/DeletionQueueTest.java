@@ -62,6 +62,34 @@ class DeletionQueueTest {
   }
 
   @Test
+  void leavesMostOfThrottledRateToOtherWritesAndStillDeletesBacklog() {
+    CompletableFuture<Void> erased =
+        queue.eraseSegments(Stream.generate(environment.scope::generateId).limit(3_600).toList());
+    var handler = environment.store.handler;
+    environment.store.handler =
+        request ->
+            request instanceof StoreRequest.Create && environment.random.nextBoolean()
+                ? new StoreResult.Throttled()
+                : handler.apply(request);
+    environment.scope.repeat(
+        Duration.ofMillis(500),
+        () ->
+            environment.scope.spawn(
+                bucket.createUnique(
+                    environment.scope.generateId(), ByteString.EMPTY, Priority.COMMIT)));
+    environment.loop.runFor(Duration.ofSeconds(5));
+    int earlierCount = deletedKeys.size();
+
+    environment.loop.runFor(Duration.ofSeconds(40));
+    assertThat(deletedKeys.size() - earlierCount)
+        .as("keys in the 40 s of a drain, at 50 writes/s")
+        .isLessThan(40 * 25);
+
+    environment.loop.runFor(Duration.ofSeconds(200));
+    assertThat(erased).isDone();
+  }
+
+  @Test
   void spreadsBurstsEvenlyAndKeepsUp() {
     environment.scope.repeat(
         Duration.ofSeconds(2),
