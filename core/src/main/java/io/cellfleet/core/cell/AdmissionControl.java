@@ -88,6 +88,10 @@ public final class AdmissionControl {
         changeBytes, () -> memory.runAfterEviction(changeBytes, append));
   }
 
+  void retainVersion(long sequence, long copiedBytes) {
+    backlog.retainVersion(sequence, copiedBytes);
+  }
+
   /** The argument of a restore is a whole cell, which may exceed the limit by itself. */
   private long countArgumentBytes(CellRequest request) {
     return Math.min(request.getArgument().size(), maxArgumentBytes / 4);

@@ -1,5 +1,6 @@
 package io.cellfleet.core.cell;
 
+import io.cellfleet.core.async.CallbackBatcher;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.config.NodeConfig;
 import io.cellfleet.core.log.CommitLog;
@@ -29,6 +30,7 @@ public final class BacklogBudget {
   private final OwnedShards shards;
   private final CommitLog commitLog;
   private final RollUpWriter rollUps;
+  private final CallbackBatcher commits;
   private final long budgetBytes;
 
   /** The admitted changes that are not yet logged. */
@@ -38,6 +40,9 @@ public final class BacklogBudget {
   private long loggedBytes;
 
   private long measurementNanos;
+
+  /** The pages that only the uncommitted versions of cells hold. */
+  private long versionBytes;
 
   public BacklogBudget(
       TaskScope scope,
@@ -49,6 +54,7 @@ public final class BacklogBudget {
     this.shards = shards;
     this.commitLog = commitLog;
     this.rollUps = rollUps;
+    this.commits = new CallbackBatcher(scope);
     this.budgetBytes = config.getMaxUncheckpointedBytes();
   }
 
@@ -63,6 +69,9 @@ public final class BacklogBudget {
   @Nullable String findExhaustedResource(long changeBytes) {
     if (commitLog.getPendingBytes() >= MAX_UNCOMMITTED_BYTES) {
       return "uncommitted bytes";
+    }
+    if (versionBytes >= budgetBytes) {
+      return "memory for uncommitted versions";
     }
     // Checkpoints alone do not shorten a recovery: the lease must also have dropped the records.
     if (commitLog.getPendingBytes() + rollUps.getRetainedBytes() >= budgetBytes) {
@@ -82,6 +91,12 @@ public final class BacklogBudget {
           reservedBytes -= changeBytes;
           loggedBytes += changeBytes;
         });
+  }
+
+  /** Counts {@code copiedBytes} until the record with {@code sequence} is committed. */
+  void retainVersion(long sequence, long copiedBytes) {
+    versionBytes += copiedBytes;
+    commits.runAfter(commitLog.awaitCommit(sequence), () -> versionBytes -= copiedBytes);
   }
 
   private long estimateLoggedBytes() {

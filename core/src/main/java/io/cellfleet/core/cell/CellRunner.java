@@ -344,7 +344,9 @@ public final class CellRunner {
       return completedFuture(null);
     }
     long sequence = commitLog.appendRecord(record.setGeneration(shard.getGeneration()));
+    admission.retainVersion(sequence, write.newState().countUnsharedBytes(cell.getAppliedState()));
     shard.applyChange(cell, write.newState(), write.change(), sequence);
+
     gate.releaseWrite(invocation, sequence, cell, answer);
     return completedFuture(null);
   }

@@ -20,6 +20,9 @@ final class SpeculativeCommands implements CommandSequence {
   /** An outcome that is valid only if its command's turn finds {@code assumedState}. */
   record SpeculativeOutcome(CellState assumedState, CommandOutcome outcome) {}
 
+  /** Each outcome keeps its own version of the pages that it has changed. */
+  private static final long MAX_COPIED_BYTES = 4 << 20;
+
   private final CommandEvaluator evaluator;
   private final List<Invocation> invocations;
   private final List<CellRequest> commands;
@@ -29,6 +32,7 @@ final class SpeculativeCommands implements CommandSequence {
   private volatile int finishedCount;
 
   private CellState state;
+  private long copiedBytes;
 
   SpeculativeCommands(
       CommandEvaluator evaluator,
@@ -69,7 +73,7 @@ final class SpeculativeCommands implements CommandSequence {
       return false;
     }
     addOutcome(evaluator.evaluateResult(invocations.get(finishedCount), state, result));
-    return true;
+    return copiedBytes < MAX_COPIED_BYTES;
   }
 
   List<SpeculativeOutcome> listOutcomes() {
@@ -81,6 +85,7 @@ final class SpeculativeCommands implements CommandSequence {
     outcomes[index] = new SpeculativeOutcome(state, outcome);
     finishedCount = index + 1;
     if (outcome instanceof CommandOutcome.Logged logged) {
+      copiedBytes += logged.newState().countUnsharedBytes(state);
       state = logged.newState();
     }
   }

@@ -110,6 +110,11 @@ public record CellState(long version, Table data, Table replies, long wakeupDate
     return data.getHeapBytes() + replies.getHeapBytes();
   }
 
+  /** Returns about how many bytes of this version {@code previous} does not hold too. */
+  public long countUnsharedBytes(CellState previous) {
+    return data.countUnsharedBytes(previous.data) + replies.countUnsharedBytes(previous.replies);
+  }
+
   private long computeWakeupAfter(ExecutionResult result) {
     if (!Iterables.any(result.mutations().keySet(), SystemKeys::isSystemKey)) {
       return wakeupDateSeconds;

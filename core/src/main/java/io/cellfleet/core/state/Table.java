@@ -87,6 +87,27 @@ public final class Table implements StateSnapshot {
     return encodedBytes + (long) nodeCount * NODE_OVERHEAD_BYTES;
   }
 
+  /** Counts too much if the height of the tree has changed since {@code previous}. */
+  @SuppressWarnings("ReferenceEquality") // Versions share nodes.
+  long countUnsharedBytes(Table previous) {
+    if (this == previous) {
+      return 0;
+    }
+    if (children.length == 0 || previous.children.length == 0) {
+      return getHeapBytes();
+    }
+    long byteCount = NODE_OVERHEAD_BYTES;
+    for (int index = 0; index < children.length; index++) {
+      Table child = children[index];
+      if (index >= previous.children.length || child != previous.children[index]) {
+        byteCount +=
+            child.countUnsharedBytes(
+                previous.children[previous.findChildIndex(new SortedRun.Cursor(child.page))]);
+      }
+    }
+    return byteCount;
+  }
+
   @Override
   public @Nullable ByteString get(ByteString key) {
     Map.Entry<ByteString, ByteString> entry = findCeiling(key);

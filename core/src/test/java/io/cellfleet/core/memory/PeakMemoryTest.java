@@ -20,6 +20,7 @@ import io.cellfleet.core.ownership.ShardId;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
@@ -43,8 +44,10 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -228,6 +231,44 @@ class PeakMemoryTest {
 
     assertThat(peakBytes).isLessThan(112 * MIB);
     assertThat(servedIds).hasSize(cellCount);
+  }
+
+  @Test
+  void boundsPagesOfUncommittedVersionsDuringStoreStall() {
+    TestNode node = fleet.createNode("node", 64 << 20).start();
+    fleet.cellMethod =
+        (request, _) ->
+            new ExecutionResult.Returned(
+                ByteString.EMPTY,
+                IntStream.range(0, 20_000)
+                    .filter(index -> index % Integer.parseInt(request.getMethod()) == 0)
+                    .boxed()
+                    .collect(
+                        Collectors.toMap(
+                            index -> ByteString.copyFromUtf8("k%05d".formatted(index)),
+                            _ -> Optional.of(ByteString.copyFrom(new byte[40])))));
+    assertThat(node.sendRequest(TestFleet.buildCommand("id").setMethod("1")).hasReply()).isTrue();
+    fleet.runSeconds(15);
+    long earlierCount = node.getCounter("records_appended");
+    node.delayStoreRequests(Duration.ofSeconds(2), _ -> true);
+
+    // Each command changes 100 of the cell's pages, of over 2 KB each.
+    var responses =
+        Stream.generate(() ->
+                node.node.handleClientRequest(
+                    TestFleet.buildCommand("id").setMethod("200").build()))
+            .limit(1_000)
+            .toList();
+    fleet.runSeconds(1);
+
+    assertThat((node.getCounter("records_appended") - earlierCount) * 200_000)
+        .isBetween(1L << 20, 16L << 20);
+    fleet.runSeconds(12);
+    assertThat(responses)
+        .allMatch(response ->
+            response.resultNow().hasReply()
+                || response.resultNow().getError().getKind() == ErrorKind.OVERLOADED);
+    assertThat(node.sendRequest(TestFleet.buildCommand("id").setMethod("200")).hasReply()).isTrue();
   }
 
   @Test
