@@ -43,6 +43,9 @@ public final class CellLoader {
    */
   private static final Duration MAX_QUEUE_DELAY = Duration.ofSeconds(4);
 
+  /** Cells in use become evictable about one commit after their commands are refused. */
+  private static final Duration MAX_EXHAUSTION_WAIT = Duration.ofMillis(500);
+
   private final TaskScope scope;
   private final LayerStore layers;
   private final OwnedShards shards;
@@ -150,9 +153,11 @@ public final class CellLoader {
             .runBuffered(
                 bytes,
                 () ->
-                    memory.isExhausted() || scope.hasElapsed(queuedNanos, MAX_QUEUE_DELAY)
-                        ? completedFuture(false)
-                        : loadRange(shard, range, priority).thenApply(_ -> true))
+                    awaitMemory(queuedNanos)
+                        .thenCompose(admitted ->
+                            admitted
+                                ? loadRange(shard, range, priority).thenApply(_ -> true)
+                                : completedFuture(false)))
             .whenComplete((started, failure) -> {
               pendingLoadCount--;
               memory.addReservedBytes(-bytes);
@@ -165,6 +170,19 @@ public final class CellLoader {
               }
             });
     return loaded;
+  }
+
+  /**
+   * A load keeps its turn through a short exhaustion, or the same cells could lose it each time.
+   */
+  private CompletableFuture<Boolean> awaitMemory(long queuedNanos) {
+    long startNanos = scope.readNanos();
+    return scope
+        .waitUntil(() ->
+            !memory.isExhausted()
+                || scope.hasElapsed(startNanos, MAX_EXHAUSTION_WAIT)
+                || scope.hasElapsed(queuedNanos, MAX_QUEUE_DELAY))
+        .thenApply(_ -> !memory.isExhausted() && !scope.hasElapsed(queuedNanos, MAX_QUEUE_DELAY));
   }
 
   private ShardId chooseRange(Shard shard, long hash) {
