@@ -28,6 +28,7 @@ import io.cellfleet.core.handoff.HandoffReceiver;
 import io.cellfleet.core.handoff.HandoffSender;
 import io.cellfleet.core.health.HeartbeatMonitor;
 import io.cellfleet.core.health.PeerObserver;
+import io.cellfleet.core.health.ReadinessProbe;
 import io.cellfleet.core.health.RejoinCheck;
 import io.cellfleet.core.health.StoreMonitor;
 import io.cellfleet.core.layer.LayerStore;
@@ -519,7 +520,8 @@ final class Components {
             reporter,
             gate,
             eventLoop,
-            membership);
+            membership,
+            new ReadinessProbe(scope, barrier, membership, observer));
   }
 
   private NodeStatus.Builder buildStatus() {

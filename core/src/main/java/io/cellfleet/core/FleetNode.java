@@ -49,6 +49,7 @@ import org.jspecify.annotations.Nullable;
 public final class FleetNode implements Node {
 
   private static final Duration FLEET_QUERY_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration READINESS_TIMEOUT = Duration.ofMillis(900);
   private static final CellResponse NOT_JOINED =
       CellErrors.buildResponse(
           ErrorKind.UNAVAILABLE, "node_unavailable", "This node is joining or leaving the fleet");
@@ -150,6 +151,15 @@ public final class FleetNode implements Node {
   @Override
   public boolean isReady() {
     return incarnation != null && incarnation.state().getReportedState() == NodeState.READY;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> confirmReadiness() {
+    return incarnation == null || !isReady()
+        ? completedFuture(false)
+        : scope
+            .limitWait(incarnation.readiness().confirmLease(), READINESS_TIMEOUT, false)
+            .thenApply(confirmed -> confirmed && isReady());
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.cellfleet.core;
 
 import io.cellfleet.core.async.EventLoopMonitor;
 import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.health.ReadinessProbe;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.placement.RolloutGate;
 import io.cellfleet.core.routing.Router;
@@ -23,4 +24,5 @@ record Incarnation(
     Reporter reporter,
     RolloutGate gate,
     EventLoopMonitor eventLoop,
-    Membership membership) {}
+    Membership membership,
+    ReadinessProbe readiness) {}

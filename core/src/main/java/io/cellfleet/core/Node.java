@@ -55,6 +55,12 @@ public interface Node {
    */
   boolean isReady();
 
+  /**
+   * Like {@link #isReady}, after at most 1 s in which the store or a peer shows that the node is
+   * not fenced.
+   */
+  CompletableFuture<Boolean> confirmReadiness();
+
   /** Returns whether the node has joined, and has renewed its lease in time. */
   boolean hasLiveLease();
 

@@ -18,10 +18,8 @@ import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -46,27 +44,6 @@ class KnownIssuesTest {
     objects.putAll(earlierRecords);
 
     assertVersionOrDamage(1);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void isNotReadyOnceFencedWhileCutOffFromPeersAndStore() {
-    TestNode victim = fleet.startNode("victim");
-    List<TestNode> peers = List.of(fleet.startNode("first"), fleet.startNode("second"));
-    fleet.runSeconds(60);
-    String id = fleet.findCellOwnedBy("victim", victim);
-    String incarnation = victim.getIncarnation();
-    victim.store = (_, _, _) -> new CompletableFuture<>();
-    victim.transport = (_, _) -> new CompletableFuture<>();
-    peers.forEach(peer ->
-        peer.transport =
-            (address, request) ->
-                address.incarnation().equals(incarnation)
-                    ? new CompletableFuture<>()
-                    : fleet.deliverCall(address, request));
-    checkState(peers.getFirst().sendRequest(buildCommand(id)).hasReply());
-
-    assertThat(victim.node.isReady()).isFalse();
   }
 
   @Test

@@ -53,6 +53,11 @@ class ForwardingNode implements Node {
   }
 
   @Override
+  public CompletableFuture<Boolean> confirmReadiness() {
+    return delegate.confirmReadiness();
+  }
+
+  @Override
   public boolean isReady() {
     return delegate.isReady();
   }

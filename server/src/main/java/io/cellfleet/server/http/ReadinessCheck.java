@@ -59,14 +59,23 @@ public final class ReadinessCheck implements Route.PublicEndpoint {
 
   @Override
   public CompletableFuture<FullHttpResponse> serve(ByteString body) {
-    if (!nodeFuture.isDone() || !nodeFuture.resultNow().isReady()) {
-      String state = nodeFuture.isDone() ? nodeFuture.resultNow().getReport().state() : "starting";
-      return completedFuture(describeNotReady(state).toResponse());
+    if (!nodeFuture.isDone()) {
+      return completedFuture(describeNotReady("starting").toResponse());
     }
-    history.recordSuccess(System.nanoTime());
-    return completedFuture(
-        Responses.create(
-            HttpResponseStatus.OK, AdminApi.PLAIN_TEXT, Unpooled.copiedBuffer("ok\n", UTF_8)));
+    Node node = nodeFuture.resultNow();
+    return node.confirmReadiness()
+        .thenApply(ready -> {
+          if (!ready) {
+            return describeNotReady(
+                    node.isReady()
+                        ? "unconfirmed by the store and its peers"
+                        : node.getReport().state())
+                .toResponse();
+          }
+          history.recordSuccess(System.nanoTime());
+          return Responses.create(
+              HttpResponseStatus.OK, AdminApi.PLAIN_TEXT, Unpooled.copiedBuffer("ok\n", UTF_8));
+        });
   }
 
   private static boolean isHealthCheck(HttpRequest request) {

@@ -124,6 +124,11 @@ public final class FakeNode implements Node {
   }
 
   @Override
+  public CompletableFuture<Boolean> confirmReadiness() {
+    return CompletableFuture.completedFuture(isReady());
+  }
+
+  @Override
   public boolean isReady() {
     return state.equals("ready");
   }
