@@ -17,10 +17,14 @@ arrives between the two writes, and a peer of an earlier release, which cannot r
 **Cost.** A join takes one or two more round trips to the store, two PUTs, a GET and a delete. A node that dies during the race
 leaves one small object.
 
-**Still open.** An independent model tester of the fix lost 9 of 100 writes when replication took 0.1 s and each request of the
-copy's node 0.3 s longer. One lost race shows only that a copy is not slower than the loser's write. Left to try: a bound on that
-write's round trip, or a win by each side. `SynchronizedBucketTest.nodeOnCopyGetsNoShardIfSynchronizationIsFasterThanItsWrites` is
-expected to fail.
+**A second fix.** An independent model tester of the first lost 9 of 100 writes when replication took 0.1 s and each request of the
+copy's node 0.3 s longer. One lost race shows only that a copy is not slower than the loser's write. Races now repeat, with the winner
+delayed by a doubling and then bisected time, until each side has won at delays within 50 ms of each other. A join takes two to about ten
+races instead of one. `SynchronizedBucketTest.slowNodeOnCopyGetsNoShardIfSynchronizationIsFasterThanItsWrites` fails without that.
 
-**Measured.** The reproducing script kept 100 of 100 writes (1 run). In the simulator, 200 nodes that start together were ready after 7.1 s
+**What cannot be fixed.** If replication is instantaneous while two nodes test it, every request gets the answer that one bucket would
+give, and replication can stall afterwards. Comparing endpoints would split valid fleets that use sidecars.
+`nodeOnCopyGetsNoShardIfSynchronizationIsInstantaneous` is expected to fail.
+
+**Measured** for the first fix. The reproducing script kept 100 of 100 writes (1 run). In the simulator, 200 nodes that start together were ready after 7.1 s
 instead of 7.0 s (1 seed each), with about 280 races in all.

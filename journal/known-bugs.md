@@ -6,8 +6,8 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 
 | Id | Bug | Verdict |
 | --- | --- | --- |
-| K1 | Deleted newest segments lose writes silently | **Open.** No reader can detect it. A writer could, at about three round trips per commit, which was [not built](bug-deleted-log-tail.md). `KnownIssuesTest.detectsDeletionOfNewestSegments` |
-| K2 | A node on a synchronized copy joins the fleet | **Open**, but [narrowed](bug-synchronized-bucket.md): `SynchronizedBucketTest`. With replication faster than the copy's own requests, 9 of 100 writes were still lost: `nodeOnCopyGetsNoShardIfSynchronizationIsFasterThanItsWrites` |
+| K1 | Deleted newest segments lose writes silently | **Fixed** by [marks](bug-deleted-log-tail.md), at a second round trip per commit: `LogMarkTest` |
+| K2 | A node on a synchronized copy joins the fleet | **Fixed** for a replication that takes over about 50 ms: `SynchronizedBucketTest`. **Impossible** for one that is instantaneous during the join, which [equals one bucket](bug-synchronized-bucket.md) |
 | K3 | A suspension stops both clocks of an entry node | **Fixed**: `NodeServerTest.runsNoRequestFromConnectionThatPredatesJumpOfStoreDate`. [No duplicate was reproduced](bug-suspended-entry-node.md) before the fix |
 | K4 | A command delayed for 2 minutes applies twice | **Fixed** with `Cell-Deadline`: `CallDeadlineTest`. **Impossible** without it, since a delayed copy [equals a new use of the key](bug-client-delayed-request.md): `DelayedRequestTest` |
 | K5 | Witness reads are stale | **Fixed** by [removing them](bug-suspended-witness.md): `ReadRevocationTest.neverConfirmsReadsAsWitness` |

@@ -1,0 +1,14 @@
+# A fenced node reported ready
+
+**Found by** an independent model tester of histories.
+
+**How it showed.** A node without its peers and the store answered `/readyz` with 200 for up to 3 s after its cells had moved.
+
+**Cause.** Readiness used the node's own clock and the lease's 3 s, but peers fence by a vote after 0.4 s, and cannot tell such a node.
+
+**Fix.** A check reads the lease (`ReadinessProbe`). If the store has not answered after 250 ms, an answer of one of three peers
+suffices, so a slow store does not make the whole fleet unready. Checks within 200 ms share one result.
+
+**Test.** `ReadinessProbeTest`. It was an expected failure before.
+
+**Cost.** `/readyz` takes a round trip to the store, at most 0.9 s, and up to five GETs a second.
