@@ -372,7 +372,7 @@ final class Components {
             counters);
     var wakeupScanner = new WakeupScanner(scope, clock, shards, layers, horizon, memory, config);
     var backupParticipant = new BackupParticipant(scope, bucket, lease, messageGate, deletions);
-    var layerSweeper = new LayerSweeper(bucket, shards, deletions);
+    var layerSweeper = new LayerSweeper(bucket, shards, deletions, barrier);
     var layerVerifier = new DamagedLayerVerifier(shards, layers, memory);
     var lateObjectSweeper = new LateObjectSweeper(scope, clock, bucket, leases);
     var incarnationSweeper =

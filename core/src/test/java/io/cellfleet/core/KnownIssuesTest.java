@@ -11,13 +11,11 @@ import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.ExecutionResult;
-import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.state.Alarms;
 import io.cellfleet.core.state.Transaction;
 import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
-import java.time.Duration;
 import java.util.Map;
 import java.util.NavigableMap;
 import org.junit.jupiter.api.Test;
@@ -56,28 +54,6 @@ class KnownIssuesTest {
       owner = fleet.startNode("node");
       fleet.runSeconds(115);
     }
-
-    assertSecretErased();
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void erasesLayerThatArrivesAgainAfterItsDeletion() {
-    TestNode owner = startNodeWithShards();
-    environment.store.handler =
-        request -> {
-          if (request instanceof StoreRequest.Create create
-              && create.key().startsWith("layers/")
-              && create.body().toStringUtf8().contains("secret")) {
-            environment.scope.schedule(
-                Duration.ofMinutes(15), () -> environment.store.applyRequest(request));
-          }
-          return environment.store.applyRequest(request);
-        };
-    writeAndDeleteSecret(owner);
-    fleet.runSeconds(12 * 60);
-    checkState(!isSecretStored());
-    fleet.runSeconds(20 * 60);
 
     assertSecretErased();
   }

@@ -7,20 +7,25 @@ import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.DeletionQueue;
 import io.cellfleet.core.bucket.Priority;
+import io.cellfleet.core.lease.BucketBarrier;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.ownership.OwnedShards;
 import io.cellfleet.core.ownership.Shard;
 import io.cellfleet.core.proto.Layer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Deletes the layers that crashes leave behind, visiting one owned shard at a time.
+ * Deletes the layers that crashes and delayed writes leave behind, visiting one owned shard at a
+ * time.
  *
  * <p>A layer can be published only under the generation that wrote it. One from an earlier
  * generation that the record does not reference is therefore garbage for good, whatever writes are
- * still delayed, and even if this node has been fenced meanwhile.
+ * still delayed, and even if this node has been fenced meanwhile. One from the current generation
+ * is garbage only if it existed while this node was unfenced, since a claim writes layers under the
+ * generation that it replaces, and if no operation of this node can still publish it.
  */
 public final class LayerSweeper {
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(20);
@@ -31,12 +36,15 @@ public final class LayerSweeper {
   private final Bucket bucket;
   private final OwnedShards shards;
   private final DeletionQueue deletions;
+  private final BucketBarrier barrier;
   private int sweepCount;
 
-  public LayerSweeper(Bucket bucket, OwnedShards shards, DeletionQueue deletions) {
+  public LayerSweeper(
+      Bucket bucket, OwnedShards shards, DeletionQueue deletions, BucketBarrier barrier) {
     this.bucket = bucket;
     this.shards = shards;
     this.deletions = deletions;
+    this.barrier = barrier;
   }
 
   public void startTimers(TaskScope scope, Membership membership) {
@@ -56,13 +64,30 @@ public final class LayerSweeper {
     Shard shard = owned.get(Math.floorMod(sweepCount++, owned.size()));
     return bucket
         .listKeys(LayerKeys.getPrefix(shard.getId()), "", Priority.SWEEP)
-        .thenAccept(keys -> {
-          List<String> referenced = Lists.transform(shard.getLayers(), Layer::getKey);
-          keys.stream()
-              .filter(key ->
-                  LayerKeys.isFromEarlierGeneration(key, shard.getId(), shard.getGeneration())
-                      && !referenced.contains(key))
-              .forEach(deletions::add);
+        .thenCompose(keys -> {
+          List<String> earlierKeys = listUnreferenced(shard, keys, shard.getGeneration());
+          earlierKeys.forEach(deletions::add);
+          List<String> currentKeys =
+              new ArrayList<>(listUnreferenced(shard, keys, shard.getGeneration() + 1));
+          currentKeys.removeAll(earlierKeys);
+          return currentKeys.isEmpty()
+              ? completedFuture(null)
+              : barrier.confirmOwnership().thenRun(() -> deleteIfIdle(shard, currentKeys));
         });
+  }
+
+  private void deleteIfIdle(Shard shard, List<String> keys) {
+    if (shards.contains(shard) && !shard.isBusy() && !shard.isFrozen()) {
+      listUnreferenced(shard, keys, shard.getGeneration() + 1).forEach(deletions::add);
+    }
+  }
+
+  private static List<String> listUnreferenced(Shard shard, List<String> keys, long endGeneration) {
+    List<String> referenced = Lists.transform(shard.getLayers(), Layer::getKey);
+    return keys.stream()
+        .filter(key ->
+            LayerKeys.isFromEarlierGeneration(key, shard.getId(), endGeneration)
+                && !referenced.contains(key))
+        .toList();
   }
 }

@@ -1,0 +1,57 @@
+package io.cellfleet.core.checkpoint;
+
+import static io.cellfleet.core.testing.TestFleet.buildCommand;
+import static io.cellfleet.core.testing.TestFleet.buildQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.bucket.RequestSender;
+import io.cellfleet.core.lease.LeaseStore;
+import io.cellfleet.core.testing.TestFleet;
+import io.cellfleet.core.testing.TestFleet.TestNode;
+import java.time.Duration;
+import java.util.Map;
+import java.util.NavigableMap;
+import org.junit.jupiter.api.Test;
+
+class LayerSweeperTest {
+  private final TestFleet fleet = new TestFleet();
+  private final NavigableMap<String, ByteString> objects = fleet.environment.store.objects;
+  private final TestNode owner = fleet.startNode("owner");
+
+  @Test
+  void erasesLayerThatArrivesAgainAfterItsDeletion() {
+    Map.Entry<String, ByteString> layer = writeLayer();
+    writeLayer();
+    assertThat(objects).doesNotContainKey(layer.getKey());
+
+    objects.put(layer.getKey(), layer.getValue());
+    fleet.runSeconds(6 * 60);
+
+    assertThat(objects).doesNotContainKey(layer.getKey());
+    owner.stop();
+    assertThat(fleet.startNode("reader").sendRequest(buildQuery("id")).getReply().getVersion())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void keepsLayerThatClaimMayHaveWrittenAfterUnnoticedFence() {
+    String claimedKey = writeLayer().getKey().replaceFirst("\\w+$", "0".repeat(16));
+    String leaseKey = LeaseStore.getKey(owner.getIncarnation());
+    owner.delayStoreRequests(
+        Duration.ofHours(1), request -> RequestSender.describeRequest(request).endsWith(leaseKey));
+
+    objects.put(claimedKey, ByteString.EMPTY);
+    fleet.runSeconds(15 * 60);
+
+    assertThat(objects).containsKey(claimedKey);
+  }
+
+  private Map.Entry<String, ByteString> writeLayer() {
+    fleet.runSeconds(15);
+    assertThat(owner.sendRequest(buildCommand("id")).hasReply()).isTrue();
+    fleet.runSeconds(60);
+    return Iterables.getOnlyElement(Map.copyOf(objects.subMap("layers/", "layers0")).entrySet());
+  }
+}
