@@ -20,5 +20,4 @@ retries, because the grace period was 256 ms. A TLS connection now has at least 
 Granting that only after the connection's first bytes still failed 35 calls.
 
 **Cost.** A node keeps fewer connections than it has descriptors. A request that crosses the close of its idle connection has an unknown
-outcome. Under a flood of silent connections, a client has 0.5 ms times the limit to send its first request: 1 s with a heap of 512 MiB.
-A TLS port accepts such a flood at only its limit per 3 s, and new clients wait behind it.
+outcome. The grace period caused [two further bugs](bug-unauthenticated-connection-limit.md).

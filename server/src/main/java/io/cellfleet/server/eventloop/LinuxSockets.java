@@ -10,12 +10,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The TCP operations that a stop without resets needs, and that only Linux has. */
+/** The TCP operations that only Linux has. */
 public final class LinuxSockets {
   private static final Logger LOG = LoggerFactory.getLogger(LinuxSockets.class);
 
@@ -43,6 +44,16 @@ public final class LinuxSockets {
     return connection instanceof EpollSocketChannel socket
         && socket.isOpen()
         && socket.tcpInfo().state() == TCP_FIN_WAIT1;
+  }
+
+  /**
+   * Returns the time since {@code connection} last received data, or else since its handshake. It
+   * is zero if unknown.
+   */
+  public static Duration readInputAge(Channel connection) {
+    return connection instanceof EpollSocketChannel socket && socket.isOpen()
+        ? Duration.ofMillis(socket.tcpInfo().lastDataRecv())
+        : Duration.ZERO;
   }
 
   /**

@@ -1,10 +1,10 @@
 package io.cellfleet.server.http;
 
 import io.cellfleet.server.eventloop.BatchingExecutor;
+import io.cellfleet.server.eventloop.LinuxSockets;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.netty.channel.epoll.EpollSocketChannel;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -128,12 +128,9 @@ final class ConnectionGroup {
   long estimateArrivalNanos(Channel channel, boolean isFirstRead) {
     long nowNanos = System.nanoTime();
     boolean isPollLate = nowNanos - previousSweepNanos > SWEEP_INTERVAL.toNanos() * 5 / 2;
-    if ((isFirstRead || isPollLate)
-        && channel instanceof EpollSocketChannel socket
-        && socket.isOpen()) {
-      return nowNanos - TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataRecv());
-    }
-    return nowNanos;
+    return isFirstRead || isPollLate
+        ? nowNanos - LinuxSockets.readInputAge(channel).toNanos()
+        : nowNanos;
   }
 
   private void sweepBusyConnections() {

@@ -119,7 +119,7 @@ final class HttpResourceLimitTest extends HttpServerFixture {
 
   @Test
   void closesOnlyUnauthenticatedConnectionsAtTheirLimit() throws IOException {
-    // The grace period is 100 ms.
+    // The grace period is 300 ms.
     startServer(createLimits(10, new ConnectionLimits(() -> 200, () -> 200)), TOKEN);
     RawHttpClient authenticated = openConnection();
     authenticated.sendRequest(COMMAND, "", AUTHORIZATION).readResponse();
@@ -136,6 +136,27 @@ final class HttpResourceLimitTest extends HttpServerFixture {
     for (RawHttpClient client : List.of(authenticated, silentClients.getLast())) {
       assertThat(client.sendRequest(COMMAND, "", AUTHORIZATION).readResponse().status())
           .isEqualTo(200);
+    }
+  }
+
+  @Test
+  void closesNoConnectionWhoseRequestItHasNotRead() throws Exception {
+    // The grace period is 3 ms.
+    startServer(createLimits(10, new ConnectionLimits(() -> 2, () -> 200)), TOKEN);
+    var loopsReleased = new CompletableFuture<Void>();
+    loop.getIoLoops().forEach(ioLoop -> ioLoop.execute(loopsReleased::join));
+    List<RawHttpClient> clients = new ArrayList<>();
+    try {
+      for (int index = 0; index < 6; index++) {
+        clients.add(openConnection().sendRequest(COMMAND, "", AUTHORIZATION));
+      }
+      Thread.sleep(200);
+    } finally {
+      loopsReleased.complete(null);
+    }
+
+    for (RawHttpClient client : clients) {
+      assertThat(client.readResponse().status()).isEqualTo(200);
     }
   }
 

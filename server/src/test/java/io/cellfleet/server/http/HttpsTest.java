@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
@@ -90,6 +92,24 @@ final class HttpsTest extends HttpServerFixture {
     assertThat(oldest.isClosedByServer()).isTrue();
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
         .isGreaterThanOrEqualTo(Duration.ofSeconds(3));
+  }
+
+  /** With a further 3 s for each five of them, the client would exceed its read timeout. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void silentConnectionsUseTheirGracePeriodInTheBacklog() throws Exception {
+    Duration timeout = Duration.ofMinutes(5);
+    var connections = new ConnectionLimits(() -> 4, () -> 4);
+    startServer(
+        new HttpLimits(1 << 20, 10, 1 << 20, timeout, timeout, timeout, timeout, connections),
+        BearerToken.NONE);
+    for (int index = 0; index < 120; index++) {
+      openConnection();
+    }
+
+    try (RawHttpClient client = openTlsConnection(original)) {
+      assertServed(client);
+    }
   }
 
   @Test
