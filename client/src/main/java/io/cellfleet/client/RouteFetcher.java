@@ -67,19 +67,22 @@ final class RouteFetcher implements AutoCloseable {
             !selector.isEndpointDiscovered() && isProxyRefusal(outcome)
                 ? fetchPath
                     .apply(CellRequest.FLEET_PATH)
-                    .thenApply(fallback -> identifiesFleet(fallback) ? fallback : outcome)
+                    .thenApply(fallback -> mayLeadToTable(fallback) ? fallback : outcome)
                 : completedFuture(outcome));
   }
 
-  private static boolean isProxyRefusal(Outcome outcome) {
-    return outcome instanceof Response response
-        && response.status() != 200
-        && !response.isFromNode();
+  /** A proxy's default page can have any status, including 200. */
+  private boolean isProxyRefusal(Outcome outcome) {
+    return outcome instanceof Response response && !hasTable(response) && !response.isFromNode();
   }
 
-  private boolean identifiesFleet(Outcome outcome) {
-    return outcome instanceof Response response
-        && (response.isFromAnotherFleet() || !parseTable(response).isEmpty());
+  /** A proxy whose backends are down must not be taken for one that passes neither path. */
+  private boolean mayLeadToTable(Outcome outcome) {
+    return outcome.isRetryable() || hasTable(outcome);
+  }
+
+  private boolean hasTable(Outcome outcome) {
+    return RouteTable.tryParse(outcome, usesTls).isPresent();
   }
 
   RouteTable parseTable(Outcome outcome) {

@@ -9,6 +9,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HashSet;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ import tools.jackson.databind.JsonNode;
  * A response of {@code GET /v1/routes}. Never modified after parsing.
  *
  * @param fleetId empty if the node is of the first release, or has not joined its fleet
- * @param hasLiveLease false if the node has lost the store, so that its id may be outdated
+ * @param hasLiveLease false if the node has lost the store, so that its id and date may be outdated
  * @param hasOlderNodes whether the fleet may have a node of the first release
  * @param dateSeconds a store date that had passed, or 0 if the node is of an earlier release
  * @param shards by their lowest cell hash
@@ -55,14 +56,19 @@ record RouteTable(
    * holds no valid table.
    */
   static RouteTable parse(Outcome outcome, boolean usesTls) {
+    return tryParse(outcome, usesTls).orElse(EMPTY);
+  }
+
+  /** Unlike {@link #parse}, distinguishes a valid table without an id and nodes from none. */
+  static Optional<RouteTable> tryParse(Outcome outcome, boolean usesTls) {
     if (outcome instanceof Outcome.Response response && response.status() == 200) {
       try {
-        return parseDocument(Json.MAPPER.readTree(response.body()), usesTls);
+        return Optional.of(parseDocument(Json.MAPPER.readTree(response.body()), usesTls));
       } catch (JacksonException | IllegalArgumentException e) {
         LOG.log(System.Logger.Level.DEBUG, "Ignoring an invalid response of GET /v1/routes", e);
       }
     }
-    return EMPTY;
+    return Optional.empty();
   }
 
   private static RouteTable parseDocument(JsonNode document, boolean usesTls) {

@@ -59,6 +59,9 @@ final class FakeNode implements AutoCloseable {
   /** A proxy's answer to {@code GET /v1/routes}, or null if it passes that path. */
   volatile Response routesRefusal;
 
+  /** Likewise for {@code GET /v1/cells/fleet}. */
+  volatile Response fleetRefusal;
+
   volatile long dateSeconds;
   volatile Runnable beforeResponse = () -> {};
 
@@ -101,16 +104,10 @@ final class FakeNode implements AutoCloseable {
                 exchange, new Response(200, "{%s\"nodes\":[%s]}".formatted(identity, routes)));
           }
         };
-    server.createContext("/v1/cells/fleet", routesHandler);
     server.createContext(
-        "/v1/routes",
-        exchange -> {
-          if (routesRefusal == null) {
-            routesHandler.handle(exchange);
-          } else {
-            sendResponse(exchange, routesRefusal);
-          }
-        });
+        "/v1/cells/fleet", exchange -> refuseOrForward(exchange, fleetRefusal, routesHandler));
+    server.createContext(
+        "/v1/routes", exchange -> refuseOrForward(exchange, routesRefusal, routesHandler));
     server.createContext(
         "/v1/ping",
         exchange -> {
@@ -216,6 +213,15 @@ final class FakeNode implements AutoCloseable {
     }
     sendResponse(exchange, Response.createProblem(421, "wrong_fleet"));
     return false;
+  }
+
+  private static void refuseOrForward(HttpExchange exchange, Response refusal, HttpHandler handler)
+      throws IOException {
+    if (refusal == null) {
+      handler.handle(exchange);
+    } else {
+      sendResponse(exchange, refusal);
+    }
   }
 
   private static void sendResponse(HttpExchange exchange, Response response) throws IOException {

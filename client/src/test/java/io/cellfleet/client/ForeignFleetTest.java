@@ -1,6 +1,7 @@
 package io.cellfleet.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -73,7 +74,7 @@ class ForeignFleetTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {403, 503})
+  @ValueSource(ints = {200, 403, 503})
   void checksFleetThroughProxyThatPassesOnlyPrefixOfCells(int status) {
     seed.routesRefusal = new FakeNode.Response(status, "<html></html>");
 
@@ -83,6 +84,20 @@ class ForeignFleetTest {
     assertThat(sendCommand()).succeedsWithin(TIMEOUT);
 
     assertThat(listCommandFleetIds()).containsExactly("own", "restarted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 404})
+  void sendsNoFirstCommandWhileSuchProxyHasNoBackend(int status) {
+    seed.routesRefusal = new FakeNode.Response(status, "<html></html>");
+    seed.fleetRefusal = new FakeNode.Response(503, "<html></html>");
+    try (FleetClient sender =
+        FleetClient.builder(seed.getUrl()).retryTimeout(Duration.ZERO).build()) {
+      assertThatThrownBy(
+              () -> sender.getCell("cart", "alice").sendCommand("addItem", Map.of(), Void.class))
+          .isInstanceOf(FleetUnavailableException.class);
+    }
+    assertThat(seed.requests).isEmpty();
   }
 
   /** Nodes of an earlier release cannot tell a restarted fleet from a foreign one. */

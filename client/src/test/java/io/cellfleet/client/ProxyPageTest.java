@@ -18,7 +18,7 @@ class ProxyPageTest {
     proxy.createContext(
         "/v1/cells/",
         exchange -> {
-          if (requestCount.incrementAndGet() > 2) {
+          if (exchange.getRequestMethod().equals("POST") && requestCount.incrementAndGet() > 2) {
             exchange.getResponseHeaders().add("Cell-Version", "1");
           }
           exchange.sendResponseHeaders(200, 2);
