@@ -175,7 +175,9 @@ final class FleetDirectory implements AutoCloseable {
             ? routes.endpoints()
             : table.nodes().stream()
                 .collect(toUnmodifiableMap(node -> node, this::getOrCreateEndpoint));
-    storeDate.recordDate(table.dateSeconds());
+    if (table.hasLiveLease()) {
+      storeDate.recordDate(table.dateSeconds());
+    }
     routes = new Routes(table, endpoints, createHeaders(table.fleetId()));
   }
 

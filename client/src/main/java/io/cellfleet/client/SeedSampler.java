@@ -20,7 +20,8 @@ import java.util.function.BiConsumer;
 /**
  * Fetches a new client's first table on several connections to its seeds. If they lead to different
  * fleets, nothing tells which one is meant, so the client uses none. An id that only nodes without
- * a live lease have is ignored once a live node has confirmed that it is its predecessor.
+ * a live lease have is ignored once a live node has confirmed that it is its predecessor. Such a
+ * node's date is frozen, and a call never extends its deadline, so the client waits for a live one.
  * Thread-safe.
  */
 final class SeedSampler {
@@ -72,9 +73,13 @@ final class SeedSampler {
                 if (samples.size() == SAMPLE_COUNT) {
                   finished.complete(true);
                 } else if (!table.isEmpty()) {
+                  // A table without a live lease is of no use alone, so slower seeds get more time.
+                  Duration timeout =
+                      table.hasLiveLease()
+                          ? remainingSamplesTimeout
+                          : remainingSamplesTimeout.plus(RouteFetcher.FETCH_TIMEOUT);
                   var _ =
-                      finished.completeOnTimeout(
-                          true, remainingSamplesTimeout.toMillis(), TimeUnit.MILLISECONDS);
+                      finished.completeOnTimeout(true, timeout.toMillis(), TimeUnit.MILLISECONDS);
                 }
               });
     }
@@ -125,12 +130,27 @@ final class SeedSampler {
 
   private static Result selectTable(List<Sample> samples) {
     // A final refusal comes from a proxy that hides the routes, or is one that requests get too.
-    return samples.stream()
-        .filter(sample -> !sample.outcome().isRetryable())
-        .map(Sample::table)
-        .max(Comparator.comparing(RouteTable::fleetId).thenComparing(table -> !table.isEmpty()))
-        .<Result>map(Result.Answered::new)
-        .orElseGet(() -> new Result.Failed(describeFailure(samples.getFirst())));
+    List<RouteTable> tables =
+        samples.stream()
+            .filter(sample -> !sample.outcome().isRetryable())
+            .map(Sample::table)
+            .toList();
+    if (tables.isEmpty()) {
+      return new Result.Failed(describeFailure(samples.getFirst()));
+    }
+    if (tables.stream().noneMatch(RouteTable::hasLiveLease)) {
+      return new Result.Failed(
+          new Failure(
+              FailureKind.NOT_SENT,
+              "GET /v1/routes: hasLiveLease=false at every seed that answered, as in a store outage"));
+    }
+    return new Result.Answered(
+        Collections.max(
+            tables,
+            Comparator.comparing(RouteTable::fleetId)
+                .thenComparing(table -> !table.isEmpty())
+                .thenComparing(RouteTable::hasLiveLease)
+                .thenComparingLong(RouteTable::dateSeconds)));
   }
 
   private static Failure describeFailure(Sample sample) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * <p>One thread at a time records dates, and any thread may read.
  */
 final class StoreDateEstimate {
-  /** A node that is cut off from the store reports an old date. Yet the date can move back. */
+  /** A node's date lags until its lease lapses. Yet the date can move back. */
   private static final Duration DECREASE_DELAY = Duration.ofSeconds(30);
 
   private record Sample(long dateSeconds, long receiptNanos) {
