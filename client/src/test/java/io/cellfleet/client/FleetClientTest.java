@@ -73,14 +73,22 @@ class FleetClientTest {
 
   @ParameterizedTest
   @CsvSource({
-    "401, io.cellfleet.client.InvalidRequestException",
-    "409, io.cellfleet.client.CellRejectedException",
-    "500, io.cellfleet.client.CellFailedException",
-    "503, io.cellfleet.client.FleetUnavailableException",
-    "504, io.cellfleet.client.OutcomeUnknownException"
+    "401, true, io.cellfleet.client.InvalidRequestException",
+    "401, false, io.cellfleet.client.InvalidRequestException",
+    "409, true, io.cellfleet.client.CellRejectedException",
+    "409, false, io.cellfleet.client.CellRejectedException",
+    "500, true, io.cellfleet.client.CellFailedException",
+    "500, false, io.cellfleet.client.CellFailedException",
+    "503, true, io.cellfleet.client.FleetUnavailableException",
+    "503, false, io.cellfleet.client.OutcomeUnknownException",
+    "504, true, io.cellfleet.client.OutcomeUnknownException",
+    "504, false, io.cellfleet.client.OutcomeUnknownException"
   })
-  void mapsStatusToException(int status, Class<? extends CellException> expectedType) {
-    node.setRoutes(node.formatRoute("a", "s"));
+  void mapsStatusToException(
+      int status, boolean isSeedListed, Class<? extends CellException> expectedType) {
+    if (isSeedListed) {
+      node.setRoutes(node.formatRoute("a", "s"));
+    }
     node.setResponses(createProblem(status, "some_code"));
 
     assertThatThrownBy(this::sendCommandWithoutRetry)
@@ -171,6 +179,8 @@ class FleetClientTest {
   @ParameterizedTest
   @ValueSource(ints = {202, 408, 503})
   void reportsUnknownOutcomeForStatusOfProxy(int status) {
+    // At a listed address, only the body distinguishes a proxy's 503 from a node's.
+    node.setRoutes(node.formatRoute("a", "s"));
     node.setResponses(new Response(status, "upstream reset"));
 
     assertThatThrownBy(this::sendCommandWithoutRetry).isInstanceOf(OutcomeUnknownException.class);

@@ -66,6 +66,16 @@ class OwnerRouterTest {
   }
 
   @Test
+  void sendsEightRouteRequestsBeforeFirstQuery() {
+    // Without an owner in the responses or a node in the table, the query causes no refresh.
+    seed.owner = "";
+
+    client.getCell("cart", "alice").sendQuery("listItems", Void.class);
+
+    assertThat(seed.routeRequestCount).hasValue(8);
+  }
+
+  @Test
   void limitsRefreshRateWhileEveryResponseContradictsInvalidTable() {
     seed.setRoutes("{\"url\":\"not a URL\"}");
     long startNanos = System.nanoTime();
