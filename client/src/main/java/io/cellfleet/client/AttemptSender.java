@@ -37,6 +37,9 @@ final class AttemptSender {
   static final Failure CLOSED_AFTER_PING =
       new Failure(FailureKind.NOT_SENT, "the node closed the connection after GET /v1/ping");
 
+  /** Bounds the rate of new connections and TLS handshakes while every backend answers 503. */
+  private static final Duration MIN_RECONNECT_INTERVAL = Duration.ofSeconds(1);
+
   private static final AttributeKey<Boolean> NODE_CONFIRMED =
       AttributeKey.valueOf(AttemptSender.class, "nodeConfirmed");
 
@@ -147,9 +150,20 @@ final class AttemptSender {
         .sendRequest(
             encoded,
             getTimeout(),
-            outcome ->
-                callback.accept(
-                    new Attempt(transmission.endpoint(), startNanos, System.nanoTime(), outcome)));
+            outcome -> {
+              if (isStatus503OfSeed(outcome)) {
+                handler.get().closeIfOlderThan(MIN_RECONNECT_INTERVAL);
+              }
+              callback.accept(
+                  new Attempt(transmission.endpoint(), startNanos, System.nanoTime(), outcome));
+            });
+  }
+
+  /** A seed may balance connections, and the pool would reuse this one for every retry. */
+  private boolean isStatus503OfSeed(Outcome outcome) {
+    return !transmission.isDiscovered()
+        && outcome instanceof Response response
+        && response.status() == 503;
   }
 
   private Optional<ConnectionHandler> findHandler() {

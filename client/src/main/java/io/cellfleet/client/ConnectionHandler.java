@@ -31,6 +31,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpRespon
   private record Exchange(Consumer<Outcome> callback, Future<?> timer, boolean keepsAlive) {}
 
   private final Channel channel;
+  private final long creationNanos = System.nanoTime();
   private @Nullable Exchange exchange;
 
   ConnectionHandler(Channel channel) {
@@ -52,6 +53,12 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpRespon
             handleException(write.cause());
           }
         });
+  }
+
+  void closeIfOlderThan(Duration age) {
+    if (System.nanoTime() - creationNanos >= age.toNanos()) {
+      channel.close();
+    }
   }
 
   @Override

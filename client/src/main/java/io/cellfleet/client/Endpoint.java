@@ -20,6 +20,9 @@ final class Endpoint {
   private static final long MIN_PROBE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MAX_PROBE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** Seeds are few, and the only reachable one may be a node that has lost the store. */
+  private static final long MAX_SEED_PROBE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   final InetSocketAddress address;
 
   /** Whether the address comes from a route table. Unlike a seed, it is unreachable at first. */
@@ -90,8 +93,9 @@ final class Endpoint {
   private synchronized void completeProbe(boolean succeeded) {
     probing = false;
     reachable = succeeded;
+    long maxDelayNanos = isDiscovered ? MAX_PROBE_DELAY_NANOS : MAX_SEED_PROBE_DELAY_NANOS;
     probeDelayNanos =
-        succeeded ? MIN_PROBE_DELAY_NANOS : Math.min(2 * probeDelayNanos, MAX_PROBE_DELAY_NANOS);
+        succeeded ? MIN_PROBE_DELAY_NANOS : Math.min(2 * probeDelayNanos, maxDelayNanos);
     nextProbeNanos = System.nanoTime() + probeDelayNanos;
   }
 }

@@ -53,6 +53,7 @@ final class FleetDirectory implements AutoCloseable {
   private final SeedSampler sampler;
   private final boolean discoversNodes;
   private final AtomicBoolean mismatchSeen = new AtomicBoolean();
+  private final AtomicBoolean fencedNodeSeen = new AtomicBoolean();
 
   /** The latest refresh. It has a failure only if no seed has answered yet. */
   private volatile CompletableFuture<Optional<Failure>> refresh = completedFuture(Optional.empty());
@@ -138,19 +139,24 @@ final class FleetDirectory implements AutoCloseable {
             });
   }
 
-  /** Asks a node, which spreads the load, unless the id has yet to be taken from a seed. */
+  /**
+   * Asks a node, which spreads the load, unless the id has yet to be taken from a seed, or the
+   * previous node had no live lease: only a seed may know the nodes that have one.
+   */
   private CompletableFuture<Void> refreshTable() {
     boolean pinned = !routes.table().fleetId().isEmpty();
+    boolean prefersSeed = fencedNodeSeen.getAndSet(false) || !pinned;
     Collection<Endpoint> nodes = routes.endpoints().values();
     Endpoint source =
-        Endpoint.selectReachable(pinned ? nodes : seeds, _ -> true)
-            .or(() -> Endpoint.selectReachable(pinned ? seeds : nodes, _ -> true))
+        Endpoint.selectReachable(prefersSeed ? seeds : nodes, _ -> true)
+            .or(() -> Endpoint.selectReachable(prefersSeed ? nodes : seeds, _ -> true))
             .orElseGet(() -> Endpoint.selectRandom(seeds));
     return fetcher
         .fetchRoutes(source.address, source.isDiscovered, routes.headers())
         .thenAccept(outcome -> {
           recordOutcome(source, outcome);
           RouteTable table = fetcher.parseTable(outcome);
+          fencedNodeSeen.set(source.isDiscovered && !table.hasLiveLease());
           if (!pinned && !source.isDiscovered && !table.isEmpty()) {
             adoptTable(table);
           } else if (!table.isEmpty() && mayDescribePinnedFleet(table)) {

@@ -5,9 +5,11 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +69,43 @@ class FencedSeedTest {
         .until(() -> reply.isDone() || fenced.routeRequestCount.get() > SeedSampler.SAMPLE_COUNT);
     assertThat(healthy.requests).isEmpty();
     assertThat(fenced.requests).isEmpty();
+  }
+
+  @Test
+  void asksSeedsWhileAllKnownNodesAreFenced() throws IOException {
+    try (var otherFenced = new FakeNode();
+        FleetClient sender = FleetClient.builder(healthy.getUrl()).hedgeDelay(TIMEOUT).build()) {
+      otherFenced.fleetId = "earlier";
+      otherFenced.previousFleetIds = Set.of();
+      for (FakeNode node : List.of(healthy, fenced, otherFenced)) {
+        node.setRoutes(
+            fenced.formatRoute("a", "s0000000000"), otherFenced.formatRoute("b", "s0000000001"));
+      }
+      FakeNode.sendQueriesUntil(
+          sender, () -> !fenced.requests.isEmpty() && !otherFenced.requests.isEmpty());
+      fenceSeedAndRestartOther();
+      otherFenced.hasLiveLease = false;
+      otherFenced.setResponses(FakeNode.Response.createProblem(503, "node_unavailable"));
+      List.of(fenced, otherFenced).forEach(FakeNode::setRoutes);
+      healthy.setRoutes(healthy.formatRoute("c", "s"));
+
+      assertThat(sender.getCell("cart", "alice").sendCommandAsync("addItem", Map.of(), Void.class))
+          .succeedsWithin(TIMEOUT);
+    }
+  }
+
+  /** With the backoff of a discovered address, the seventh probe would start after 31.5 s. */
+  @Test
+  void keepsProbingUnreachableSeedAtShortIntervals() {
+    var probeCount = new AtomicInteger();
+    var seed =
+        new Endpoint(
+            BaseUrl.parse(healthy.getUrl()).address(),
+            /* isDiscovered= */ false,
+            () -> CompletableFuture.completedFuture(probeCount.incrementAndGet() == 7));
+    seed.markUnreachable();
+
+    await().atMost(TIMEOUT).until(seed::checkReachable);
   }
 
   private void fenceSeedAndRestartOther() {
