@@ -228,9 +228,8 @@ public final class Simulation {
     if (fleet.getServingProcesses().isEmpty()) {
       fleet.addNode();
     }
-    convergence.waitUntilNodesAreReady();
     world.trace().printLine("phase", () -> "write every cell");
-    convergence.waitUntilCellsAreServed(Operation.Kind.WRITE);
+    convergence.waitUntilFleetServes(Operation.Kind.WRITE);
     convergence.waitUntilOperatorIsIdle(operator);
     // Without traffic the final crash finds only checkpoints; with traffic it also finds log tails.
     if (!scenario.soak() && world.random().nextBoolean()) {
@@ -259,8 +258,7 @@ public final class Simulation {
       corruption.damageObject();
     }
     startNodes(world.random().nextInt(1, 4));
-    convergence.waitUntilNodesAreReady();
-    convergence.waitUntilCellsAreServed(Operation.Kind.QUERY);
+    convergence.waitUntilFleetServes(Operation.Kind.QUERY);
   }
 
   private void startNodes(int nodeCount) {

@@ -36,7 +36,7 @@ class SlownessDetectorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3,500,false", "4,90,true", "5,60,true", "20,1,false"})
+  @CsvSource({"3,500,false", "4,60,false", "4,70,true", "5,60,true", "20,1,false"})
   void detectsRepeatedPausesThatRoundTripsOmit(int pauseCount, long lagMillis, boolean expected) {
     recordHeartbeats(30, 1_000, 1_000);
     for (int index = 0; index < 20; index++) {

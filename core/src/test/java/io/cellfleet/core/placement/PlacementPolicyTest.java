@@ -33,6 +33,7 @@ class PlacementPolicyTest {
           hot for every node     | rate=9000 | a shards=2 rate=5000; b shards=20       | false | b
           no return              | left:a    | a shards=0; b shards=19                 | false | b
           return before overflow | left:a    | a shards=0; b shards=20                 | false | a
+          far above the limit    | left:a    | a shards=0; b shards=30                 | false | a
           all overflow           | left:a    | a shards=24; b shards=30                | false | a
           only a former owner    | left:a    | a                                       | false | a
           waits for the transfer | rate=10   | a shards=3 age=1 inbound=3; b           | false | none

@@ -33,7 +33,11 @@ public final class Convergence {
   }
 
   public void waitUntilNodesAreReady() {
-    if (!queue.pollUntil(() -> findUnreadyProcesses().isEmpty(), READY_TIMEOUT_NANOS)) {
+    waitUntilNodesAreReady(READY_TIMEOUT_NANOS);
+  }
+
+  private void waitUntilNodesAreReady(long timeoutNanos) {
+    if (!queue.pollUntil(() -> findUnreadyProcesses().isEmpty(), timeoutNanos)) {
       NodeProcess process = findUnreadyProcesses().getFirst();
       throw new InvariantViolation(
           getClass(),
@@ -42,7 +46,24 @@ public final class Convergence {
     }
   }
 
-  public void waitUntilCellsAreServed(Operation.Kind kind) {
+  /**
+   * The 10 s start once each node has a lease. Readiness would be too late a start, because it waits
+   * for the restore.
+   */
+  public void waitUntilFleetServes(Operation.Kind kind) {
+    long startNanos = queue.getNowNanos();
+    if (queue.pollUntil(this::hasEachNodeJoined, READY_TIMEOUT_NANOS)) {
+      waitUntilCellsAreServed(kind);
+    }
+    waitUntilNodesAreReady(Math.max(0, startNanos + READY_TIMEOUT_NANOS - queue.getNowNanos()));
+  }
+
+  private boolean hasEachNodeJoined() {
+    return fleet.getServingProcesses().stream()
+        .allMatch(process -> process.isRunning() && process.getNode().hasLiveLease());
+  }
+
+  private void waitUntilCellsAreServed(Operation.Kind kind) {
     Set<CellName> pendingCells = clients.probeCells(kind, fleet::getServingProcesses);
     if (!queue.runUntil(pendingCells::isEmpty, SERVICE_TIMEOUT_NANOS)) {
       throw new InvariantViolation(
