@@ -2,7 +2,11 @@ package io.cellfleet.core.placement;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.membership.StatusExchange;
@@ -13,6 +17,7 @@ import io.cellfleet.core.rollout.GateDecision;
 import io.cellfleet.core.rollout.GateQuery;
 import io.cellfleet.core.rollout.VersionCheck;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -60,8 +65,11 @@ public final class RolloutGate {
     NodeStatus ownStatus = statuses.buildOwnStatus();
     List<NodeStatus> fleet = new ArrayList<>(List.of(ownStatus));
     List<String> reasons = new ArrayList<>(listViolations(nodeId, ownStatus));
+    ListMultimap<String, NodeStatus> fleetByVersion = ArrayListMultimap.create();
+    fleetByVersion.put(versions.getOwnVersion(), ownStatus);
     for (Member member : membership.listMembers(Member::isReachable)) {
       fleet.add(member.getStatus());
+      fleetByVersion.put(member.getLease().getAppVersion(), member.getStatus());
       reasons.addAll(listViolations(member.getLease().getNodeId(), member.getStatus()));
     }
     // A suspect counts once, however many nodes report it.
@@ -94,7 +102,8 @@ public final class RolloutGate {
     if (readyNodes.size() < 2 && !query.allowDowntime()) {
       reasons.add("Node %s is the last ready node".formatted(nodeId));
     }
-    checkCapacity(readyNodes, query.maxUnavailable()).ifPresent(reasons::add);
+    checkCapacity(Multimaps.filterValues(fleetByVersion, NodeStatus::getAcceptingShards), query)
+        .ifPresent(reasons::add);
     return reasons;
   }
 
@@ -115,16 +124,27 @@ public final class RolloutGate {
         status.getGateViolationsList(), violation -> "Node " + nodeId + " " + violation);
   }
 
-  /** Objects if the working set fits the fleet but not the fleet without its largest nodes. */
-  private static Optional<String> checkCapacity(List<NodeStatus> nodes, int maxUnavailable) {
+  /**
+   * Objects if the working set fits the fleet, but not the fleet without the largest nodes that
+   * remain to be restarted. So a version with less memory does not close the gate for its rollback.
+   */
+  static Optional<String> checkCapacity(
+      Multimap<String, NodeStatus> nodesByVersion, GateQuery query) {
+    Collection<NodeStatus> nodes = nodesByVersion.values();
     // A fleet that already serves from full caches gains nothing by waiting.
     if (nodes.size() < 2
         || nodes.stream().anyMatch(status -> MemoryBudget.computeSpareBytes(status) < 0)) {
       return Optional.empty();
     }
     var limits = nodes.stream().mapToLong(NodeStatus::getMemoryLimitBytes).summaryStatistics();
+    long restartedBytes =
+        nodesByVersion.entries().stream()
+            .filter(node -> query.toVersion().filter(node.getKey()::equals).isEmpty())
+            .mapToLong(node -> node.getValue().getMemoryLimitBytes())
+            .max()
+            .orElse(limits.getMax());
     long remainingBytes =
-        limits.getSum() - Math.min(maxUnavailable, nodes.size() - 1) * limits.getMax();
+        limits.getSum() - Math.min(query.maxUnavailable(), nodes.size() - 1) * restartedBytes;
     long workingSetBytes = nodes.stream().mapToLong(NodeStatus::getWorkingSetBytes).sum();
     return workingSetBytes <= remainingBytes
         ? Optional.empty()

@@ -51,6 +51,10 @@ public final class VersionCheck {
     this.history = history;
   }
 
+  public String getOwnVersion() {
+    return ownLease.getAppVersion();
+  }
+
   public CompletableFuture<GateDecision> checkVersion(Optional<String> toVersion) {
     var ownVersion =
         new NodeVersion(
