@@ -23,8 +23,8 @@ each action. They now also get the views of leaving nodes, and the rollout fails
 node or shows it unreachable. Unreachability in a drained node's view is ignored, since that node may be shutting down. Test:
 `RolloutCommandTest.surgeChecksSuccessorInViewOfLastNode`.
 
-**After the last view.** With one node the tester's script still got exit code 0, as with 83c3b02. And another independent model
-tester paused a successor for 2 s in the last view: the finished surge failed, and its rollback, which could read no view, started
+**After the last view.** With one node the tester's script still got exit code 0, as with 83c3b02. And two other independent model
+testers paused a successor in the last view: the finished surge failed, and its rollback, which could read no view, started
 one more node. The fleet view now has each node's `cellUrl`. A surge probes a successor's port before it stops the predecessor.
 If that worked and no view follows, a second probe decides, and waits up to 15 s for a paused node. It sends no token. A surge's
 rollback needs a current view. Tests: `surgeChecksPortOfSuccessorAfterLastView`,

@@ -34,7 +34,9 @@ class RolloutCommandTest {
   private final Set<String> gateQueries = ConcurrentHashMap.newKeySet();
   private volatile boolean gateOpen = true;
   private volatile boolean previousRelease;
+  private volatile boolean checksLastNode;
   private volatile String cellUrl;
+  private volatile String servedBy = "n0";
   private volatile Runnable gateListener = () -> {};
   private final List<String> actions = new CopyOnWriteArrayList<>();
   private volatile Runnable viewListener = () -> {};
@@ -50,7 +52,7 @@ class RolloutCommandTest {
           var response =
               nodes.isEmpty()
                   ? new StubServer.Response(503, "{}")
-                  : new StubServer.Response(200, NodeJson.encodeFleet("n0", nodes.values()));
+                  : new StubServer.Response(200, NodeJson.encodeFleet(servedBy, nodes.values()));
           viewListener.run();
           return response;
         });
@@ -67,6 +69,9 @@ class RolloutCommandTest {
               && listVersions().contains("faulty")) {
             return new StubServer.Response(
                 503, "{\"reasons\": [\"a.b fails\"], \"regressions\": [\"a.b fails\"]}");
+          }
+          if (checksLastNode && nodes.size() < 2 && query.endsWith("allowDowntime=false")) {
+            return new StubServer.Response(503, "{\"reasons\": [\"the last ready node\"]}");
           }
           return gateOpen
               ? new StubServer.Response(200, "{}")
@@ -271,6 +276,27 @@ class RolloutCommandTest {
 
     assertThat(actions).isEmpty();
     assertThat(result.stderr()).contains("No node other than n0 is ready", "--allow-downtime");
+  }
+
+  @Test
+  void restartsNodeThatHasCrashedBesideLastReadyNode() {
+    nodes.keySet().retainAll(Set.of("n0", "n1"));
+    checksLastNode = true;
+    List<String> command =
+        createCommand(
+            "restart n0 v2",
+            () -> {
+              nodes.remove("n1");
+              startNode("n0", "v2");
+            });
+    // The node that serves the first view is restarted last.
+    servedBy = "n1";
+    gateListener = () -> servedBy = "n0";
+
+    CommandResult result = runRollout(command, "--gate-timeout=5s");
+
+    assertThat(result.exitCode()).as(result.stderr()).isZero();
+    assertThat(actions).containsExactly("restart n0 v2", "restart n1 v2");
   }
 
   @Test

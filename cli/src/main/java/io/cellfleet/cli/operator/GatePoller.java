@@ -23,11 +23,8 @@ final class GatePoller {
     this.client = client;
     this.progressHandler = progressHandler;
     parameters =
-        "&toVersion=%s&allowRegressions=%b&allowDowntime=%b"
-            .formatted(
-                URLEncoder.encode(settings.version(), UTF_8),
-                settings.allowRegressions(),
-                settings.allowDowntime());
+        "&toVersion=%s&allowRegressions=%b&allowDowntime="
+            .formatted(URLEncoder.encode(settings.version(), UTF_8), settings.allowRegressions());
   }
 
   /**
@@ -35,7 +32,14 @@ final class GatePoller {
    * for the observation period, or the gate has been closed for its timeout.
    */
   boolean pollGate() {
-    return evaluateGate(client.getRolloutGate(settings.maxUnavailable(), parameters));
+    return pollGate(/* nextNodeReady= */ true);
+  }
+
+  /** The restart of a node that is not ready cannot stop the last ready one. */
+  boolean pollGate(boolean nextNodeReady) {
+    boolean allowDowntime = settings.allowDowntime() || !nextNodeReady;
+    return evaluateGate(
+        client.getRolloutGate(settings.maxUnavailable(), parameters + allowDowntime));
   }
 
   /** Like {@link #pollGate}, but for a gate that the caller knows to be closed. */

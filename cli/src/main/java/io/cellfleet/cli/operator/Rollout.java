@@ -371,7 +371,8 @@ final class Rollout {
         || fleet.nodes().stream()
             .filter(node -> !node.nodeId().equals(nodeId) && !replacingIds.contains(node.nodeId()))
             .anyMatch(FleetView.Node::isReady)) {
-      return gate.pollGate();
+      return gate.pollGate(
+          fleetError != null || !fleet.isServedByReadyNode() || fleet.isReady(nodeId));
     }
     gate.waitForReason(
         "No node other than %s is ready. List stopped nodes in --node-ids, or add --allow-downtime"

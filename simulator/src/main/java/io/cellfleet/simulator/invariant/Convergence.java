@@ -47,8 +47,8 @@ public final class Convergence {
   }
 
   /**
-   * The 10 s start once each node has a lease. Readiness would be too late a start, because it waits
-   * for the restore.
+   * The 10 s start once each node has a lease. Readiness would be too late a start, because it
+   * waits for the restore.
    */
   public void waitUntilFleetServes(Operation.Kind kind) {
     long startNanos = queue.getNowNanos();
