@@ -25,10 +25,12 @@ public final class DeletionQueue {
   private static final Duration PERIOD = Duration.ofSeconds(5);
   private static final Duration THROTTLED_PERIOD = Duration.ofSeconds(30);
 
-  /** The longest time for which throttling delays a key, beside the retries of its batch. */
+  /** The time over which a backlog from before the throttling is spread. */
   private static final Duration CATCH_UP_PERIOD = Duration.ofMinutes(3);
 
   private static final int MAX_BATCHES_IN_FLIGHT = 8;
+  private static final int THROTTLED_BATCHES_PER_SECOND = 10;
+  private static final int MIN_BATCH_SIZE = 5;
 
   /** {@code erased} completes once no write can create {@code key} again. */
   private record Entry(String key, CompletableFuture<Void> erased) {}
@@ -46,6 +48,7 @@ public final class DeletionQueue {
   private final Queue<Repeat> repeats = new ArrayDeque<>();
   private int inFlightBatchCount;
   private long throttleNanos;
+  private int batchSize = Bucket.DELETE_BATCH_SIZE;
   private int arrivalCount;
   private int previousArrivalCount;
 
@@ -96,7 +99,7 @@ public final class DeletionQueue {
   /** Sends one batch now, for a node that is about to stop. Its peers sweep whatever remains. */
   public void sendBatch() {
     List<Entry> batch = new ArrayList<>();
-    while (batch.size() < Bucket.DELETE_BATCH_SIZE && getBacklogSize() > 0) {
+    while (batch.size() < batchSize && getBacklogSize() > 0) {
       batch.add((retainingLayers || layers.isEmpty() ? segments : layers).remove());
     }
     // A PUT that settles while this delete is in flight may take effect after it.
@@ -139,7 +142,7 @@ public final class DeletionQueue {
 
     batchScheduled = true;
     scope.schedule(
-        scope.addJitter(Comparators.min(PERIOD, computeInterval())),
+        scope.addJitter(computeInterval()),
         () -> {
           batchScheduled = false;
           sendBatch();
@@ -171,7 +174,17 @@ public final class DeletionQueue {
               (double) previousArrivalCount / PERIOD.toSeconds()
                   + (double) peakBacklogSize / CATCH_UP_PERIOD.toSeconds());
     }
-    return Duration.ofNanos((long) (Bucket.DELETE_BATCH_SIZE * 1e9 / keysPerSecond));
+    // At a low limit, a full batch would stop all other writes for a large part of a second.
+    batchSize =
+        peakBacklogSize == 0
+            ? Bucket.DELETE_BATCH_SIZE
+            : Math.clamp(
+                (long) (keysPerSecond / THROTTLED_BATCHES_PER_SECOND),
+                MIN_BATCH_SIZE,
+                Bucket.DELETE_BATCH_SIZE);
+    return Comparators.min(
+        PERIOD.multipliedBy(batchSize).dividedBy(Bucket.DELETE_BATCH_SIZE),
+        Duration.ofNanos((long) (batchSize * 1e9 / keysPerSecond)));
   }
 
   private int getBacklogSize() {
