@@ -188,7 +188,7 @@ final class Components {
     // Health.
     var eventLoop = new EventLoopMonitor(scope);
     var observer = new PeerObserver(scope, membership, peers, eventLoop, storeMonitor, lease);
-    var rejoinCheck = new RejoinCheck(scope, membership, observer, address);
+    var rejoinCheck = new RejoinCheck(scope, membership, observer, address, isolation);
 
     // Owned shards.
     var shards = new OwnedShards(incarnation, ownership, this::endIncarnation);

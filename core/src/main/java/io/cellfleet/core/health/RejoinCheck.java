@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.membership.IsolationDetector;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.proto.Observation;
@@ -36,23 +37,33 @@ public final class RejoinCheck {
   private final Membership membership;
   private final PeerObserver observer;
   private final PeerAddress address;
+  private final IsolationDetector isolation;
   private long pollNanos;
   private long stallNanos;
   private boolean warned;
 
   public RejoinCheck(
-      TaskScope scope, Membership membership, PeerObserver observer, PeerAddress address) {
+      TaskScope scope,
+      Membership membership,
+      PeerObserver observer,
+      PeerAddress address,
+      IsolationDetector isolation) {
     this.scope = scope;
     this.membership = membership;
     this.observer = observer;
     this.address = address;
+    this.isolation = isolation;
   }
 
   /**
    * Completes once this node runs steadily and a peer finds it responsive, or none finds otherwise.
+   * A node that is cut off has no peer to ask, and would claim shards that nobody can reach.
    */
   public CompletableFuture<Void> awaitReachability(BooleanSupplier cancelled) {
-    return awaitStallFreePeriod(cancelled).thenCompose(_ -> awaitResponsiveness(cancelled));
+    return scope
+        .waitUntil(() -> cancelled.getAsBoolean() || !isolation.isCutOff())
+        .thenCompose(_ -> awaitStallFreePeriod(cancelled))
+        .thenCompose(_ -> awaitResponsiveness(cancelled));
   }
 
   /** Without a peer that can own the cells, even a stuttering node is better than none. */

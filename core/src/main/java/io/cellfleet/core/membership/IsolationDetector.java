@@ -61,17 +61,23 @@ public final class IsolationDetector {
     return isolationDateSeconds;
   }
 
-  private void checkConnectivity() {
-    List<Member> unreachable = membership.listMembers(member -> !member.isConnected());
-    int reachableCount = membership.getMembers().size() - unreachable.size();
+  /** Returns whether the condition for isolation holds now, for however short a time. */
+  public boolean isCutOff() {
+    int reachableCount = countReachablePeers();
     // A dead peer whose lease is damaged is never fenced, and its last count would stand for ever.
-    unreachable =
-        unreachable.stream()
-            .filter(member -> !unrecoverable.test(member.getIncarnation()))
-            .toList();
-    if (reachableCount >= unreachable.size()
-        || unreachable.stream()
-            .noneMatch(member -> member.getReachablePeerCount() > reachableCount)) {
+    List<Member> unreachable =
+        membership.listMembers(
+            member -> !member.isConnected() && !unrecoverable.test(member.getIncarnation()));
+    return reachableCount < unreachable.size()
+        && unreachable.stream().anyMatch(member -> member.getReachablePeerCount() > reachableCount);
+  }
+
+  private int countReachablePeers() {
+    return membership.listMembers(Member::isConnected).size();
+  }
+
+  private void checkConnectivity() {
+    if (!isCutOff()) {
       connectedNanos = scope.readNanos();
     }
     isolated = scope.hasElapsed(connectedNanos, MIN_DURATION);
@@ -79,7 +85,7 @@ public final class IsolationDetector {
       isolationDateSeconds = clock.getDateSeconds();
     }
     // A draining node takes no shard, so no peer must give its shards up in its favor.
-    int publishedCount = draining.getAsBoolean() ? 0 : reachableCount;
+    int publishedCount = draining.getAsBoolean() ? 0 : countReachablePeers();
     var _ =
         lease.updateLease(
             draft -> draft.setReachablePeerCount(publishedCount).setIsolated(isolated));
