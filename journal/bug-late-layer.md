@@ -13,3 +13,6 @@ does not know them.
 **Test.** `LayerSweeperTest`.
 
 **Cost.** One GET per sweep that finds such a layer. The bytes stay until the next sweep of that shard, about 5 minutes.
+
+**Still open** for segments. Only a listing of a log from its first slot would find one, and in a versioned bucket that crosses a delete
+marker for each segment of the log's history. `KnownIssuesTest.erasesSegmentThatArrivesAgainAfterItsDeletion` is expected to fail.

@@ -11,13 +11,19 @@ import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.state.Alarms;
 import io.cellfleet.core.state.Transaction;
 import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -56,6 +62,66 @@ class KnownIssuesTest {
     }
 
     assertSecretErased();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void erasesSegmentThatArrivesAgainAfterItsDeletion() {
+    TestNode owner = startNodeWithShards();
+    environment.store.handler =
+        request -> {
+          if (request instanceof StoreRequest.Create create
+              && create.key().startsWith("logs/")
+              && create.body().toStringUtf8().contains("secret")) {
+            environment.scope.schedule(
+                Duration.ofMinutes(15), () -> environment.store.applyRequest(request));
+          }
+          return environment.store.applyRequest(request);
+        };
+    writeAndDeleteSecret(owner);
+    fleet.runSeconds(12 * 60);
+    checkState(!isSecretStored());
+    fleet.runSeconds(20 * 60);
+
+    assertSecretErased();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void loadsLargeCellWhileLayerOfAnotherIsUnreadable() {
+    fleet.cellMethod = TestFleet::writeZeros;
+    TestNode writer = startNodeWithShards();
+    List<String> ids = List.of("a", "b", "c");
+    for (String id : ids) {
+      checkState(writer.sendRequest(TestFleet.buildWrite(id, 12 << 20)).hasReply());
+      fleet.runSeconds(5);
+    }
+    writer.stop();
+    TestNode reader = fleet.createNode("reader", 12 << 20).start();
+    fleet.runSeconds(15);
+    checkState(objects.subMap("layers/", "layers0").size() == ids.size(), "one layer per cell");
+    Set<String> unreadableKeys = new HashSet<>();
+    environment.store.handler =
+        request -> {
+          if (request instanceof StoreRequest.GetRange range && range.key().startsWith("layers/")) {
+            if (unreadableKeys.isEmpty()) {
+              unreadableKeys.add(range.key());
+            }
+            if (unreadableKeys.contains(range.key())) {
+              return new StoreResult.Indeterminate("status=500");
+            }
+          }
+          return environment.store.applyRequest(request);
+        };
+    var dependent = reader.node.handleClientRequest(buildQuery("a").build());
+    fleet.runSeconds(1);
+    checkState(!dependent.isDone() && !unreadableKeys.isEmpty());
+
+    CellResponse response = reader.sendRequest(buildQuery("b"));
+
+    checkState(
+        response.hasReply() || response.getError().getCode().equals("owner_unavailable"), response);
+    assertThat(response.hasReply()).isTrue();
   }
 
   @Test
