@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -220,6 +221,18 @@ class FleetClientTest {
     assertThatThrownBy(() -> cart.sendCommand("addItem", Map.of(), Line.class))
         .isInstanceOf(IllegalStateException.class)
         .hasMessageContaining("succeeded at version=7");
+  }
+
+  /** "Ab" and "BA" have the same hash in Jackson's table of member names. */
+  @Test
+  void decodesMapWithCollidingKeys() {
+    Map<String, Integer> expected = new HashMap<>();
+    for (int index = 1_024; index < 2_048; index++) {
+      expected.put(Integer.toBinaryString(index).replace("0", "Ab").replace("1", "BA"), index);
+    }
+    node.setResponses(new Response(200, Json.encodeBody(expected)));
+
+    assertThat(cart.sendQuery("listItems", Object.class).value()).isEqualTo(expected);
   }
 
   @Test
