@@ -5,25 +5,30 @@
 **Symptom.** 400 concurrent commands with results of 4 MB, to 100 cells on two nodes with heaps of 384 MiB, ended one or both nodes, and quarantined cells.
 After the memory of idempotency records had been bounded, four of five runs still did.
 
-**Cause.** A heap dump showed two holders that no budget counted, beside the cells' state. The [result budget](result-budget.md) counted a command's result once,
-but its change and its idempotency record are two more copies. And 41 MB were strings that methods had built before they could reserve anything, also
-the later commands of a batch, which are always refused that memory.
+**First attempt.** A command's result came to count three times in the [result budget](result-budget.md), a large one to end its batch, and a call to start
+only if the heap's [reserve](bug-heap-filling-cell.md) is free. One of 16 runs of its three versions still ended a node, at a load average of up to 76.
 
-**Fix.** A command's result counts three times, and a large one ends its batch. While any reservation exists, a call starts only if the heap's
-[reserve](bug-heap-filling-cell.md) is free, and gets 429 otherwise. A call that has waited for the collector and then times out gets 429 too, and no quarantine.
+**Cause.** Heap dumps at the peaks showed three holders that no budget counted, and reading the code two more:
 
-| Version | Runs | Node exits | Runs with a quarantine or an unserved cell |
-| --- | --- | --- | --- |
-| Three copies, the end of the batch, and a refusal of queued changes at the memory limit | 4 | 0 | 1 |
-| The check of the reserve instead of that refusal, which had no effect in a simulation | 6 | 0 | 2 |
-| Also 429 for a timeout after a wait | 6 | 1 | 0 others |
+- A method builds its value before it can reserve memory. Workers that wait for the collector look slow, so the pool added more, up to 64. The dump of one exit had 19 strings of 4 MB.
+- After its execution a result counted once, although its record and the upload are two more copies. Large writes did not count while they waited for their evaluation.
+- The slow request log kept three arguments and results for a second.
+- A replay copied its record for a renewal before it had reserved memory.
+- A waiting query kept the state of a cell that had been evicted, and so no longer counted.
 
-The machine had a load average of up to 76. In one run of the second row, three cells were unserved for 15 s without any 500; its cause is not known.
+**Fix.** The methods of a type that have built a large value within 10 s share two workers. Each of the other holders is counted or gone.
 
-**What remains.** The exit was that of the entry node, and has no heap dump. An earlier dump had 312 MB of live arrays, about half of them the state of cells with
-queued commands, which cannot be evicted. So this load still comes close to a heap of this size.
+| Load, on two nodes of 256 MiB | Runs with an exit, before; after | Most live MiB after a collection, before; after |
+| --- | --- | --- |
+| 400 clients store values of 4 MB beside a full cache, for 45 s | 2 of 3; 0 of 4 | 200-235; 141-155 |
+| The original bursts | 0 of 2; 0 of 3 | 235 (one run); 166-182 |
 
-**Test.** `ResultBudgetTest.resultOfCommandCountsWithItsCopies` and `largeResultEndsItsBatch`, which failed before, and
-`HeapGuardTest.startsNoCallOnAFullHeapWhileLargeResultsAreInProgress`.
+With 384 MiB, the original bursts passed 4 of 4 runs. At 256 MiB, one cell was unserved for 15 s in one run: it had reached its limit of idempotency records, as documented.
 
-**Cost.** A third as many large command results can be computed at once, and more such commands get 429.
+**Test.** `LargeValueTest` and `ResultMemoryTest` bound the bytes of each holder, and `RequestTracerTest.slowRequestLogKeepsNoArgumentOrResultOnHeap` that of the log. Ten of their
+cases fail without the fix. The first attempt has `ResultBudgetTest.resultOfCommandCountsWithItsCopies` and `largeResultEndsItsBatch`.
+
+**Cost.** Small calls of such a method wait behind its large ones: four clients got 38-70 answers in 45 s, against 165 in the one earlier run without an exit. Fewer large results are in progress at once.
+Waiting queries count as cells in use, so they can make a node refuse commands.
+
+**Limit.** Nothing predicts a method's first large value. If 64 slow calls each build one at the same moment, only the heap guard stops them.
