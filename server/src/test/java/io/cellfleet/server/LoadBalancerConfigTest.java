@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,14 +32,24 @@ final class LoadBalancerConfigTest {
     }
   }
 
-  @Test
-  void failsNoRequestWhileTwoNodesRestartInTurn(@TempDir Path directory) throws Exception {
+  @BeforeEach
+  void startBackends() throws Exception {
     assumeTrue(
         new ProcessBuilder("bash", "-c", "hash nginx").start().waitFor() == 0
             || "true".equals(System.getenv("CI")),
         "nginx is not on PATH");
     backends.add(startBackend(ANY_PORT));
     backends.add(startBackend(ANY_PORT));
+  }
+
+  @Test
+  void passesLargestRequestBody(@TempDir Path directory) throws Exception {
+    assertThat(fetchResponse(startNginx(directory), "POST /", "x".repeat(2 << 20)).status())
+        .isEqualTo(200);
+  }
+
+  @Test
+  void failsNoRequestWhileTwoNodesRestartInTurn(@TempDir Path directory) throws Exception {
     InetSocketAddress address = startNginx(directory);
 
     for (int index = 0; index < backends.size(); index++) {
@@ -82,6 +93,7 @@ final class LoadBalancerConfigTest {
     backend.createContext(
         "/",
         exchange -> {
+          exchange.getRequestBody().readAllBytes();
           exchange.getResponseHeaders().add("Connection", "close");
           exchange.sendResponseHeaders(200, -1);
           exchange.close();
