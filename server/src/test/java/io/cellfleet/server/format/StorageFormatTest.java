@@ -23,6 +23,7 @@ import io.cellfleet.server.testing.RawHttpClient.Response;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -42,6 +43,7 @@ final class StorageFormatTest {
   private static final String REVISION_ONE_ARCHIVE = "format-1-revision-1.zip";
   private static final String BASE_ARCHIVE_83C3B02 = "format-1-83c3b02.zip";
   private static final String REVISION_ONE_ARCHIVE_83C3B02 = "format-1-revision-1-83c3b02.zip";
+  private static final String BASE_ARCHIVE_WITH_MARKS = "format-1-marks.zip";
   private static final String BACKUP_ARCHIVE = "format-1-backup.zip";
   private static final List<String> PHASES =
       List.of("first", "inline", "roll-up", "shared-log", "own-log");
@@ -64,7 +66,7 @@ final class StorageFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {BASE_ARCHIVE, BASE_ARCHIVE_83C3B02})
+  @ValueSource(strings = {BASE_ARCHIVE, BASE_ARCHIVE_83C3B02, BASE_ARCHIVE_WITH_MARKS})
   void restoresEveryCellAndReplaysRepliesAfterOneMinute(String archive) throws IOException {
     openBucketAfter(readArchive(archive), Duration.ofMinutes(1));
 
@@ -93,6 +95,16 @@ final class StorageFormatTest {
         .atMost(FixtureFleet.TIMEOUT)
         .untilAsserted(() ->
             assertThat(parseLines(fleet.dumpState("receiver"))).containsExactly("received=1;2;3;"));
+  }
+
+  @Test
+  void marksRevealDeletedSegments() throws IOException {
+    var objects = new TreeMap<>(readArchive(BASE_ARCHIVE_WITH_MARKS).objects());
+    objects.subMap("logs/", "logs0").clear();
+
+    openBucketAfter(new BucketSnapshot(objects), Duration.ofMinutes(1));
+
+    assertThat(fleet.dumpState("small-0").toString()).contains("data_corrupt", "key=logs/");
   }
 
   @Test
