@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -28,9 +30,17 @@ record CellDetails(
     Map<String, Excerpt<MapEntry>> maps,
     Excerpt<ScheduledAlarm> alarms,
     Excerpt<Message> outbox) {
-  /** A double would round a stored decimal. */
+  /**
+   * A double would round a stored decimal. Map keys are member names, and Jackson's table of those
+   * refuses keys whose hashes collide.
+   */
   private static final JsonMapper JSON =
-      JsonMapper.builder().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+                  .build())
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .build();
 
   private static final int MAX_TEXT_VALUE_LENGTH = 200;
 

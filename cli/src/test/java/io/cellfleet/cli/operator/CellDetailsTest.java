@@ -10,10 +10,32 @@ import io.cellfleet.core.state.Alarms;
 import io.cellfleet.core.state.CellState;
 import io.cellfleet.core.state.Outbox;
 import io.cellfleet.core.state.Transaction;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
 
 class CellDetailsTest {
+  /** Jackson's hash of a name only adds its groups of 4 bytes after the first three. */
+  @Test
+  void decodesValueWhoseKeysHaveEqualHashes() {
+    List<String> keys = List.of("addon-bundle");
+    for (int count = 0; count < 14; count++) {
+      keys = keys.stream().flatMap(key -> Stream.of(key + "/yes", key + "/off")).toList();
+    }
+    String json = "{\"" + String.join("\":1,\"", keys) + "\":1}";
+    var transaction = new Transaction(CellState.EMPTY.data());
+    transaction.allowWrites();
+    transaction.writeKey(ByteString.copyFromUtf8("prices\0stea"), ByteString.copyFromUtf8(json));
+    var result = new ExecutionResult.Returned(ByteString.EMPTY, transaction.takeMutations());
+    var summary = new CellSummary("cart", "alice", "s0", null, null, 2, 1, 100, true);
+
+    CellDetails details =
+        CellDetails.decodeState(summary, CellState.EMPTY.data().applyResult(result), 10);
+
+    assertThat(JsonMapper.shared().writeValueAsString(details).contains(json)).isTrue();
+  }
+
   @Test
   void decodesAlarmsOutboxAndExactDecimals() {
     var transaction = new Transaction(CellState.EMPTY.data());

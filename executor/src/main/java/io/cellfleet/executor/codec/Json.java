@@ -13,7 +13,6 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 
@@ -23,13 +22,12 @@ public final class Json {
   private static final int MAX_DOCUMENT_BYTES = 64 << 20;
 
   private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          // The workers would contend for the default pool.
-          .recyclerPool(JsonRecyclerPools.threadLocalPool())
-          .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
-          .streamReadConstraints(
-              StreamReadConstraints.builder().maxStringLength(MAX_DOCUMENT_BYTES).build())
-          .build();
+      new Utf8JsonFactory(
+          JsonFactory.builder()
+              // The workers would contend for the default pool.
+              .recyclerPool(JsonRecyclerPools.threadLocalPool())
+              .streamReadConstraints(
+                  StreamReadConstraints.builder().maxStringLength(MAX_DOCUMENT_BYTES).build()));
 
   /** A document exceeded the size limit while it was written. */
   public static final class DocumentTooLargeException extends RuntimeException {

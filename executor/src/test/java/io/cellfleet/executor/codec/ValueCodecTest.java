@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -206,6 +207,41 @@ class ValueCodecTest {
     assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / elementCount)
         .isLessThan(500);
     assertThat(actual).isEqualTo(expected);
+  }
+
+  /** Jackson's hash of a name only adds its groups of 4 bytes after the first three. */
+  @Test
+  void readsMapWhoseKeysHaveEqualHashes() {
+    Map<String, List<String>> labels = new LinkedHashMap<>();
+    for (int options = 0; options < 1 << 14; options++) {
+      var key = new StringBuilder("addon-bundle");
+      for (int bit = 0; bit < 14; bit++) {
+        key.append((options >> bit & 1) == 0 ? "/off" : "/yes");
+      }
+      labels.put(key.toString(), List.of());
+    }
+    var codec = new ValueCodec<>(Labels.class);
+    ByteString json = codec.encodeValue(new Labels(labels), null);
+
+    assertThat(codec.decodeValue(json, "labels").labels().keySet()).isEqualTo(labels.keySet());
+  }
+
+  @Test
+  void readingMapAllocatesLittlePerKey() {
+    int keyCount = 15_000;
+    var codec = new ValueCodec<>(Labels.class);
+    Map<String, List<String>> labels =
+        IntStream.range(0, keyCount)
+            .boxed()
+            .collect(Collectors.toMap(index -> index + "x".repeat(90), _ -> List.of()));
+    ByteString json = codec.encodeValue(new Labels(labels), null);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    Labels actual = codec.decodeValue(json, "labels");
+
+    assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / keyCount).isLessThan(2000);
+    assertThat(actual.labels()).hasSize(keyCount);
   }
 
   @Test
