@@ -23,7 +23,7 @@ updates them.
 **Undone.** At first every decoded record carried its unknown members to any path, in a weak map. An independent model tester of
 that fix found two worse bugs. A copy between two states stored members that mean something else in the target, so the newer version got 500
 or a wrong value. And the weak map entry for each record got a command that scans 300,000 entries quarantined. Hence the path, and a queue of only the last
-MiB of values. It is indexed only when a write meets unknown members, and its garbage does not count towards the allocation limit.
+MiB of values. It is indexed only when a write meets unknown members, and it [does not count](bug-state-access-allocation.md) towards the allocation limit.
 
 Matching equal values at the same index first was rejected on paper: it swaps the two remaining elements of `[1, 2, 2]` once the first is removed.
 

@@ -26,6 +26,7 @@ final class MemoryMeter implements StateSnapshot {
   private final ResultBudget budget;
   private final ResultBudget.Reservation reservation;
   private final boolean hasInitialBytes;
+  private final StateAccessMeter accessMeter = new StateAccessMeter();
 
   /** Reads beyond the size of the cell repeat earlier ones, whose objects are usually garbage. */
   private long unreadBytes;
@@ -39,8 +40,6 @@ final class MemoryMeter implements StateSnapshot {
   private boolean refused;
   private volatile boolean released;
   private volatile long requestedBytes;
-  private volatile long scannedEntryCount;
-  private volatile long trackingBytes;
 
   MemoryMeter(StateSnapshot state, ResultBudget budget) {
     this(state, budget, budget.openReservation(), false);
@@ -77,7 +76,6 @@ final class MemoryMeter implements StateSnapshot {
     return Iterators.transform(
         state.scanFrom(fromKey),
         entry -> {
-          scannedEntryCount = getScannedEntryCount() + 1;
           countValue(entry.getKey(), entry.getValue());
           return entry;
         });
@@ -123,11 +121,6 @@ final class MemoryMeter implements StateSnapshot {
     reserveMemory();
   }
 
-  /** Notes that the runtime has allocated {@code bytes} to track the sources of records. */
-  void countTrackingBytes(int bytes) {
-    trackingBytes = getTrackingBytes() + bytes;
-  }
-
   void countResultBytes(int bytes) {
     resultBytes += bytes;
     reportIfLarge(resultBytes);
@@ -161,12 +154,8 @@ final class MemoryMeter implements StateSnapshot {
     return requestedBytes;
   }
 
-  long getScannedEntryCount() {
-    return scannedEntryCount;
-  }
-
-  long getTrackingBytes() {
-    return trackingBytes;
+  StateAccessMeter getAccessMeter() {
+    return accessMeter;
   }
 
   /** Frees the reservation. From then on, whatever needs one is refused. */

@@ -27,6 +27,7 @@ final class TransactionContext implements CellContext {
   private final Application application;
   private final CellRequest request;
   private final Transaction transaction;
+  private final StateAccessMeter accessMeter;
 
   /** Null in a query, which stores nothing. */
   private final @Nullable RecordSources recordSources;
@@ -34,11 +35,15 @@ final class TransactionContext implements CellContext {
   private boolean timeRefused;
 
   TransactionContext(
-      Application application, CellRequest request, Transaction transaction, MemoryMeter meter) {
+      Application application,
+      CellRequest request,
+      Transaction transaction,
+      StateAccessMeter accessMeter) {
+    this.accessMeter = accessMeter;
     this.application = application;
     this.request = request;
     this.transaction = transaction;
-    recordSources = request.getCommand() ? new RecordSources(meter::countTrackingBytes) : null;
+    recordSources = request.getCommand() ? new RecordSources() : null;
   }
 
   /** Returns whether {@link #getCurrentTime} has thrown, even if cell code caught the error. */
@@ -61,12 +66,15 @@ final class TransactionContext implements CellContext {
       @Override
       public T get() {
         ByteString json = transaction.readKey(key);
-        return json == null ? defaultValue : codec.decodeState(json, name, sources);
+        return json == null
+            ? defaultValue
+            : accessMeter.measureAccess(() -> codec.decodeState(json, name, sources));
       }
 
       @Override
       public void set(T value) {
-        transaction.writeKey(key, codec.encodeState(value, transaction.readKey(key), sources));
+        accessMeter.measureWrite(() ->
+            transaction.writeKey(key, codec.encodeState(value, transaction.readKey(key), sources)));
       }
 
       @Override
@@ -79,7 +87,7 @@ final class TransactionContext implements CellContext {
   @Override
   public <K, V> StoredMap<K, V> openMap(String name, Class<K> keyType, Class<V> valueType) {
     return new TransactionMap<>(
-        transaction, name, Primitives.wrap(keyType), valueType, recordSources);
+        transaction, name, Primitives.wrap(keyType), valueType, recordSources, accessMeter);
   }
 
   @Override

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransactionMap<K, V> implements StoredMap<K, V> {
   private final Transaction transaction;
+  private final StateAccessMeter accessMeter;
   private final String name;
   private final Class<K> keyType;
   private final StateKeys.KeyFormat keyFormat;
@@ -35,7 +36,9 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
       String name,
       Class<K> keyType,
       Class<V> valueType,
-      @Nullable RecordSources recordSources) {
+      @Nullable RecordSources recordSources,
+      StateAccessMeter accessMeter) {
+    this.accessMeter = accessMeter;
     this.transaction = transaction;
     this.name = name;
     this.keyType = keyType;
@@ -47,17 +50,22 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
 
   @Override
   public Optional<V> get(K key) {
-    return Optional.ofNullable(transaction.readKey(encodeKey(key)))
-        .map(json -> codec.decodeState(json, name, sources));
+    return accessMeter.measureAccess(() ->
+        Optional.ofNullable(transaction.readKey(encodeKey(key)))
+            .map(json -> codec.decodeState(json, name, sources)));
   }
 
   @Override
   public boolean containsKey(K key) {
-    return transaction.readKey(encodeKey(key)) != null;
+    return accessMeter.measureAccess(() -> transaction.readKey(encodeKey(key)) != null);
   }
 
   @Override
   public void put(K key, V value) {
+    accessMeter.measureWrite(() -> writeEntry(key, value));
+  }
+
+  private void writeEntry(K key, V value) {
     ByteString entryKey = encodeKey(key);
     ByteString previous = transaction.readKey(entryKey);
     transaction.writeKey(entryKey, codec.encodeState(value, previous, sources));
@@ -68,6 +76,10 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
 
   @Override
   public boolean remove(K key) {
+    return accessMeter.measureAccess(() -> deleteEntry(key));
+  }
+
+  private boolean deleteEntry(K key) {
     transaction.checkWritable();
     ByteString entryKey = encodeKey(key);
     if (transaction.readKey(entryKey) == null) {
@@ -110,6 +122,10 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
 
   private List<Entry<K, V>> scanEntries(ByteString fromKey, @Nullable ByteString toKey, int limit) {
     checkArgument(limit >= 0, "Cannot scan state '%s': limit=%s is negative", name, limit);
+    return accessMeter.measureAccess(() -> readEntries(fromKey, toKey, limit));
+  }
+
+  private List<Entry<K, V>> readEntries(ByteString fromKey, @Nullable ByteString toKey, int limit) {
     List<Entry<K, V>> entries = new ArrayList<>();
     Iterator<Map.Entry<ByteString, ByteString>> iterator = transaction.scanFrom(fromKey);
     while (entries.size() < limit && iterator.hasNext()) {

@@ -57,7 +57,7 @@ public final class TransactionRunner {
               .formatted(request.getCommand() ? "command" : "query", formatMethod(request)));
     }
     Transaction transaction = new Transaction(meter, meter::setWrittenBytes);
-    var context = new TransactionContext(application, request, transaction, meter);
+    var context = new TransactionContext(application, request, transaction, meter.getAccessMeter());
     ExecutionResult result;
     try (var _ = new ContextClassLoaderScope(application.getClassLoader(request.getType()))) {
       meter.waitForHeap();

@@ -37,9 +37,6 @@ final class Watchdog {
   /** Bounds how long a finished command waits for a later one of its {@link CommandBatch}. */
   private static final int MAX_CONTINUATION_TICKS = 10;
 
-  /** The runtime's own garbage for each entry of a scan: a JSON parser allocates 864 bytes. */
-  private static final int PARSER_GARBAGE_BYTES = 850;
-
   /**
    * The outcome of a tick.
    *
@@ -188,9 +185,8 @@ final class Watchdog {
     if (usage.runningTicks == 1) {
       usage.initialAllocatedBytes = allocatedBytes;
     }
-    long garbageBytes =
-        meter.getScannedEntryCount() * PARSER_GARBAGE_BYTES + meter.getTrackingBytes();
-    if (allocatedBytes - usage.initialAllocatedBytes - garbageBytes <= limits.maxAllocatedBytes()) {
+    long accessBytes = meter.getAccessMeter().getAllocatedBytes();
+    if (allocatedBytes - usage.initialAllocatedBytes - limits.maxAllocatedBytes() <= accessBytes) {
       return Optional.empty();
     }
     return Optional.of(

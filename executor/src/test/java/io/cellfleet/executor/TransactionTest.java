@@ -115,6 +115,6 @@ class TransactionTest {
         Application.fromClasses(List.of()),
         CellRequest.getDefaultInstance(),
         transaction,
-        new MemoryMeter(MemoryState.EMPTY, ResultBudget.createForHeap()));
+        new StateAccessMeter());
   }
 }

@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +21,6 @@ public final class RecordSources {
   private static final int MAX_TRACKED_BYTES = 1 << 20;
 
   /**
-   * An upper bound of what is allocated for one {@link DecodedRecord}, with its slice and
-   * locations.
-   */
-  private static final int SOURCE_GARBAGE_BYTES = 200;
-
-  /**
    * One decoded record.
    *
    * @param codec identifies the component path, since no two components share a codec
@@ -42,7 +35,6 @@ public final class RecordSources {
       long offset) {}
 
   private final ElementIndexes elementIndexes = new ElementIndexes();
-  private final IntConsumer garbageListener;
 
   /** Oldest first. */
   private final Deque<DecodedRecord> sources = new ArrayDeque<>(2);
@@ -54,11 +46,6 @@ public final class RecordSources {
   private long decodedBytes;
   private long valueOffset;
   private long unknownMemberCount;
-
-  /** {@code garbageListener} gets the bytes that are allocated for tracking. */
-  public RecordSources(IntConsumer garbageListener) {
-    this.garbageListener = garbageListener;
-  }
 
   /** Returns the view of the value or map that {@code stateKey} identifies. */
   public StateView createView(ByteString stateKey) {
@@ -116,7 +103,6 @@ public final class RecordSources {
     void addSource(Object record, RecordCodec codec, @Nullable ByteString json) {
       sources.addLast(new DecodedRecord(record, stateKey, codec, json, valueOffset));
       unindexedCount++;
-      garbageListener.accept(SOURCE_GARBAGE_BYTES);
     }
 
     /** Returns null unless {@code codec} has decoded {@code record} from this state. */
