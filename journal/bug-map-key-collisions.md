@@ -16,4 +16,5 @@ Only permitting collisions was rejected: the tester measured that it leaves the 
 **Test.** `ValueCodecTest.readsMapWhoseKeysHaveEqualHashes` and `readingMapAllocatesLittlePerKey`, and `CellDetailsTest.decodesValueWhoseKeysHaveEqualHashes`.
 All failed before.
 
-**Cost.** One string for each member name that is parsed. The effect on throughput was not measured.
+**Cost.** One string for each member name that is parsed. A command that scans 300,000 entries took 0.7-1.3 s, against 0.5-1.3 s on 83c3b02 (ten calls
+each, on a busy machine), which includes the [tracking of records](bug-equal-element-keys.md). The effect on throughput was not measured.
