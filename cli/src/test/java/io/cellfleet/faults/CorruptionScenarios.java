@@ -74,7 +74,7 @@ class CorruptionScenarios extends FleetScenario {
       try {
         damageObject(key, damage);
         ScenarioRunner.restartNodes(fleet, fleet.getNodes());
-        checkCells(kind, damage, key, expected);
+        checkCells(damage, key, expected);
       } finally {
         fleet.getProcesses().killNodes(fleet.getNodes());
         restoreSnapshot();
@@ -82,8 +82,7 @@ class CorruptionScenarios extends FleetScenario {
     }
   }
 
-  private void checkCells(ObjectKind kind, Damage damage, String key, List<Response> expected)
-      throws Exception {
+  private void checkCells(Damage damage, String key, List<Response> expected) throws Exception {
     Multiset<String> outcomes =
         ConcurrentHashMultiset.create(
             runConcurrently(

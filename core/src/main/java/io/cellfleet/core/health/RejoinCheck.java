@@ -61,7 +61,13 @@ public final class RejoinCheck {
    */
   public CompletableFuture<Void> awaitReachability(BooleanSupplier cancelled) {
     return scope
-        .waitUntil(() -> cancelled.getAsBoolean() || !isolation.isCutOff())
+        .waitUntil(() -> {
+          boolean cutOff = isolation.isCutOff();
+          if (cutOff) {
+            warnOnce();
+          }
+          return cancelled.getAsBoolean() || !cutOff;
+        })
         .thenCompose(_ -> awaitStallFreePeriod(cancelled))
         .thenCompose(_ -> awaitResponsiveness(cancelled));
   }
@@ -93,13 +99,17 @@ public final class RejoinCheck {
               || observations.stream().allMatch(Observation.INCONCLUSIVE::equals)) {
             return completedFuture(null);
           }
-          if (!warned) {
-            warned = true;
-            logger.warn(
-                "Not ready, because peers get no timely answer from {}; check --advertise-host and the network",
-                address);
-          }
+          warnOnce();
           return scope.sleep(RETRY_INTERVAL).thenCompose(_ -> awaitResponsiveness(cancelled));
         });
+  }
+
+  private void warnOnce() {
+    if (!warned) {
+      warned = true;
+      logger.warn(
+          "Not ready, because peers get no timely answer from {}; check --advertise-host and the network",
+          address);
+    }
   }
 }
