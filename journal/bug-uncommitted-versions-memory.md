@@ -11,6 +11,9 @@ records' bytes and the newest version were counted. A batch of commands on a wor
 **Fix.** `BacklogBudget` counts the unshared pages of each version until it commits, and refuses commands at a quarter of
 `--memory-limit` (16-96 MiB). A batch ends after 4 MiB of pages.
 
-**Test.** `PeakMemoryTest.boundsPagesOfUncommittedVersionsDuringStoreStall`.
+At first a large value counted as copied whenever the tree's height changed, so a lock beside it made the node refuse commands. An independent
+model tester of the fix found that.
+
+**Tests.** `PeakMemoryTest.boundsPagesOfUncommittedVersionsDuringStoreStall` and `TableTest.countsLargeValueAsSharedWhileHeightChanges`.
 
 **Cost.** Such commands get 429 earlier, and each write compares the changed path of two trees.

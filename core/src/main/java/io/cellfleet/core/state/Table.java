@@ -87,25 +87,40 @@ public final class Table implements StateSnapshot {
     return encodedBytes + (long) nodeCount * NODE_OVERHEAD_BYTES;
   }
 
-  /** Counts too much if the height of the tree has changed since {@code previous}. */
-  @SuppressWarnings("ReferenceEquality") // Versions share nodes.
+  /** Returns about how many bytes of this table {@code previous} does not hold too. */
   long countUnsharedBytes(Table previous) {
+    return countUnsharedBytes(previous, computeHeight() - previous.computeHeight());
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Versions share nodes.
+  private long countUnsharedBytes(Table previous, int extraHeight) {
+    if (extraHeight < 0) {
+      return countUnsharedBytes(previous.findChildFor(this), extraHeight + 1);
+    }
     if (this == previous) {
       return 0;
     }
-    if (children.length == 0 || previous.children.length == 0) {
+    if (children.length == 0) {
       return getHeapBytes();
     }
     long byteCount = NODE_OVERHEAD_BYTES;
     for (int index = 0; index < children.length; index++) {
       Table child = children[index];
-      if (index >= previous.children.length || child != previous.children[index]) {
-        byteCount +=
-            child.countUnsharedBytes(
-                previous.children[previous.findChildIndex(new SortedRun.Cursor(child.page))]);
+      if (extraHeight > 0) {
+        byteCount += child.countUnsharedBytes(previous, extraHeight - 1);
+      } else if (index >= previous.children.length || child != previous.children[index]) {
+        byteCount += child.countUnsharedBytes(previous.findChildFor(child), 0);
       }
     }
     return byteCount;
+  }
+
+  private Table findChildFor(Table other) {
+    return children[other.page.length == 0 ? 0 : findChildIndex(new SortedRun.Cursor(other.page))];
+  }
+
+  private int computeHeight() {
+    return children.length == 0 ? 0 : 1 + children[0].computeHeight();
   }
 
   @Override

@@ -39,6 +39,24 @@ class TableTest {
   }
 
   @Test
+  void countsLargeValueAsSharedWhileHeightChanges() {
+    ByteString lockKey = ByteString.copyFromUtf8("lock");
+    Table unlocked =
+        applyMutations(
+            Table.EMPTY,
+            Map.of(
+                ByteString.copyFromUtf8("value"),
+                Optional.of(ByteString.copyFrom(new byte[1 << 20]))));
+    Table locked = applyMutations(unlocked, Map.of(lockKey, Optional.of(lockKey)));
+
+    assertThat(unlocked.countUnsharedBytes(Table.EMPTY)).isGreaterThan(1 << 20);
+    assertThat(locked.countUnsharedBytes(unlocked)).isBetween(1L, 1_000L);
+    assertThat(applyMutations(locked, Map.of(lockKey, Optional.empty())).countUnsharedBytes(locked))
+        .isZero();
+    assertThat(Table.EMPTY.countUnsharedBytes(locked)).isZero();
+  }
+
+  @Test
   void holdsNoMemoryAfterEveryKeyIsDeleted() {
     var model = new TableModel(new SplittableRandom(1));
     Table table = applyMutations(Table.EMPTY, model.writeEntries(10_000));
