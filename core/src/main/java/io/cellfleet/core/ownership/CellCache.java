@@ -95,7 +95,7 @@ public final class CellCache {
       }
     });
     unloadedHashes.remove(hashes);
-    wakeups.markIndexed(hashes);
+    wakeups.markLoaded(hashes);
   }
 
   /**

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class WakeupIndex {
   private static final int ENTRY_BYTES = 200;
 
+  private static final int MAX_UNINDEXED_RANGES = 256;
   private static final CellId LOWEST_CELL = new CellId(-1, "", "");
 
   private record Wakeup(long dateSeconds, CellId cell) {}
@@ -92,6 +93,13 @@ public final class WakeupIndex {
   /** Notes that every wakeup in {@code hashes} has been added. */
   public void markIndexed(Range<Long> hashes) {
     unindexedHashes.remove(hashes);
+  }
+
+  /** Like {@link #markIndexed}, unless the loads of single cells have left too many ranges. */
+  void markLoaded(Range<Long> hashes) {
+    if (unindexedHashes.asRanges().size() < MAX_UNINDEXED_RANGES) {
+      markIndexed(hashes);
+    }
   }
 
   /**

@@ -19,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -135,5 +136,19 @@ class CellCacheTest {
         .filter(cell -> !omitted.contains(cell))
         .forEach(cell -> copy.addCell(cell.getId(), cell.getAppliedState()));
     return copy;
+  }
+
+  @Test
+  void keepsBoundedNumberOfRangesForLoadsOfSingleHashes() {
+    var unloaded = new CellCache(ShardId.ROOT, List.of(ShardId.ROOT.getHashRange()));
+    List<Range<Long>> ranges =
+        LongStream.range(0, 10_000)
+            .mapToObj(index -> Range.closedOpen(10 * index, 10 * index + 1))
+            .toList();
+
+    ranges.forEach(range -> unloaded.addLoadedRange(range, Map.of()));
+
+    assertThat(ranges.stream().filter(unloaded.getWakeups()::isIndexed).count())
+        .isBetween(1L, 1_000L);
   }
 }
