@@ -20,7 +20,8 @@ leaves one small object.
 **A second fix.** An independent model tester of the first lost 9 of 100 writes when replication took 0.1 s and each request of the
 copy's node 0.3 s longer. One lost race shows only that a copy is not slower than the loser's write. Races now repeat, with the winner
 delayed by a doubling and then bisected time, until each side has won at delays within 50 ms of each other. A join takes two to about ten
-races instead of one. `SynchronizedBucketTest.slowNodeOnCopyGetsNoShardIfSynchronizationIsFasterThanItsWrites` fails without that.
+races instead of one: 1.45 s instead of 1.2 s at the median of 60 joins in virtual time.
+`SynchronizedBucketTest.slowNodeOnCopyGetsNoShardIfSynchronizationIsFasterThanItsWrites` fails without that.
 
 **What cannot be fixed.** If replication is instantaneous while two nodes test it, every request gets the answer that one bucket would
 give, and replication can stall afterwards. Comparing endpoints would split valid fleets that use sidecars.
