@@ -7,10 +7,17 @@
 **Cause.** `MethodStatistics` ignored every error of the kind `UNAVAILABLE`.
 
 **Fix.** An owner's `method_unavailable` and `method_blocked` count as failures. A new method stays harmless, because only the
-older version fails it. An entry node that refuses the method by itself counts nothing, but the retry through another node reaches
-the owner.
+older version fails it.
 
 **Test.** `RolloutGateTest.reportsMethodThatCanaryCannotRun`, which failed before.
 
 **Cost.** Removing a method that clients still call needs `--allow-regressions`. The metric `method_responses_total` counts these
 responses as failures.
+
+**Clients that route to the owner.** An independent model tester of the operator commands turned a busy query into a command, or
+removed it, under clients that call the owner directly. The canary refused each call as the entry node, so no owner sampled it, and
+the version reached every node with exit code 0. `RefusedMethods` now samples those refusals by cell, for the 64 latest names. They
+count once the canary has been observed, and only for a method that it never serves, so clients that use a wrong name or HTTP
+method on both versions close no gate. A baseline of an earlier release has no such samples, and is not compared in this way.
+Tests: `RolloutGateTest.reportsMethodThatCanaryRefusesOnlyIfOldVersionAloneServesIt` and `CellApiTest`. A 405 for a cell method
+now passes through the event loop.

@@ -16,6 +16,7 @@ import io.cellfleet.core.health.RejoinBackoff;
 import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.membership.ApplicationCheck;
 import io.cellfleet.core.ownership.OwnershipStore;
+import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.NodeDescription;
@@ -127,6 +128,11 @@ public final class FleetNode implements Node {
     return incarnation == null || !incarnation.state().isAcceptingRequests()
         ? completedFuture(ClientResponse.of(NOT_JOINED))
         : incarnation.router().routeClientRequest(request, waitedNanos);
+  }
+
+  @Override
+  public void recordRefusedMethod(CellRequest request) {
+    history.methods().recordRefusal(request);
   }
 
   @Override

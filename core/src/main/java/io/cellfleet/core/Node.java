@@ -105,6 +105,9 @@ public interface Node {
    */
   default void countResponse(int status) {}
 
+  /** Notes, for the rollout gate, that the host has refused a request for its method or kind. */
+  default void recordRefusedMethod(CellRequest request) {}
+
   /** Returns the owners that this node knows, as hints for clients. */
   List<OwnerRoutes> listRoutes();
 

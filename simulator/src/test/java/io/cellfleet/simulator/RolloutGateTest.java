@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellfleet.core.Node;
 import io.cellfleet.core.proto.CellError;
+import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.rollout.GateDecision;
 import io.cellfleet.core.rollout.GateQuery;
 import io.cellfleet.simulator.environment.NodeProcess;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Asks the rollout gate of a simulated fleet about a canary. */
@@ -30,6 +33,44 @@ class RolloutGateTest {
     fleet.runSeconds(20);
 
     assertThat(checkGate(canary, "v2").regressions()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"getOther, true", "getValue, false", "unknown, false"})
+  void reportsMethodThatCanaryRefusesOnlyIfOldVersionAloneServesIt(
+      String method, boolean expected) {
+    NodeProcess canary = fleet.addNode("v2", null);
+    fleet.runSeconds(20);
+    for (int index = 0; index < 200; index++) {
+      CellRequest request =
+          CellRequest.newBuilder().setType("probe").setId("c" + index).setMethod(method).build();
+      if (!expected || isOwner(canary, request)) {
+        refuseRequest(canary, request);
+      } else {
+        fleet.callNode(fleet.initialNodes.getFirst(), node -> node.handleClientRequest(request));
+      }
+    }
+
+    assertThat(checkGate(canary, "v2").regressions()).hasSize(expected ? 1 : 0);
+  }
+
+  private boolean isOwner(NodeProcess process, CellRequest request) {
+    CellRequest query = request.toBuilder().setMethod("getValue").build();
+    String owner =
+        fleet
+            .callNode(process, node -> node.handleClientRequest(query))
+            .getReply()
+            .getOwnerNodeId();
+    return owner.equals(process.getNode().getReport().nodeId());
+  }
+
+  private void refuseRequest(NodeProcess process, CellRequest request) {
+    fleet.callNode(
+        process,
+        node -> {
+          node.recordRefusedMethod(request);
+          return CompletableFuture.completedFuture(true);
+        });
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.cellfleet.cli.operator;
 
+import com.google.common.base.Throwables;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
@@ -61,7 +62,7 @@ public final class RestoreCommand implements Runnable {
   @Mixin private Output output;
 
   private final UploadWindow window = new UploadWindow(Ticker.systemTicker());
-  private final AtomicReference<@Nullable RuntimeException> firstFailure = new AtomicReference<>();
+  private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
   private boolean earlierDeadlinesPassed;
   private long chosenCount;
   private long changedCount;
@@ -126,7 +127,7 @@ public final class RestoreCommand implements Runnable {
         printCell(
             cell,
             client.restoreCell(cell, run.toByteArray(), () -> window.reacquireBytes(run.size())));
-      } catch (RuntimeException failure) {
+      } catch (RuntimeException | Error failure) {
         firstFailure.compareAndSet(null, failure);
       } finally {
         window.releaseBytes(run.size());
@@ -135,9 +136,9 @@ public final class RestoreCommand implements Runnable {
   }
 
   private void checkNoFailure() {
-    RuntimeException failure = firstFailure.get();
+    Throwable failure = firstFailure.get();
     if (failure != null) {
-      throw failure;
+      Throwables.throwIfUnchecked(failure);
     }
   }
 

@@ -63,6 +63,7 @@ public final class MethodStatistics {
 
   private final LongSupplier nanoClock;
   private final Map<String, Map<String, MethodRecord>> recordsByType = new LinkedHashMap<>();
+  private final RefusedMethods refusals = new RefusedMethods();
   private int methodCount;
   private long firstResponseNanos;
 
@@ -99,6 +100,11 @@ public final class MethodStatistics {
     }
   }
 
+  /** See {@link RefusedMethods}. */
+  public void recordRefusal(CellRequest request) {
+    refusals.recordRefusal(request, nanoClock.getAsLong());
+  }
+
   public List<MethodTotals> listTotals() {
     return streamRecords()
         .map(record ->
@@ -117,14 +123,16 @@ public final class MethodStatistics {
     long servingMillis =
         methodCount == 0 ? 0 : NANOSECONDS.toMillis(nanoClock.getAsLong() - firstResponseNanos);
     long startMillis = Math.max(0, servingMillis - window.toMillis());
-    return MethodSamples.newBuilder()
-        .setServingMillis(servingMillis)
-        .addAllMethods(
-            streamRecords()
-                .map(record -> buildSample(record, startMillis))
-                .filter(sample -> sample.getCellCount() + sample.getOverloadCount() > 0)
-                .toList())
-        .build();
+    MethodSamples.Builder samples = MethodSamples.newBuilder().setServingMillis(servingMillis);
+    streamRecords()
+        .map(record -> buildSample(record, startMillis))
+        .filter(sample -> sample.getCellCount() + sample.getOverloadCount() > 0)
+        .forEach(samples::addMethods);
+    refusals
+        .countCellsSince(nanoClock.getAsLong() - window.toNanos())
+        .forEach((name, count) ->
+            samples.addRefusalsBuilder().setName(name).setOverloadCount(0).setRefusalCount(count));
+    return samples.build();
   }
 
   private static MethodSample buildSample(MethodRecord record, long startMillis) {
@@ -148,6 +156,7 @@ public final class MethodStatistics {
         .setName(record.type + "." + record.method)
         .setCellCount(Arrays.stream(outcomeCounts).sum() - overloadCount)
         .setOverloadCount(overloadCount)
+        .setRefusalCount(0)
         .setRejectionCount(outcomeCounts[Outcome.REJECTION.ordinal()])
         .setFailureCount(outcomeCounts[Outcome.FAILURE.ordinal()])
         .addAllLatencyCounts(Arrays.stream(latencyCounts, 0, bucketCount).boxed().toList())

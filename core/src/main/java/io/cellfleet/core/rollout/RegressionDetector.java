@@ -10,12 +10,12 @@ import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
 /**
- * Finds the methods that fail, reject, are overloaded or are slow for more cells in one version
- * than in another.
+ * Finds the methods that fail, reject, are refused, are overloaded or are slow for more cells in
+ * one version than in another.
  *
- * <p>All four use {@link Proportion#computePValue}. Its hypothesis tolerates an odds ratio, since
- * large samples would otherwise make any small difference between two sets of cells significant.
- * See {@code journal/version-comparison.md}.
+ * <p>All use {@link Proportion#computePValue}. Its hypothesis tolerates an odds ratio, since large
+ * samples would otherwise make any small difference between two sets of cells significant. See
+ * {@code journal/version-comparison.md}.
  */
 final class RegressionDetector {
   /** A deploy repeats the test for each method and node, so several thousand times. */
@@ -49,6 +49,7 @@ final class RegressionDetector {
           .ifPresent(regressions::add);
       comparison.compareLatency().ifPresent(regressions::add);
       comparison.compareOverload().ifPresent(regressions::add);
+      comparison.compareRefusals().ifPresent(regressions::add);
     }
     return regressions;
   }
@@ -92,6 +93,20 @@ final class RegressionDetector {
           : Optional.empty();
     }
 
+    /** If the candidate serves the method at all, its refusals are the clients' mistakes. */
+    Optional<String> compareRefusals() {
+      return candidate.stream()
+                  .allMatch(sample ->
+                      sample.getCellCount()
+                          == sample.getFailureCount() + sample.getRejectionCount())
+              && baseline.stream().allMatch(MethodSample::hasRefusalCount)
+          ? compareProportions(
+              "is missing or has another kind",
+              RegressionDetector::countRefusals,
+              LOAD_DEPENDENT_ODDS_RATIO)
+          : Optional.empty();
+    }
+
     private Optional<String> compareProportions(
         String symptom, Function<List<MethodSample>, Proportion> counter, double oddsRatio) {
       Proportion actual = counter.apply(candidate);
@@ -111,6 +126,12 @@ final class RegressionDetector {
   private static Proportion countOverloads(List<MethodSample> samples) {
     int overloadCount = samples.stream().mapToInt(MethodSample::getOverloadCount).sum();
     return new Proportion(overloadCount, overloadCount + countFromBucket(samples, 0).sampleSize());
+  }
+
+  private static Proportion countRefusals(List<MethodSample> samples) {
+    int refusalCount = samples.stream().mapToInt(MethodSample::getRefusalCount).sum();
+    return new Proportion(
+        refusalCount, refusalCount + samples.stream().mapToInt(MethodSample::getCellCount).sum());
   }
 
   private static Proportion countFromBucket(List<MethodSample> samples, int firstBucket) {

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The version being deployed and an older one.
@@ -67,18 +68,22 @@ record VersionPair(String candidate, String baseline, Duration candidateAge) {
     if (baselineSamples.isEmpty()) {
       return checkFailuresWithoutBaseline(candidateSamples, baselineNodes);
     }
+    boolean observed =
+        candidateSamples.isEmpty()
+            ? hasFirstRequestTimedOut(candidateNodes)
+            : hasServedCanaryPeriod(candidateNodes);
+    // A canary that owns no cell yet has only refusals, even of a method that it has.
     List<String> regressions =
-        RegressionDetector.findRegressions(candidateSamples, baselineSamples).stream()
+        RegressionDetector.findRegressions(
+                observed ? listSamplesAndRefusals(candidateNodes) : candidateSamples,
+                listSamplesAndRefusals(baselineNodes))
+            .stream()
             .map(regression ->
                 "In version %s, %s in version %s".formatted(candidate, regression, baseline))
             .toList();
     if (!regressions.isEmpty()) {
       return new GateDecision(regressions, regressions);
     }
-    boolean observed =
-        candidateSamples.isEmpty()
-            ? hasFirstRequestTimedOut(candidateNodes)
-            : hasServedCanaryPeriod(candidateNodes);
     if (!observed) {
       return GateDecision.forReasons(
           List.of("The canary of version %s is being observed".formatted(candidate)));
@@ -86,6 +91,13 @@ record VersionPair(String candidate, String baseline, Duration candidateAge) {
     return hasServedCanaryPeriod(baselineNodes)
         ? GateDecision.OPEN
         : checkFailuresWithoutBaseline(candidateSamples, baselineNodes);
+  }
+
+  private static List<MethodSample> listSamplesAndRefusals(List<MethodSamples> nodes) {
+    return Stream.concat(
+            listSamples(nodes).stream(),
+            nodes.stream().flatMap(node -> node.getRefusalsList().stream()))
+        .toList();
   }
 
   /**

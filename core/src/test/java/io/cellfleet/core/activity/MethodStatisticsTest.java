@@ -36,6 +36,7 @@ class MethodStatisticsTest {
                 .setFailureCount(1)
                 .setRejectionCount(1)
                 .setOverloadCount(0)
+                .setRefusalCount(0)
                 .build());
   }
 

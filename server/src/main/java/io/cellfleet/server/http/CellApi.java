@@ -225,16 +225,15 @@ public final class CellApi implements HttpApi {
     String method = cellRequest.getMethod();
     Optional<MethodKind> kind = application.findMethod(type, method).map(CellMethod::getKind);
     if (kind.isEmpty() || kind.get() == MethodKind.HANDLER) {
-      return (Route.Endpoint)
-          _ ->
-              CompletableFuture.completedFuture(
-                  describeUnknownMethod(type, method, kind.isEmpty() && mayPeerHaveOtherMethods())
-                      .toResponse());
+      return refuseMethod(
+          cellRequest,
+          () -> describeUnknownMethod(type, method, kind.isEmpty() && mayPeerHaveOtherMethods()));
     }
     boolean isCommand = kind.get() == MethodKind.COMMAND;
     HttpMethod allowed = isCommand ? HttpMethod.POST : HttpMethod.GET;
     if (!getRoutedMethod(request).equals(allowed)) {
-      return Problem.forWrongMethod(type + "." + method, request.method(), allowed);
+      Problem problem = Problem.forWrongMethod(type + "." + method, request.method(), allowed);
+      return refuseMethod(cellRequest, () -> problem);
     }
     if (isCommand) {
       return query.isEmpty() ? routeCommand(request, cellRequest) : COMMAND_WITH_QUERY_STRING;
@@ -251,6 +250,13 @@ public final class CellApi implements HttpApi {
                     _ ->
                         CompletableFuture.completedFuture(
                             new Call.Result(0, QUERY_WITH_BODY::toResponse))));
+  }
+
+  private Route.Endpoint refuseMethod(CellRequest.Builder cellRequest, Supplier<Problem> problem) {
+    return _ -> {
+      node.recordRefusedMethod(cellRequest.build());
+      return CompletableFuture.completedFuture(problem.get().toResponse());
+    };
   }
 
   /** A node without a live lease does not know its peers. */

@@ -80,6 +80,7 @@ final class CellApiTest extends HttpServerFixture {
       throws IOException {
     assertProblem(fetchResponse(request, ""), status, code);
     assertThat(node.clientRequests).isEmpty();
+    assertThat(node.refusedRequests).hasSize(code.contains("method") ? 1 : 0);
   }
 
   @Test

@@ -44,6 +44,7 @@ public final class FakeNode implements Node {
   public static final Application APPLICATION = Application.fromClasses(List.of(Cart.class));
 
   public final Queue<CellRequest> clientRequests = new ConcurrentLinkedQueue<>();
+  public final Queue<CellRequest> refusedRequests = new ConcurrentLinkedQueue<>();
   public final Queue<ByteString> peerRequests = new ConcurrentLinkedQueue<>();
   public final CompletableFuture<Void> drained = new CompletableFuture<>();
   public volatile Function<CellRequest, CompletableFuture<CellResponse>> clientHandler =
@@ -66,6 +67,11 @@ public final class FakeNode implements Node {
     var reply =
         CellReply.newBuilder().setBody(body).setVersion(7).setGeneration(3).setOwnerNodeId("n1");
     return CellResponse.newBuilder().setReply(reply).build();
+  }
+
+  @Override
+  public void recordRefusedMethod(CellRequest request) {
+    refusedRequests.add(request);
   }
 
   public CellApi createCellApi(Scheduler scheduler, BearerToken token) {
