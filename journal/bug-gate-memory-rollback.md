@@ -10,6 +10,6 @@ the rollout, and then failed its rollback for the same reason, so the new versio
 **Fix.** It subtracts the largest node that does not run `toVersion`. That needs no new parameter, which a node of 83c3b02 would
 refuse. Without `toVersion`, the check is as before.
 
-**Test.** `GateCapacityTest`.
+**Test.** `GateCapacityTest`, which fails without the fix. The tester's script passes (1 run).
 
 **Cost.** None. While a node of an earlier release answers the gate, it applies its old rule.

@@ -19,5 +19,6 @@ removed it, under clients that call the owner directly. The canary refused each 
 the version reached every node with exit code 0. `RefusedMethods` now samples those refusals by cell, for the 64 latest names. They
 count once the canary has been observed, and only for a method that it never serves, so clients that use a wrong name or HTTP
 method on both versions close no gate. A baseline of an earlier release has no such samples, and is not compared in this way.
-Tests: `RolloutGateTest.reportsMethodThatCanaryRefusesOnlyIfOldVersionAloneServesIt` and `CellApiTest`. A 405 for a cell method
+Tests: `RolloutGateTest.reportsMethodThatCanaryRefusesOnlyIfOldVersionAloneServesIt` (which fails without the comparison) and
+`CellApiTest`. The tester's two scripts pass (1 run each). A 405 for a cell method
 now passes through the event loop.

@@ -10,6 +10,7 @@ until `--gate-timeout`, and so did its rollback. 83c3b02 did the same.
 **Fix.** If a current view of a ready node shows the next node as not ready, `rollout` asks with `allowDowntime=true`. The gate's
 other conditions still apply, and `rollout` itself requires another ready node.
 
-**Test.** `RolloutCommandTest.restartsNodeThatHasCrashedBesideLastReadyNode`.
+**Test.** `RolloutCommandTest.restartsNodeThatHasCrashedBesideLastReadyNode`, which failed before. The tester's script passes
+(1 run).
 
 **Cost.** None.

@@ -26,9 +26,11 @@ node or shows it unreachable. Unreachability in a drained node's view is ignored
 **After the last view.** With one node the tester's script still got exit code 0, as with 83c3b02. And two other independent model
 testers paused a successor in the last view: the finished surge failed, and its rollback, which could read no view, started
 one more node. The fleet view now has each node's `cellUrl`. A surge probes a successor's port before it stops the predecessor.
-If that worked and no view follows, a second probe decides, and waits up to 15 s for a paused node. It sends no token. A surge's
+If that worked and no view follows, a second probe decides, and waits up to 15 s for a paused node. It sends no token, and a firewall costs
+one timeout of 10 s. A surge's
 rollback needs a current view. Tests: `surgeChecksPortOfSuccessorAfterLastView`,
-`surgeAcceptsSuccessorThatAnswersAfterItWasAbsentFromLastView` and `surgeRollbackStartsNoNodeWithoutViewOfFleet`.
+`surgeAcceptsSuccessorThatAnswersAfterItWasAbsentFromLastView` and `surgeRollbackStartsNoNodeWithoutViewOfFleet`, which failed
+before. The three testers' scripts pass (1 run each).
 
 **Still open** if the command cannot reach the cell ports, or the old nodes are of a release that omits `cellUrl`: nothing can then
 report the crash. Failing every such surge would break those that work today.

@@ -12,7 +12,8 @@ skipped node at the end.
 
 **Second fix.** A process that has no lease yet is invisible, so it was still started twice. `StartMarker` now records each `start`
 in a temporary file until the node is ready or stopped. A run that finds the file first runs `stop` for that id, and goes on if
-that fails while the node is not in the fleet, since the process may have exited.
+that fails while the node is not in the fleet, since the process may have exited. The tester's script, whose `stop` cannot end
+a successor, still gets exit code 1; with a working `stop` it gets 0 and the right nodes (1 run each).
 
 **Still open** if the surge is resumed on another machine, by another user or with another command. The fleet cannot know of the
 process, and `rollout` has no other shared state. Running `stop` before every `start` would cover that, but would give every

@@ -17,5 +17,6 @@ stops before its first command if a successor's id belongs to a node of another 
 
 **Test.** In `RolloutCommandTest`: `surgeDoesNotTakeIndexOfNodeForNumericVersion`, `surgeStopsNoNodeIfIdOfSuccessorIsTaken`,
 `surgeRollbackReplacesCrashedSuccessorWhoseIdExtendsAnother` and `surgeReplacesStoppedNodeWhoseIdExtendsAnother`.
+All failed before. The tester's two scripts pass (1 run each).
 
 **Cost.** A rollback names the replacement of a crashed `web-v2` as `web-v2-v1`.

@@ -93,9 +93,6 @@ final class NodeReplacement {
       throw new CommandException(
           "%s left the fleet before it replaced %s".formatted(successorId, nodeId));
     }
-    if (monitor != null) {
-      monitor.probePort();
-    }
     action =
         new RolloutAction(
             settings.surgeCount() > 0 ? Kind.STOP : Kind.RESTART, nodeId, nodeId, settings, fleet);

@@ -99,6 +99,9 @@ final class Rollout {
   private FleetView fleet;
   private boolean canaryPassed;
 
+  /** False after a failed probe, since a firewall would make each further one time out too. */
+  private boolean probesPorts = true;
+
   /** Why {@link #fleet} is outdated, or null if it is current. */
   private @Nullable String fleetError;
 
@@ -398,6 +401,9 @@ final class Rollout {
     try {
       if (!waiting.isEmpty() && unavailableCount < settings.maxUnavailable()) {
         NodeReplacement next = waiting.getFirst();
+        if (probesPorts) {
+          probesPorts = next.findMonitor().map(UpgradedNodeMonitor::probePort).orElse(true);
+        }
         if (next.getPhase() == Phase.AWAITING_DRAIN && pollDrainPermission(next.nodeId)) {
           next.startDrain(fleet);
           printProgress(next.nodeId + (settings.surgeCount() > 0 ? ": stopping" : ": restarting"));

@@ -13,7 +13,7 @@ import java.util.Optional;
  */
 final class UpgradedNodeMonitor {
   private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(15);
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
   private static final String INCARNATION_COUNTER = "incarnations_started";
 
   private final Rollout.Settings settings;
@@ -77,9 +77,12 @@ final class UpgradedNodeMonitor {
         : Optional.empty();
   }
 
-  /** Must be called while the node is ready, before the views of the fleet can end. */
-  void probePort() {
-    portReachable = PortProbe.getsResponse(monitored.cellUrl(), PROBE_TIMEOUT);
+  /**
+   * Must be called before the views of the fleet can end. Returns whether the port has answered.
+   */
+  boolean probePort() {
+    portReachable = portReachable || PortProbe.getsResponse(monitored.cellUrl(), PROBE_TIMEOUT);
+    return portReachable;
   }
 
   /**
