@@ -27,6 +27,9 @@ public final class RequestDeadline {
   /** The longest wait for the event loop, at the entry node and again at the owner. */
   public static final Duration QUEUE_TIMEOUT = computePercentage(10);
 
+  /** Replaces {@link #QUEUE_TIMEOUT} for a few requests, whose refusal would help no other. */
+  public static final Duration LIGHT_LOAD_QUEUE_TIMEOUT = computePercentage(30);
+
   /** No owner runs the request later. Allows for the age and the resolution of the store date. */
   public static final Duration STORE_DATE_TIMEOUT = computePercentage(150);
 
@@ -35,6 +38,7 @@ public final class RequestDeadline {
         List.of(
             SOCKET_TIMEOUT.plus(QUEUE_TIMEOUT.multipliedBy(2)),
             ROUTING_TIMEOUT,
+            SOCKET_TIMEOUT.plus(LIGHT_LOAD_QUEUE_TIMEOUT),
             RESPONSE_TIMEOUT,
             DEADLINE,
             STORE_DATE_TIMEOUT);

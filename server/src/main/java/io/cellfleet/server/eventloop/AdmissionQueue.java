@@ -3,7 +3,6 @@ package io.cellfleet.server.eventloop;
 import io.cellfleet.core.cell.RequestDeadline;
 import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.spi.Scheduler;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -42,11 +41,7 @@ public final class AdmissionQueue {
     PEER
   }
 
-  /**
-   * A queue is standing once it has not been empty for this long or its delay exceeds {@link
-   * #MAX_BURST_DELAY}, and stays so for as long. Refusals empty the queue, which must not earn the
-   * same overload another burst.
-   */
+  /** A queue that has not been empty for this long is a standing queue. */
   static final Duration BURST_DURATION = Duration.ofSeconds(1);
 
   private static final Duration MAX_BURST_DELAY = Duration.ofMillis(300);
@@ -59,56 +54,48 @@ public final class AdmissionQueue {
   /** A delay in a shorter queue comes from a stall or a cold JVM, and refusals would not help. */
   static final int MIN_OVERLOAD_LENGTH = 512;
 
-  private static final long MIN_SLICE_NANOS = 400_000;
+  /** A shorter queue is a light load, which a cold JVM on a busy machine delays for seconds. */
+  private static final int MAX_LIGHT_LENGTH = 128;
+
+  private static final long MIN_SLICE_NANOS = Duration.ofMillis(1).toNanos();
   private static final long MAX_SLICE_NANOS = Duration.ofMillis(4).toNanos();
 
   /**
-   * A slice is this many times shorter than the other work before it, which so cannot starve it.
-   * Time without a CPU does not count: longer slices would then only delay the requests in
-   * progress.
+   * A slice starts at least this many requests. On a busy machine, it can lose its CPU during the
+   * first, and a light load would otherwise wait for one iteration per request.
    */
-  private static final int WORK_PER_SLICE = 8;
+  private static final int MIN_SLICE_REQUESTS = 10;
+
+  /** A slice is this many times shorter than the wait for it, so other work cannot starve it. */
+  private static final int WAIT_PER_SLICE = 8;
 
   private record Entry(Request request, Source source, long submitNanos) {}
 
   private final Scheduler scheduler;
   private final Clock clock;
-  private final Clock cpuClock;
   private final LongConsumer delayObserver;
   private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
   private final AtomicInteger length = new AtomicInteger();
   private final AtomicBoolean sliceScheduled = new AtomicBoolean();
   private long backlogStartNanos;
-  private long sliceEndCpuNanos;
+  private long sliceEndNanos;
   private long windowStartNanos;
   private int windowStartedCount;
 
-  /** The length from which a client's request would wait too long in a standing queue. */
-  private volatile int fullLength = MIN_OVERLOAD_LENGTH;
-
-  /** When a burst's limits were last exceeded. A refusal does not count: it would renew itself. */
-  private volatile long lastOverloadNanos;
+  /** The length from which a client's request would wait too long. */
+  private volatile int fullLength = Integer.MAX_VALUE;
 
   /** {@code delayObserver} gets the delay in nanoseconds of the first request of each slice. */
   public AdmissionQueue(Scheduler scheduler, Clock clock, LongConsumer delayObserver) {
-    this(
-        scheduler,
-        clock,
-        ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
-        delayObserver);
-  }
-
-  AdmissionQueue(Scheduler scheduler, Clock clock, Clock cpuClock, LongConsumer delayObserver) {
-    this.cpuClock = cpuClock;
     this.scheduler = scheduler;
     this.clock = clock;
     this.delayObserver = delayObserver;
-    this.lastOverloadNanos = clock.readNanos() - BURST_DURATION.toNanos();
+    this.sliceEndNanos = clock.readNanos();
   }
 
   /** Returns whether a client's request that is submitted now would probably be refused. */
   public boolean isFull() {
-    return length.get() >= fullLength && isStanding(clock.readNanos());
+    return length.get() >= fullLength;
   }
 
   public void submitRequest(Source source, Request request) {
@@ -125,33 +112,26 @@ public final class AdmissionQueue {
             backlogStartNanos = clock.readNanos();
             windowStartNanos = backlogStartNanos;
             windowStartedCount = 0;
-            runSlice(MIN_SLICE_NANOS);
+            runSlice();
           });
     }
   }
 
-  private void runNextSlice() {
-    long workNanos = cpuClock.readNanos() - sliceEndCpuNanos;
-    runSlice(Math.clamp(workNanos / WORK_PER_SLICE, MIN_SLICE_NANOS, MAX_SLICE_NANOS));
-  }
-
-  private void runSlice(long sliceNanos) {
+  private void runSlice() {
     Entry first = entries.peek();
     if (first != null) {
       long nowNanos = clock.readNanos();
       long delayNanos = nowNanos - first.submitNanos();
       delayObserver.accept(delayNanos);
       updateFullLength(nowNanos);
-      if (nowNanos - backlogStartNanos > BURST_DURATION.toNanos()
-          || (delayNanos > MAX_BURST_DELAY.toNanos() && length.get() > MIN_OVERLOAD_LENGTH)) {
-        lastOverloadNanos = nowNanos;
-      }
-      if (processEntries(sliceNanos)) {
-        sliceEndCpuNanos = cpuClock.readNanos();
-        scheduler.schedule(NodeEventLoop.AFTER_NEXT_POLL, this::runNextSlice);
+      long waitNanos = Math.min(delayNanos, nowNanos - sliceEndNanos);
+      if (processEntries(
+          Math.clamp(waitNanos / WAIT_PER_SLICE, MIN_SLICE_NANOS, MAX_SLICE_NANOS))) {
+        scheduler.schedule(NodeEventLoop.AFTER_NEXT_POLL, this::runSlice);
         return;
       }
     }
+    fullLength = Integer.MAX_VALUE;
     sliceScheduled.set(false);
     if (!entries.isEmpty()) {
       scheduleFirstSlice();
@@ -166,9 +146,10 @@ public final class AdmissionQueue {
     long startNanos = clock.readNanos();
 
     long remainingNanos = sliceNanos;
-    long sliceEndNanos = startNanos;
+    sliceEndNanos = startNanos;
+    int remainingCount = MIN_SLICE_REQUESTS;
     Entry entry;
-    while (remainingNanos > 0 && (entry = entries.poll()) != null) {
+    while ((remainingNanos > 0 || remainingCount > 0) && (entry = entries.poll()) != null) {
       boolean isAdmitted =
           startNanos - entry.submitNanos()
               <= computeMaxDelayNanos(entry.source(), length.decrementAndGet(), startNanos);
@@ -176,6 +157,7 @@ public final class AdmissionQueue {
       long nowNanos = clock.readNanos();
       if (isAdmitted) {
         remainingNanos -= nowNanos - sliceEndNanos;
+        remainingCount--;
         windowStartedCount++;
       }
       sliceEndNanos = nowNanos;
@@ -189,17 +171,22 @@ public final class AdmissionQueue {
     if (windowNanos < MAX_STANDING_DELAY.toNanos()) {
       return;
     }
-    long startedCount = windowStartedCount * TARGET_STANDING_DELAY.toNanos() / windowNanos;
-    fullLength = (int) Math.max(MIN_OVERLOAD_LENGTH, startedCount);
+    if (isStanding(nowNanos)) {
+      long startedCount = windowStartedCount * TARGET_STANDING_DELAY.toNanos() / windowNanos;
+      fullLength = (int) Math.max(MIN_OVERLOAD_LENGTH, startedCount);
+    }
     windowStartNanos = nowNanos;
     windowStartedCount = 0;
   }
 
   private boolean isStanding(long nowNanos) {
-    return nowNanos - lastOverloadNanos < BURST_DURATION.toNanos();
+    return nowNanos - backlogStartNanos > BURST_DURATION.toNanos();
   }
 
   private long computeMaxDelayNanos(Source source, int queueLength, long nowNanos) {
+    if (queueLength < MAX_LIGHT_LENGTH) {
+      return RequestDeadline.LIGHT_LOAD_QUEUE_TIMEOUT.toNanos();
+    }
     boolean isForwarded = source == Source.PEER;
     if (queueLength < (isForwarded ? 2 : 1) * MIN_OVERLOAD_LENGTH) {
       return RequestDeadline.QUEUE_TIMEOUT.toNanos();

@@ -32,8 +32,11 @@ public final class ConcurrencyLimit {
   /** Enough to keep a core busy while each request waits for the store. */
   static final int MIN_LIMIT = AdmissionQueue.MIN_OVERLOAD_LENGTH;
 
-  /** The limit is the number of requests that the node finishes in this time. */
-  static final Duration TARGET_LATENCY = Duration.ofMillis(300);
+  /**
+   * The limit is the number of requests that the node finishes in this time. It exceeds a write's
+   * two round trips to the store, or else the limit would fall to its minimum.
+   */
+  private static final Duration TARGET_LATENCY = Duration.ofMillis(400);
 
   /** Two consecutive timers of a loop that are this late begin an overload. */
   private static final Duration OVERLOAD_LAG = Duration.ofMillis(50);

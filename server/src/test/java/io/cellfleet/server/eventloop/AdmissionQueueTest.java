@@ -25,7 +25,7 @@ final class AdmissionQueueTest {
   private final List<Long> startDelaysNanos = new ArrayList<>();
   private final List<Source> refusals = new ArrayList<>();
   private long nowNanos;
-  private long descheduledNanos;
+  private long startCostNanos = START_COST_NANOS;
   private long reportedDelayNanos;
   private boolean checksFullness;
   private int earlyRefusalCount;
@@ -44,7 +44,6 @@ final class AdmissionQueueTest {
             }
           },
           () -> nowNanos,
-          () -> nowNanos - descheduledNanos,
           delayNanos -> reportedDelayNanos = delayNanos);
 
   @Test
@@ -54,56 +53,27 @@ final class AdmissionQueueTest {
     }
 
     tasks.remove().run();
-    assertThat(startDelaysNanos).hasSize(4);
+    assertThat(startDelaysNanos).hasSize(10);
 
     offerLoad(0, 0, 1000);
     assertThat(startDelaysNanos).hasSize(2500);
-    assertThat(reportedDelayNanos).isEqualTo((2500 - 4) * START_COST_NANOS);
+    assertThat(reportedDelayNanos).isEqualTo(249 * MILLISECOND);
   }
 
   @Test
-  void lengthensSliceAfterOtherWorkButNotAfterTimeWithoutCpu() {
-    for (int index = 0; index < 100; index++) {
+  void servesLightLoadOfColdJvmOnBusyMachine() {
+    startCostNanos = 5 * MILLISECOND;
+    for (int index = 0; index < 40; index++) {
       submitRequest(Source.CLIENT);
     }
-    tasks.remove().run();
+    nowNanos += 1_500 * MILLISECOND;
 
-    nowNanos += 24 * MILLISECOND;
-    tasks.remove().run();
-    assertThat(startDelaysNanos).hasSize(4 + 30);
-
-    nowNanos += 24 * MILLISECOND;
-    descheduledNanos += 24 * MILLISECOND;
-    tasks.remove().run();
-    assertThat(startDelaysNanos).hasSize(4 + 30 + 4);
-  }
-
-  @Test
-  void absorbsNoFurtherBurstRightAfterRefusals() {
-    offerLoad(5000, 0, 1);
-    offerLoad(0, 0, 500);
-    assertThat(tasks).isEmpty();
-    assertThat(refusals).isNotEmpty();
-
-    refusals.clear();
-    offerLoad(2500, 0, 1);
-    offerLoad(0, 0, 500);
-    assertThat(refusals).isNotEmpty();
-  }
-
-  @Test
-  void absorbsRepeatedBurstsAgainAfterOverload() {
-    checksFullness = true;
-    offerLoad(20, 0, 3000);
-    for (int burst = 0; burst < 10; burst++) {
-      refusals.clear();
-      earlyRefusalCount = 0;
-      offerLoad(2000, 0, 1);
-      offerLoad(0, 0, 500);
-      if (burst >= 3) {
-        assertThat(earlyRefusalCount + refusals.size()).as("refusals in burst %d", burst).isZero();
-      }
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+      nowNanos += 200 * MILLISECOND;
     }
+
+    assertThat(startDelaysNanos).hasSize(40);
   }
 
   @Test
@@ -147,7 +117,7 @@ final class AdmissionQueueTest {
     assertThat(refusals).isEmpty();
     assertThat(startDelaysNanos).hasSize(10_000);
 
-    offerLoad(8, 0, 1500);
+    offerLoad(8, 0, 500);
     earlyRefusalCount = 0;
     offerLoad(2500, 0, 1);
     offerLoad(0, 0, 1000);
@@ -195,7 +165,7 @@ final class AdmissionQueueTest {
           @Override
           public void start() {
             startDelaysNanos.add(nowNanos - submitNanos);
-            nowNanos += START_COST_NANOS;
+            nowNanos += startCostNanos;
           }
 
           @Override

@@ -76,8 +76,8 @@ final class ConcurrencyLimitTest {
     }
     runTimers(2, 60);
 
-    // 20,000 requests/s for 300 ms.
-    assertThat(offerBurst()).hasSize(6_000);
+    // 20,000 requests/s for 400 ms.
+    assertThat(offerBurst()).hasSize(8_000);
   }
 
   @Test
