@@ -11,17 +11,19 @@
 | `check`: refusals | An applied 503 was invisible if its retry was deduplicated | A replay needs an earlier attempt that was not refused | A constructed history; 21 recorded ones have no violation |
 | `survivesCutFromPeers`, and the isolated log writer | 20 s without service | 10 s | The latter 7.0 s. The former 1.8, 5.9 and 6.9 s, but **15.5, 16.1 and 17.6 s** in three variants |
 | `LogWriterFaults`, `CopyScenarios` | Every node could lose its lease | Only a paused one, and none beside the copy | 4 scenarios pass once each |
+| `CorruptionScenarios` | A deleted last segment could lose a write | No longer permitted, since the fix of [that bug](bug-deleted-log-tail.md) | See there |
 | A short pause | Nothing required that it keeps the lease | `keepsLeaseThroughShortPauses`, 200 ms in each role | 1 of 1 passes |
 | The simulator's `Convergence` | Its 10 s began at readiness | They begin at the join | 400 mixed seeds pass |
 
 The three new tests of `HistoryCheckerTest` fail with the previous checker. In the one slow cut whose logs were read, the cut-off
 node was fenced, rejoined while it still reached no peer, and claimed a part of its former shards until it found itself isolated.
+After [that fix](bug-cut-off-rejoin.md), those three variants took 6.9, **12.0 and 13.8 s** (1 run each, load average about 100), so
+the two that cut all traffic still miss the 10 s. In the run of 12.0 s no peer fenced the node, which gave up its shards itself.
 
 ## Not restored
 
 - **The simulator's erasure check** exempts an object that a repeated PUT has created again. Without that, 4 of 150 seeds fail, one
   with a layer and three with a segment. All four pass with it. The guarantee has this condition.
-- **`CorruptionScenarios`** permits the lost write after a deletion of the last segment, which the guarantees list as undetectable.
 - **Four pauses of 60 ms** no longer mark a node as slow, and **a drain returns a shard** if the only other target is far above its
   share. No promise covers either, and each change fixed a measured fault: healthy machines were flagged, and one node of three got
   three quarters of the load. Both original inputs are back in the tests with today's results. The slowness test now has its
