@@ -16,7 +16,7 @@ only if the heap's [reserve](bug-heap-filling-cell.md) is free. One of 16 runs o
 - A replay copied its record for a renewal before it had reserved memory.
 - A waiting query kept the state of a cell that had been evicted, and so no longer counted.
 
-**Fix.** The methods of a type that have built a large value within 10 s share two workers. Each of the other holders is counted or gone.
+**Fix.** The methods of a type that have built a large value within 10 s run for two cells at a time. Each of the other holders is counted or gone.
 
 | Load, on two nodes of 256 MiB | Runs with an exit, before; after | Most live MiB after a collection, before; after |
 | --- | --- | --- |
@@ -31,4 +31,7 @@ cases fail without the fix. The first attempt has `ResultBudgetTest.resultOfComm
 **Cost.** Small calls of such a method wait behind its large ones: four clients got 38-70 answers in 45 s, against 165 in the one earlier run without an exit. Fewer large results are in progress at once.
 Waiting queries count as cells in use, so they can make a node refuse commands.
 
-**Limit.** Nothing predicts a method's first large value. If 64 slow calls each build one at the same moment, only the heap guard stops them.
+**Regression.** The limit first counted two workers, and the table measures that version. An independent model tester then starved a method with one slow or hung cell.
+It now counts cells, without cancelled calls, for values above 1/512 of the heap (`LargeValueTest.slowCellDoesNotExcludeOtherCells`). A cell's eight queries can each hold a value.
+
+**Limit.** Two slow cells at once still delay that method for all others. Nothing predicts a method's first large value. If 64 slow calls each build one at the same moment, only the heap guard stops them.

@@ -74,3 +74,18 @@ machines and with at most 7% steal. No run lost a write. In the three logs that 
 
 After group a, I expected the narrower limit to be the fix. Group c did not confirm that, so it stays removed. The generator ignores
 `Retry-After`, so a longer one would not help. Not tried: leaving the cell port closed until the restore has ended.
+
+## With the concurrency limit
+
+Five runs of both variants were planned with [that limit](bug-overload-refusals.md), on six or seven cores of a shared machine. Time allowed seven of the ten scenarios, and **six failed**.
+No earlier build ran beside them, so they show neither a gain nor a loss. No write was lost.
+
+| Cores | Load average | Join to service, s | With clients that ignore `/readyz` |
+| --- | --- | --- | --- |
+| 7, shared with other tests | 32-125 | 57.9 | 22.9 |
+| The same | 35-47 | 29.5 | Not finished |
+| 6 | 47-125 | 15.4 | 9.9 |
+| The same | 35-47 | 13.5 | 13.6 |
+
+The first row also had answers after 10 s and lost connections, with a schedule lag p99 of up to 21.7 s in the generator. What remains is that a new request is as likely to be
+admitted as one from the outage, which `RetryBacklogTest` models.

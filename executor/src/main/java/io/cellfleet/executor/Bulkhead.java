@@ -8,10 +8,12 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,19 +24,22 @@ import org.jspecify.annotations.Nullable;
  * back.
  *
  * <p>A method builds a value before it can reserve {@link ResultBudget} for it, so only the number
- * of workers bounds that memory. The methods that have recently built a large value therefore share
- * {@link #MAX_LARGE_VALUE_WORKERS}, except that each may always have one.
+ * of workers bounds that memory. The methods that have recently built a large value therefore start
+ * no call while they run for {@link #MAX_LARGE_VALUE_CELLS} cells, except that each may always run
+ * for one. Cancelled calls do not count, so neither one slow cell nor stuck workers exclude the
+ * other cells.
  */
 final class Bulkhead {
   static final int MAX_WORKERS_PER_TYPE = WorkerPool.MAX_WORKER_COUNT / 2;
   static final int MAX_WORKERS_PER_METHOD = WorkerPool.MAX_WORKER_COUNT / 8;
 
-  static final int MAX_LARGE_VALUE_WORKERS = 2;
+  static final int MAX_LARGE_VALUE_CELLS = 2;
 
   /** Longer than a call waits for the budget, and than a refused client's backoff. */
   private static final Duration LARGE_VALUE_RETENTION = Duration.ofSeconds(10);
 
   private final Multiset<String> runningMethods = HashMultiset.create();
+  private final Set<Invocation> runningInvocations = new HashSet<>();
 
   /** When each method last built a large value. */
   private final Map<String, Long> largeValueNanosByMethod = new HashMap<>();
@@ -50,12 +55,14 @@ final class Bulkhead {
       return false;
     }
     runningMethods.add(method);
+    runningInvocations.add(invocation);
     return true;
   }
 
   /** Returns the queued invocation, if any, that takes over the worker of {@code finished}. */
   synchronized @Nullable Invocation finishInvocation(Invocation finished) {
     runningMethods.remove(finished.getMethod().name());
+    runningInvocations.remove(finished);
     if (waitingByMethod.isEmpty()) {
       return null;
     }
@@ -88,6 +95,7 @@ final class Bulkhead {
       waitingByMethod.put(method, waiting);
     }
     runningMethods.add(method);
+    runningInvocations.add(next);
     return next;
   }
 
@@ -102,7 +110,12 @@ final class Bulkhead {
     largeValueNanosByMethod.values().removeIf(nanos -> nanos - cutoffNanos < 0);
     return largeValueNanosByMethod.containsKey(method)
         && runningMethods.contains(method)
-        && largeValueNanosByMethod.keySet().stream().mapToInt(runningMethods::count).sum()
-            >= MAX_LARGE_VALUE_WORKERS;
+        && runningInvocations.stream()
+                .filter(running -> largeValueNanosByMethod.containsKey(running.getMethod().name()))
+                .filter(running -> !running.isCancelled())
+                .map(Invocation::getCell)
+                .distinct()
+                .count()
+            >= MAX_LARGE_VALUE_CELLS;
   }
 }

@@ -168,7 +168,7 @@ final class MemoryMeter implements StateSnapshot {
 
   /** The reservation for the state that the method has read also covers a value made from it. */
   private void reportIfLarge(long valueBytes) {
-    if (valueBytes - decodedBytes > budget.getLimitBytes() / Bulkhead.MAX_WORKERS_PER_TYPE) {
+    if (valueBytes - decodedBytes > budget.getLimitBytes() / Bulkhead.MAX_WORKERS_PER_METHOD) {
       largeValueListener.run();
     }
   }

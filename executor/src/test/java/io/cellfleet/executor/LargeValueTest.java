@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,11 +25,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bounds the values that methods build before they can reserve memory for them. */
 class LargeValueTest {
-  private static final int VALUE_BYTES = 1 << 20;
+  private static final int VALUE_BYTES = 2 << 20;
   private static final int CALL_COUNT = 12;
   private static final AtomicLong HELD_BYTES = new AtomicLong();
   private static final AtomicLong PEAK_BYTES = new AtomicLong();
   private static final CyclicBarrier ALL_CALLS = new CyclicBarrier(CALL_COUNT);
+
+  private static final Semaphore RELEASES = new Semaphore(0);
 
   @Cell("report")
   record Report(CellContext context) {
@@ -44,6 +47,14 @@ class LargeValueTest {
     @Query
     public Text queryText() throws InterruptedException {
       return buildText();
+    }
+
+    @Query
+    public Text queryTextAfterRelease(Options options) throws InterruptedException {
+      if (options.waits()) {
+        RELEASES.acquire();
+      }
+      return new Text("x".repeat(VALUE_BYTES));
     }
 
     @Command
@@ -107,6 +118,24 @@ class LargeValueTest {
     submitCalls("returnText", "").forEach(CompletableFuture::join);
 
     assertThat(PEAK_BYTES.get()).isBetween(1L * VALUE_BYTES, 2L * VALUE_BYTES);
+  }
+
+  @Test
+  void slowCellDoesNotExcludeOtherCells() {
+    host.callMethod("report/first/queryTextAfterRelease", "waits=false");
+    List<CompletableFuture<ExecutionResult>> slowCalls =
+        Stream.generate(() -> host.submitRequest("report/slow/queryTextAfterRelease", "waits=true"))
+            .limit(4)
+            .toList();
+    try {
+      await().until(() -> RELEASES.getQueueLength() == slowCalls.size());
+
+      assertThat(host.callMethod("report/other/queryTextAfterRelease", "waits=false"))
+          .hasSizeGreaterThan(VALUE_BYTES);
+    } finally {
+      RELEASES.release(slowCalls.size());
+    }
+    expectResults(slowCalls);
   }
 
   @Test
