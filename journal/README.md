@@ -8,6 +8,7 @@ failures follow, as they were written at the time; a note at the top says what a
 
 - [The commit path](commit-path.md)
 - [One log, a standby, and a paced interval](one-log.md)
+- [What the fixes since 83c3b02 cost](fix-cost.md)
 - [Reads without a clock](read-barrier.md)
 - [Confirming reads without the bucket](witness-reads.md), replaced by [read-barrier.md](read-barrier.md)
 - [Replies without a write](replies-without-writes.md)
@@ -110,32 +111,46 @@ that was known at that release.
 - [Alarms that read the time after some work never fired](bug-alarm-time-livelock.md)
 - [Messages for one receiver stopped all alarms and messages of their node](bug-blocked-messages.md)
 - [Cells in use grew a node beyond its heap](bug-busy-cells-memory.md)
+- [Cell code stored its fallback after the JVM refused an allocation](bug-caught-heap-error.md)
+- [A node without its peers took shards back after its fence](bug-cut-off-rejoin.md)
 - [A dead peer's damaged lease isolated the survivor](bug-damaged-peer-lease.md)
-- [Deleted or rolled-back objects give older state (open)](bug-deleted-log-tail.md)
+- [Deleted or rolled-back objects gave older state](bug-deleted-log-tail.md)
 - [A drain waited for compactions and splits](bug-drain-behind-merges.md)
 - [The only serving node gave up its shards in favor of drained nodes](bug-drained-majority-isolation.md)
+- [The schema check missed state that an enum constant from `valueOf` opens](bug-enum-lookup-state.md)
 - [A new owner expired no idempotency record for 3 minutes](bug-expiry-after-restart.md)
 - [Failed handoffs added layers until no node could load a cell](bug-failed-handoff-layers.md)
 - [Concurrent fault scenarios exhausted the test's file descriptors](bug-fault-test-descriptors.md)
 - [A fenced node kept its old cells on the heap](bug-fenced-incarnation-memory.md)
 - [A command's only attempt got `Idempotent-Replayed`](bug-first-attempt-replayed.md)
 - [A handoff notice's date was ignored after a read of the bucket](bug-handoff-notice-date.md)
+- [The heap guard quarantined correct cells for memory that others retained](bug-heap-blame.md)
 - [One cell's idempotency records crashed its owner and each next owner](bug-idempotency-record-memory.md)
 - [A command took effect after its 422](bug-key-reuse-delayed-forward.md)
 - [A lagging store `Date` at one node voided its idempotency records](bug-lagging-date-repeat.md)
 - [One large change ended a node with a small heap and a full cache](bug-large-change-memory.md)
+- [A layer that arrived again kept deleted bytes](bug-late-layer.md)
 - [Compactions of large cells starved loads](bug-loads-behind-merges.md)
 - [A recovery read a log of unbounded size](bug-log-recovery-memory.md)
+- [Ordinary map keys made stored values unreadable](bug-map-key-collisions.md)
+- [Refusals took seconds under overload](bug-overload-refusals.md)
+- [A fenced node reported ready](bug-ready-after-fence.md)
 - [A repaired layer stayed damaged, and its alarms did not fire](bug-repaired-layer-alarms.md)
 - [A command took effect twice within 2 minutes of a replay](bug-replay-window.md)
 - [The simulator took a fenced node for a voter](bug-simulator-minority-check.md)
 - [A cell that loaded slowly was evicted before its use](bug-slow-load-eviction.md)
 - [A shard with a large cell never moved over a slow peer link](bug-slow-peer-link-balance.md)
+- [The runtime's own garbage quarantined cells with large values](bug-state-access-allocation.md)
 - [`--read-check witness` served stale reads](bug-suspended-witness.md)
 - [A node on a synchronized copy joined the original fleet](bug-synchronized-bucket.md)
-- [Open: a drain on a throttled store can reach its deadline with a shard left](bug-throttled-drain.md)
+- [A drain on a throttled store could reach its deadline](bug-throttled-drain.md)
 - [A throttled log kept a deleted cell's bytes while it was idle](bug-throttled-log-erasure.md)
+- [The limit on unauthenticated connections reset real clients, and let silent ones block a TLS port](bug-unauthenticated-connection-limit.md)
+- [A short stall of the store ended a node](bug-uncommitted-versions-memory.md)
+- [Queries of new ids grew a full node's heap without a bound](bug-unindexed-ranges.md)
+- [A fenced node answered 404 for a method of the new version](bug-unknown-method-without-lease.md)
 - [One unready node stopped the cleanup of ended incarnations](bug-unready-node-erasure.md)
+- [Checks that were weaker than the promises](bug-weakened-checks.md)
 
 ### Cell code and its schema
 
@@ -151,7 +166,8 @@ that was known at that release.
 - [A node without an application kept the application's cells unavailable](bug-node-without-application.md)
 - [A running node read the resources of the next version](bug-replaced-jar-resources.md)
 - [A loop that scans and removes took quadratic time](bug-scan-after-remove.md)
-- [Three gaps of the strict schema check (open)](bug-schema-check-gaps.md)
+- [Three gaps of the strict schema check](bug-schema-check-gaps.md)
+- [A stopped canary let the next version remove a required field](bug-stopped-canary-schema.md)
 - [The test kit accepted requests that a node refuses](bug-test-kit-request-sizes.md)
 - [The schema check guessed which removals were renames](bug-undeclared-removals.md)
 - [The schema check missed state that a decoded value opens](bug-unscanned-state.md)
@@ -159,16 +175,20 @@ that was known at that release.
 ### The Java client and generated clients
 
 - [A very long `attemptTimeout` made calls hang](bug-client-attempt-timeout-overflow.md)
+- [The client could not decode a map whose keys collide](bug-client-colliding-map-keys.md)
 - [A request that a proxy delayed applied its command twice](bug-client-delayed-request.md)
 - [A rejection with an empty code was reported as an outage](bug-client-empty-rejection-code.md)
 - [The Java client wrote to another fleet](bug-client-foreign-fleet.md)
+- [A node without the store gave the client an old date, and commands failed on a healthy fleet](bug-client-frozen-date.md)
 - [The Java client returned another request's result after a 1xx response](bug-client-interim-response.md)
 - [A paused client sent an expired hedge](bug-client-paused-hedge.md)
+- [Behind a proxy whose default page has status 200, a command reached another fleet](bug-client-proxy-default-page.md)
 - [Behind a proxy that repeats a POST, an applied command was reported as not applied](bug-client-proxy-retry.md)
 - [A repeat reported an applied command as not applied](bug-client-repeat-not-applied.md)
 - [The documented repeat applied a command twice](bug-client-repeat-window.md)
 - [The Java client read 19.90 as 19](bug-client-result-coercion.md)
 - [A web server at a former node's address got the token](bug-client-reused-address.md)
+- [The client kept retrying on a node without the store, while others were ready](bug-client-stays-with-fenced-node.md)
 - [One host name with an underscore disabled a client's routing](bug-client-underscore-host.md)
 - [The Java client mapped different ids to one cell](bug-client-unpaired-surrogate.md)
 - [Generated clients rounded decimals and could not decode rejections](bug-generated-clients.md)
@@ -182,12 +202,14 @@ that was known at that release.
 - [A node that had rejoined and then stopped was shown as failed](bug-dashboard-rejoined-failure.md)
 - [Running nodes were shown as unreachable in a store outage](bug-dashboard-unreachable-in-outage.md)
 - [A drained node of an earlier version disabled the comparison](bug-gate-drained-baseline.md)
+- [The gate's memory check blocked the rollback that it had caused](bug-gate-memory-rollback.md)
 - [The gate passed a version that lacked a heavily used method](bug-gate-missing-method.md)
 - [The gate passed a version that answered 429](bug-gate-overload.md)
 - [The gate opened for a bad version once the old nodes had rejoined](bug-gate-rejoined-baseline.md)
 - [A canary that needed 10 s to join was not observed](bug-gate-slow-join.md)
 - ["Rolled back" was reported while a node went on to run the new version](bug-rollback-draining-node.md)
 - [A rollback waited for a gate that its own canary closed](bug-rollback-unready-canary.md)
+- [`rollout` never restarted a crashed node in a fleet of two](bug-rollout-crashed-last-node.md)
 - [The canary's crash opened the gate](bug-rollout-dead-canary.md)
 - [Repeating `rollout` stopped the last ready node](bug-rollout-last-node.md)
 - [`rollout` succeeded although the upgraded nodes crashed](bug-rollout-restarted-canary.md)
@@ -195,6 +217,7 @@ that was known at that release.
 - [A resumed surge succeeded with two nodes of one id](bug-surge-duplicate-successor.md)
 - [A resumed surge started extra nodes](bug-surge-resume-node-ids.md)
 - [A successor joined after "Rolled back"](bug-surge-rollback-late-successor.md)
+- [A surge took an unrelated node for a successor](bug-surge-successor-ids.md)
 
 ### Backups and other commands
 
@@ -222,9 +245,11 @@ that was known at that release.
 - [A quiet node stopped before HAProxy had noticed](bug-idle-node-stop.md)
 - [On versioned MinIO, the versions of a lease make its node unready (open)](bug-minio-lease-versions.md)
 - [On MinIO, an interrupted upload delays a recovery by 30 s (open)](bug-minio-partial-upload.md)
+- [The documented nginx configuration refused bodies above 1 MiB](bug-nginx-body-limit.md)
 - [A rolling restart of two nodes failed requests behind nginx](bug-nginx-two-node-restart.md)
 - [Refused requests and incomplete headers exhausted the heap](bug-pipelined-refusal-memory.md)
 - [A slow or endless listing stopped a recovery](bug-slow-listing-recovery.md)
 - [A node logged a false invariant violation at its shutdown deadline](bug-stop-deadline-invariant-log.md)
 - [A suspension that stops both clocks was not detected](bug-suspended-entry-node.md)
+- [An unreadable layer delays other large loads (open)](bug-unreadable-layer-blocks-loads.md)
 - [One object that MinIO could not read stopped or throttled a whole node](bug-unreadable-objects.md)

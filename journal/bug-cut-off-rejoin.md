@@ -9,6 +9,6 @@ unreachable until it had counted as isolated for 7 s: 15.5-17.6 s without servic
 
 **Fix.** It first waits while it meets the condition of isolation (`RejoinCheck`). Dead peers are fenced meanwhile, which ends the wait.
 
-**Test.** `CutOffRejoinTest`.
+**Test.** `CutOffRejoinTest`. The scenario then took 12.0 and 13.8 s, at a load average of about 100, so it still missed its limit.
 
 **Cost.** A node that rejoins just as all of its peers fail is ready only after their leases have expired.

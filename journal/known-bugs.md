@@ -14,12 +14,12 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 | K6 | The schema check misses renames | **Fixed** for a rename over two deploys: `SchemaCheckTest`. **Impossible** for swapped names, reflection and a missing `schema`, where the node has [the input of a valid deploy](bug-undeclared-removals.md) |
 | K7 | A node of 9fe86a9 keeps its bugs | **Impossible**: a released binary cannot change, and it cannot replay a recorded rejection. It ends with the upgrade. `KnownFleetIssuesTest.appliesNoCommandAfterItsRejectionBesideNodeOfFirstRelease` gives a current node that release's lease |
 | K8 | Objects that are put back, and other undetected damage | **Impossible** for a whole bucket, which then [equals an earlier valid state](bug-deleted-log-tail.md). **Open** for single objects: `KnownIssuesTest.detectsEarlierVersionOfOwnershipRecord`. The seal, checksum and memory cases have no test |
-| K9 | A wrong `Date` fires alarms early | **Open.** The store is the only trusted clock. `KnownIssuesTest.firesNoAlarmEarlyIfStoreDateStaysAhead` |
+| K9 | A wrong `Date` fires alarms early | **Impossible** without trusting another clock: a store that stays ahead gives the nodes the same input as clocks of theirs that are behind. `KnownIssuesTest.firesNoAlarmEarlyIfStoreDateStaysAhead` |
 | K10 | The Java client writes to another fleet | **Fixed** once it has reached its fleet, or if its first samples disagree: `ForeignFleetTest`. **Impossible** if its URL and token are [those of the other fleet's clients](bug-client-foreign-fleet.md) |
 | K11 | A handoff notice's date is ignored | **Fixed**: `ForwardedRepeatTest.adoptsDateOfHandoffNoticeThatArrivesAfterShardWasReadFromBucket` |
 | K12 | External effects of cell code repeat | **No broken promise**: every promise assumes that cell code has none |
 | K13 | `restore` fires alarms again; `export` is no consistent cut | **No broken promise**, by reasoning. Alarms are part of the restored state, senders have dropped the delivered messages, and only `backup` promises a cut |
-| K14 | An old version drops fields in a copy; the time steps back | **Open** for a record that was read, after a fix that was undone. **Impossible** for one that is built with `new`, which [nothing relates to its source](bug-equal-element-keys.md). No monotonic time is promised |
+| K14 | An old version drops fields in a copy; the time steps back | **Fixed** for a record that was read, within one state and component: `UnknownFieldTest`. **Open** for the README's other copies, and **impossible** for one that is built with `new`, which [nothing relates to its source](bug-equal-element-keys.md). No monotonic time is promised |
 | K15 | A pause is shown as a store outage | **Fixed**: `FleetDescriptionTest.attributesLapsedLeaseToPause` |
 | K16 | The bucket holds state and peer secrets unencrypted | **No broken promise**: the security model trusts the bucket's readers |
 | K17 | Cell code has no sandbox | **No broken promise**: the security model trusts the application |
@@ -42,8 +42,8 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 | K34 | Fenced clients and sealed logs stay in memory | **No broken promise**: each is one small entry that ends with the incarnation. The first is needed to refuse that client, the second because the lease indexes logs by number |
 | K35 | A damaged lease stops the deletion of logs; a stopped `Date` keeps repeats | **Open**: `KnownIssuesTest.deletesLogsOfRetiredWriterWhileAnotherLeaseIsDamaged`. The second half is not yet reproduced |
 | K36 | Leases and split records are never deleted | **No broken promise**: they hold no cell data, and a delayed create would revive a deleted one |
-| K37 | Service returns late after a cold start under load | **Open**, outside CI: `DrainScenarios.drainsAllNodesAtOnceAndStartsColdUnderLoad` |
-| K38 | Refusals take seconds under overload | **Open**, outside CI: `OverloadScenarios` |
+| K37 | Service returns late after a cold start under load | **Open.** 6 of 7 runs of `DrainScenarios.drainsAllNodesAtOnceAndStartsColdUnderLoad` failed on a busy machine. `RetryBacklogTest` models it |
+| K38 | Refusals take seconds under overload | **Fixed** by a [concurrency limit](bug-overload-refusals.md): `HttpOverloadTest`. `OverloadScenarios` passed 5 of 5 runs on a busy machine, at a third of its earlier capacity |
 | K39 | A node without CPU time answers after over 10 s | **Open, not yet reproduced** |
 | K40 | Slow recovery at a load average of 80 | **Open, not yet reproduced** |
 | K41 | Heap growth delays a recovery and a stop | **Fixed**: `HeapGrowthTest`. The scenario is still slow; see K68 |
@@ -67,17 +67,17 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 | K59 | A sudden throttle slows writes; a resumed node refuses its backlog | **No broken promise**: write p99 was 2.4 s, and the refusals are retryable |
 | K60 | Resident state briefly exceeds `--memory-limit` | **No broken promise**: the limit is documented as soft. Growth to twice the limit was a bug, and is [fixed](bug-busy-cells-memory.md) |
 | K61 | Unexplained late answers and missing alarms of early builds | **Open, not yet reproduced** |
-| K62 | `OverloadScenarios` fails, outside CI | **Open** (K38) |
+| K62 | `OverloadScenarios` fails, outside CI | **Fixed** (K38). It is still outside CI |
 | K63 | CI ignores the scenarios' deadlines | **Fixed** for the 40 s of a drain. **Open** for the 10 s deadlines, lost leases and refusals, which a busy machine can cause |
 | K64 | CI runs 14 of 60 scenario methods | **Fixed** for upgrades, backups, copies, schemas and short partitions, which CI now runs. **Open** for the other takeovers, gateways, clocks, joins and the throttled drain |
 | K65 | 21 scenario methods were seldom run | **Open**: they remain outside CI |
 | K66 | Some scenarios fail on a busy machine | **Open** (K37) |
 | K67 | The test JVM exhausts its file descriptors | **Fixed** by [one JVM per fleet](bug-fault-test-descriptors.md). No test forces the exhaustion; each scenario records its peak |
-| K68 | Some checks are wider than the promises | **Open**, except for `JoinScenarios`, which now checks the 10 s. It missed them with 13.4 s in its one run, at a load average of 65; the cause is unknown |
-| K69 | Some scenarios detect no false takeover | **Open**, except for `ClockScenarios`, in which one node must now keep its lease |
-| K70 | `check` misses some violations | **Open**; the checker is unchanged |
+| K68 | Some checks are wider than the promises | **Fixed**: [all four](bug-weakened-checks.md) now check the promise. On a busy machine, `JoinScenarios` and `ZombieScenarios.survivesCutFromPeers` miss their 10 s |
+| K69 | Some scenarios detect no false takeover | **Fixed** by [timing checks](bug-weakened-checks.md), which CI does not enforce and no mutation has exercised |
+| K70 | `check` misses some violations | **Fixed**: `HistoryCheckerTest`. It notices a fence only through a monitored node, and with the local store |
 | K71 | Some faults have no scenario on real processes | **Open** |
 | K72 | AWS S3 and several platforms were never run | **Open.** The README and `docs/deployment.md` say so |
-| K73 | Three tests were weakened with the product | **Open**; they are unchanged |
+| K73 | Three tests were weakened with the product | **Open** for the exemption of a repeated PUT (K51). The other two break no promise, and their original inputs are [pinned](bug-weakened-checks.md) |
 | K74 | The simulator omits HTTP, threads and some mutations | **No broken promise**: it is a documented limit of that tool. The missing mutations were not added |
 | K75 | `bin/test` skips tests whose tools are absent | **No broken promise**: `docs/contributing.md` says so, and `.ci/run` supplies the tools |

@@ -1,0 +1,17 @@
+# What the fixes since 83c3b02 cost
+
+`bench --workload tenth --scenario warmup:20s,steady:30s,deploy,kill,pause:8s` ran alternately on 83c3b02 and 85d59ae, three times each, on
+an otherwise idle VM with 32 cores. These are all runs, in their order, with latencies in ms. Each checked about 500,000 operations and
+found no violation. No run refused a request in the steady or deploy step, or took over from a healthy node.
+
+| Commit | Steady write p50; p99 | Deploy write p50; p99; p99.9 | Deploy read p99 | Deploy, s | Store writes/s; reads/s | CPU per request, µs | Slowest cell after the kill; the pause |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 83c3b02 | 49.1; 84.0 | 49.9; 88.7; 112.4 | 88.4 | 46.1 | 296; 4 | 803 | 1,343; 1,028 |
+| 85d59ae | 115.9; 184.8 | 117.9; 192.1; 213.8 | 88.0 | 48.0 | 350; 21 | 778 | 795; 1,267 |
+| 83c3b02 | 50.5; 86.1 | 50.6; 90.2; 113.2 | 89.9 | 46.4 | 295; 3 | 869 | 1,205; 1,055 |
+| 85d59ae | 118.8; 194.0 | 119.6; 197.0; 226.3 | 88.4 | 48.1 | 358; 21 | 823 | 941; 1,424 |
+| 83c3b02 | 48.4; 86.1 | 49.5; 87.7; 109.8 | 87.9 | 45.5 | 291; 4 | 748 | 1,146; 1,071 |
+| 85d59ae | 118.2; 189.6 | 121.5; 193.0; 222.3 | 88.1 | 48.2 | 349; 22 | 871 | 953; 1,157 |
+
+The store and CPU columns are those of the steady step. A write takes about 70 ms longer at the median, which matches the second round
+trip of the [marks](bug-deleted-log-tail.md). Reads and CPU time are unchanged within the ranges. No fix was timed by itself, and nothing was tuned.
