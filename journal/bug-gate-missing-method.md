@@ -22,3 +22,8 @@ method on both versions close no gate. A baseline of an earlier release has no s
 Tests: `RolloutGateTest.reportsMethodThatCanaryRefusesOnlyIfOldVersionAloneServesIt` (which fails without the comparison) and
 `CellApiTest`. The tester's two scripts pass (1 run each). A 405 for a cell method
 now passes through the event loop.
+
+**A command that becomes a handler.** An independent model tester of that fix turned a command that messages also call into a
+handler. The messages' successes excused the clients' 404s, and the version reached every node. Only a client's success now excuses
+them, which a sample reports in the new field `served_client`. Test:
+`RegressionDetectorTest.reportsRefusalsUnlessCandidateServesMethodToClients`.

@@ -51,6 +51,7 @@ public final class MethodStatistics {
     final String method;
     final long[] countsByOutcome = new long[Outcome.values().length];
     long durationNanos;
+    boolean servedClient;
 
     /** 0, or from the high bits: 1 + the serving time in ms, a latency bucket and an outcome. */
     final long[] slots = new long[SLOT_COUNT];
@@ -88,6 +89,9 @@ public final class MethodStatistics {
     MethodRecord record = findOrCreateRecord(request);
     if (record != null) {
       record.countsByOutcome[outcome.ordinal()]++;
+      record.servedClient |=
+          outcome == Outcome.SUCCESS
+              && request.getTriggerCase() == CellRequest.TriggerCase.TRIGGER_NOT_SET;
       long servingMillis = NANOSECONDS.toMillis(nowNanos - firstResponseNanos);
       if (outcome != Outcome.OVERLOAD) {
         record.durationNanos += durationNanos;
@@ -157,6 +161,7 @@ public final class MethodStatistics {
         .setCellCount(Arrays.stream(outcomeCounts).sum() - overloadCount)
         .setOverloadCount(overloadCount)
         .setRefusalCount(0)
+        .setServedClient(record.servedClient)
         .setRejectionCount(outcomeCounts[Outcome.REJECTION.ordinal()])
         .setFailureCount(outcomeCounts[Outcome.FAILURE.ordinal()])
         .addAllLatencyCounts(Arrays.stream(latencyCounts, 0, bucketCount).boxed().toList())

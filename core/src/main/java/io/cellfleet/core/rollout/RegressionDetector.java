@@ -93,12 +93,9 @@ final class RegressionDetector {
           : Optional.empty();
     }
 
-    /** If the candidate serves the method at all, its refusals are the clients' mistakes. */
+    /** If the candidate serves the method to any client, its refusals are the clients' mistakes. */
     Optional<String> compareRefusals() {
-      return candidate.stream()
-                  .allMatch(sample ->
-                      sample.getCellCount()
-                          == sample.getFailureCount() + sample.getRejectionCount())
+      return candidate.stream().noneMatch(MethodSample::getServedClient)
               && baseline.stream().allMatch(MethodSample::hasRefusalCount)
           ? compareProportions(
               "is missing or has another kind",

@@ -37,6 +37,7 @@ class MethodStatisticsTest {
                 .setRejectionCount(1)
                 .setOverloadCount(0)
                 .setRefusalCount(0)
+                .setServedClient(true)
                 .build());
   }
 

@@ -3,7 +3,14 @@ package io.cellfleet.core.rollout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.cellfleet.core.activity.MethodStatistics;
+import io.cellfleet.core.proto.CellReply;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.Delivery;
 import io.cellfleet.core.proto.MethodSample;
+import io.cellfleet.core.proto.MethodSamples;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -112,6 +119,34 @@ class RegressionDetectorTest {
       assertThat(RegressionDetector.findRegressions(nodes.subList(0, 1), nodes.subList(1, 6)))
           .isEmpty();
     }
+  }
+
+  @ParameterizedTest(name = "success of {0}")
+  @CsvSource({"message, 1", "alarm, 1", "client, 0"})
+  void reportsRefusalsUnlessCandidateServesMethodToClients(String caller, int expectedCount) {
+    var candidate = new MethodStatistics(() -> 0);
+    var baseline = new MethodStatistics(() -> 0);
+    CellResponse success =
+        CellResponse.newBuilder().setReply(CellReply.getDefaultInstance()).build();
+    for (int index = 0; index < 200; index++) {
+      CellRequest.Builder request =
+          CellRequest.newBuilder().setType("cart").setId("c" + index).setMethod("addItem");
+      baseline.recordResponse(request.build(), index, success, 0);
+      candidate.recordRefusal(request.build());
+      switch (caller) {
+        case "message" -> request.setDelivery(Delivery.getDefaultInstance());
+        case "alarm" -> request.setAlarmName("expiry");
+        default -> {}
+      }
+      candidate.recordResponse(request.build(), index, success, 0);
+    }
+    MethodSamples samples = candidate.buildSamples(Duration.ofMinutes(1));
+
+    assertThat(
+            RegressionDetector.findRegressions(
+                List.of(samples.getMethods(0), samples.getRefusals(0)),
+                baseline.buildSamples(Duration.ofMinutes(1)).getMethodsList()))
+        .hasSize(expectedCount);
   }
 
   private static MethodSample buildSample(int eventCount, int cellCount) {
