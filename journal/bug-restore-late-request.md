@@ -31,4 +31,4 @@ connection, now resets the window and waits for its turn again, up to three time
 only if no attempt can have been applied. The same script restores all 300 cells in 118 s (1 run each). Tests:
 `RestoreCommandIT.repeatsUploadsThatSlowLinkHasEndedAndAppliesThemOnce`, and in `UploadWindowTest` one that replaces a test which
 required that no request in flight expires. A tester also saw, by reading, that an `OutOfMemoryError` in an upload's thread would
-leave out a cell with exit code 0. It now fails the command; no test shows that.
+leave out a cell with exit code 0. It now fails the command (`RestoreCommandIT.failsIfUploadThreadThrowsError`).

@@ -2,15 +2,19 @@ package io.cellfleet.cli;
 
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ObjectArrays;
 import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpExchange;
+import io.cellfleet.cli.main.Main;
 import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.SchemaMember;
 import io.cellfleet.core.schema.SchemaStore;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -28,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** Runs {@code restore} where it must not change a cell. */
 @Timeout(300)
@@ -179,6 +184,27 @@ class RestoreCommandIT {
       assertThat(runRestore(adminFlag).exitCode()).isZero();
       assertThat(writePaths).startsWith("/v1/restore/schema").endsWith("/v1/restore");
     }
+  }
+
+  @Test
+  void failsIfUploadThreadThrowsError() {
+    var error = new InternalError("injected into the upload thread");
+    Thread commandThread = Thread.currentThread();
+    // The upload thread prints its cell's result.
+    var stdout =
+        new PrintWriter(Writer.nullWriter()) {
+          @Override
+          public void println(String line) {
+            if (!Thread.currentThread().equals(commandThread)) {
+              throw error;
+            }
+          }
+        };
+    CommandLine command = Main.createCommandLine(fleet.getEnvironment()).setOut(stdout);
+
+    assertThatThrownBy(
+            () -> command.execute("restore", "--from", COPY_URL, "--dry-run", "notebook/a"))
+        .isSameAs(error);
   }
 
   private CommandResult runRestore(String... flags) {
