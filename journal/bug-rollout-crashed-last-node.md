@@ -13,4 +13,8 @@ other conditions still apply, and `rollout` itself requires another ready node.
 **Test.** `RolloutCommandTest.restartsNodeThatHasCrashedBesideLastReadyNode`, which failed before. The tester's script passes
 (1 run).
 
+**With `--surge`.** An independent model tester of this fix found that a surge still waited for that reason before it started the
+crashed node's successor. A start stops no node, so it now asks with `allowDowntime=true` as well. Test:
+`RolloutCommandTest.surgeReplacesNodeThatHasCrashedBesideLastReadyNode`.
+
 **Cost.** None.

@@ -32,6 +32,14 @@ rollback needs a current view. Tests: `surgeChecksPortOfSuccessorAfterLastView`,
 `surgeAcceptsSuccessorThatAnswersAfterItWasAbsentFromLastView` and `surgeRollbackStartsNoNodeWithoutViewOfFleet`, which failed
 before. The three testers' scripts pass (1 run each).
 
+**An absence that no view ends.** An independent model tester of these fixes paused a successor for 4 s, so that the last old node
+saw it absent while it was itself still ready. Only a ready node's view stopped that timeout, and none followed, so a complete surge
+exited with 1, unlike with 83c3b02. A leaving node's view of a ready successor now stops it too, as does the successor's `/readyz`
+while no ready node gives a view. The last probe also asks `/readyz`, because `/v1/ping` answers 200 without a lease, and it trusts
+`--ca-certificate`. Cost: a successor that had been absent gets two health checks, so if it is stopped within 65 s it may delay its
+shutdown as for a load balancer. Tests: `surgeWaitsForReadinessOfSuccessorAfterLastView` and
+`surgeAcceptsSuccessorThatReturnsInViewOfLeavingNode`.
+
 **Still open** if the command cannot reach the cell ports, or the old nodes are of a release that omits `cellUrl`: nothing can then
 report the crash. Failing every such surge would break those that work today.
 `surgeFailsIfSuccessorWithoutReachablePortCrashesAfterLastView` is expected to fail. A successor that a supervisor restarts between

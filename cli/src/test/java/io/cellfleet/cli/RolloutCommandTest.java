@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -297,6 +298,24 @@ class RolloutCommandTest {
 
     assertThat(result.exitCode()).as(result.stderr()).isZero();
     assertThat(actions).containsExactly("restart n0 v2", "restart n1 v2");
+  }
+
+  @Test
+  void surgeReplacesNodeThatHasCrashedBesideLastReadyNode() {
+    nodes.keySet().retainAll(Set.of("n0", "n1"));
+    checksLastNode = true;
+    List<String> command =
+        createCommand(
+            "stop n1 v2",
+            () -> {
+              servedBy = "n1-v2";
+              nodes.keySet().retainAll(Set.of("n1-v2"));
+            });
+
+    CommandResult result = runRollout(command, "--surge=1", "--gate-timeout=5s");
+
+    assertThat(result.exitCode()).as(result.stderr()).isZero();
+    assertThat(nodes).containsOnlyKeys("n0-v2", "n1-v2");
   }
 
   @Test
@@ -672,6 +691,63 @@ class RolloutCommandTest {
 
       assertThat(result.exitCode()).as(result.stderr()).isZero();
     }
+  }
+
+  @ParameterizedTest(name = "absent from a ready node's view: {0}, 503 responses: {1}")
+  @CsvSource({
+    "true, 2, ''",
+    "false, 2, ''",
+    "true, 1000000, no longer runs v2",
+    "false, 1000000, /readyz has answered 503"
+  })
+  void surgeWaitsForReadinessOfSuccessorAfterLastView(
+      boolean absent, int refusalCount, String expectedReason) throws IOException {
+    nodes.keySet().retainAll(Set.of("n0"));
+    var probeCount = new AtomicInteger();
+    try (var successor = new StubServer()) {
+      successor.addRoute(
+          "/readyz",
+          _ ->
+              new StubServer.Response(probeCount.incrementAndGet() > refusalCount ? 200 : 503, ""));
+      cellUrl = "http://" + successor.getAddress();
+      List<String> command =
+          createCommand(
+              "stop n0 v2",
+              () -> {
+                if (absent) {
+                  nodes.remove("n0-v2");
+                  awaitCurrentView();
+                }
+                viewListener = nodes::clear;
+              });
+
+      CommandResult result = runRollout(command, "--surge=1", "--ready-timeout=10s");
+
+      assertThat(result.exitCode()).as(result.stderr()).isEqualTo(expectedReason.isEmpty() ? 0 : 1);
+      assertThat(result.stderr()).contains(expectedReason);
+      assertThat(probeCount).hasValueGreaterThan(2);
+    }
+  }
+
+  @Test
+  void surgeAcceptsSuccessorThatReturnsInViewOfLeavingNode() {
+    nodes.keySet().retainAll(Set.of("n0"));
+    List<String> command =
+        createCommand(
+            "stop n0 v2",
+            () -> {
+              ObjectNode successor = nodes.remove("n0-v2");
+              awaitCurrentView();
+              nodes.compute("n0", (_, node) -> node.deepCopy().put("state", "draining"));
+              awaitCurrentView();
+              nodes.put("n0-v2", successor);
+              awaitCurrentView();
+              viewListener = nodes::clear;
+            });
+
+    CommandResult result = runRollout(command, "--surge=1");
+
+    assertThat(result.exitCode()).as(result.stderr()).isZero();
   }
 
   @Test

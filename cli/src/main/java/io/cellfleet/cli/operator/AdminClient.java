@@ -56,6 +56,11 @@ public final class AdminClient {
     }
   }
 
+  /** The probe trusts the same certificates as this client. */
+  PortProbe createPortProbe() {
+    return new PortProbe(httpClient);
+  }
+
   FleetView getFleet() {
     FleetView fleet =
         JsonMapper.shared()

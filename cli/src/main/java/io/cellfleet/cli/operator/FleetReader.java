@@ -37,6 +37,10 @@ final class FleetReader {
     return view;
   }
 
+  PortProbe createPortProbe() {
+    return clients.getFirst().createPortProbe();
+  }
+
   /** Asks the node that gave the latest view. A gate that cannot be read is reported as closed. */
   RolloutGate getRolloutGate(int maxUnavailable, String parameters) {
     try {

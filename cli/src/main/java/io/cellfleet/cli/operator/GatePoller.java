@@ -30,14 +30,11 @@ final class GatePoller {
   /**
    * Returns whether the gate is open. Throws {@link CommandException} once a regression has lasted
    * for the observation period, or the gate has been closed for its timeout.
+   *
+   * @param stopsReadyNode false if the next command cannot stop the last ready node
    */
-  boolean pollGate() {
-    return pollGate(/* nextNodeReady= */ true);
-  }
-
-  /** The restart of a node that is not ready cannot stop the last ready one. */
-  boolean pollGate(boolean nextNodeReady) {
-    boolean allowDowntime = settings.allowDowntime() || !nextNodeReady;
+  boolean pollGate(boolean stopsReadyNode) {
+    boolean allowDowntime = settings.allowDowntime() || !stopsReadyNode;
     return evaluateGate(
         client.getRolloutGate(settings.maxUnavailable(), parameters + allowDowntime));
   }

@@ -90,6 +90,7 @@ final class Rollout {
   private final Consumer<String> progressHandler;
   private final Stopwatch stopwatch = Stopwatch.createStarted();
   private final GatePoller gate;
+  private final PortProbe probe;
   private final List<NodeReplacement> replacements = new ArrayList<>();
   private final List<String> skipped = new ArrayList<>();
   private final List<String> outdated = new ArrayList<>();
@@ -116,6 +117,7 @@ final class Rollout {
     this.initialFleet = initialFleet;
     this.fleet = initialFleet;
     this.gate = new GatePoller(settings, client, this::printProgress);
+    this.probe = client.createPortProbe();
   }
 
   Result run() {
@@ -268,8 +270,8 @@ final class Rollout {
       // A surge may have stopped every node through which the fleet is read.
       replacements.stream()
           .flatMap(replacement -> replacement.findMonitor().stream())
-          .forEach(
-              monitor -> monitor.checkLatestView(fleetError != null).ifPresent(this::stopRollout));
+          .forEach(monitor ->
+              monitor.checkLatestView(fleetError != null, probe).ifPresent(this::stopRollout));
     }
   }
 
@@ -349,6 +351,9 @@ final class Rollout {
         monitor.observeFleet(fleet).ifPresent(this::stopRollout);
         checkIdIsUnique(replacement.successorId);
       }
+      if (fleetError != null || !fleet.isServedByReadyNode()) {
+        monitor.observePort(probe);
+      }
       monitor.checkTimeouts().ifPresent(this::stopRollout);
     }
   }
@@ -402,7 +407,7 @@ final class Rollout {
       if (!waiting.isEmpty() && unavailableCount < settings.maxUnavailable()) {
         NodeReplacement next = waiting.getFirst();
         if (probesPorts) {
-          probesPorts = next.findMonitor().map(UpgradedNodeMonitor::probePort).orElse(true);
+          probesPorts = next.findMonitor().map(monitor -> monitor.probePort(probe)).orElse(true);
         }
         if (next.getPhase() == Phase.AWAITING_DRAIN && pollDrainPermission(next.nodeId)) {
           next.startDrain(fleet);
@@ -411,7 +416,9 @@ final class Rollout {
         }
       }
       if (!needingSuccessor.isEmpty()
-          && (canaryPassed || listReplacedNodes().isEmpty() || gate.pollGate())) {
+          && (canaryPassed
+              || listReplacedNodes().isEmpty()
+              || gate.pollGate(/* stopsReadyNode= */ false))) {
         canaryPassed = !listReplacedNodes().isEmpty();
         for (NodeReplacement replacement : needingSuccessor) {
           replacement.startSuccessor(fleet);

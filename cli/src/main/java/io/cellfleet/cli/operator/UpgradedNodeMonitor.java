@@ -2,6 +2,7 @@ package io.cellfleet.cli.operator;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -14,6 +15,7 @@ import java.util.Optional;
 final class UpgradedNodeMonitor {
   private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(2);
   private static final String INCARNATION_COUNTER = "incarnations_started";
 
   private final Rollout.Settings settings;
@@ -45,6 +47,8 @@ final class UpgradedNodeMonitor {
     if (fleet.isServedByReadyNode()) {
       setRunning(absentTime, current.isEmpty());
       setRunning(unreadyTime, current.filter(FleetView.Node::isReady).isEmpty());
+    } else if (current.filter(FleetView.Node::isReady).isPresent()) {
+      cancelTimeouts();
     }
     boolean reachable = current.filter(FleetView.Node::isReachable).isPresent();
     // A drained node may be shutting down, so its failure to reach a peer proves nothing.
@@ -64,9 +68,18 @@ final class UpgradedNodeMonitor {
     return Optional.empty();
   }
 
+  /** Must be called while no ready node gives a view, since none may report the node's return. */
+  void observePort(PortProbe probe) {
+    if (!isReady()
+        && portReachable
+        && probe.checkReadiness(monitored.cellUrl(), READINESS_TIMEOUT) == PortProbe.Result.READY) {
+      cancelTimeouts();
+    }
+  }
+
   /** Returns why the rollout must stop if the node has been absent or unready for too long. */
   Optional<String> checkTimeouts() {
-    if (hasElapsed(absentTime, Comparators.min(REJOIN_TIMEOUT, settings.readyTimeout()))) {
+    if (hasElapsed(absentTime, getRejoinTimeout())) {
       return Optional.of(describeAbsence());
     }
     return !absentTime.isRunning() && hasElapsed(unreadyTime, settings.readyTimeout())
@@ -80,21 +93,43 @@ final class UpgradedNodeMonitor {
   /**
    * Must be called before the views of the fleet can end. Returns whether the port has answered.
    */
-  boolean probePort() {
-    portReachable = portReachable || PortProbe.getsResponse(monitored.cellUrl(), PROBE_TIMEOUT);
+  boolean probePort(PortProbe probe) {
+    portReachable = portReachable || probe.getsResponse(monitored.cellUrl(), PROBE_TIMEOUT);
     return portReachable;
   }
 
   /**
    * Returns why the rollout must fail if no further view follows. If the latest one is outdated,
-   * the node's port shows whether it has since exited, or resumed from a pause.
+   * the node's port shows whether it has since exited, lost its lease, or resumed from a pause.
    */
-  Optional<String> checkLatestView(boolean viewOutdated) {
-    boolean running =
-        (viewOutdated && portReachable)
-            ? PortProbe.getsResponse(monitored.cellUrl(), REJOIN_TIMEOUT)
-            : !missingFromLatestView;
-    return running ? Optional.empty() : Optional.of(describeAbsence());
+  Optional<String> checkLatestView(boolean viewOutdated, PortProbe probe) {
+    if (!viewOutdated || !portReachable) {
+      return missingFromLatestView ? Optional.of(describeAbsence()) : Optional.empty();
+    }
+    PortProbe.Result result = probe.checkReadiness(monitored.cellUrl(), REJOIN_TIMEOUT);
+    Stopwatch waitTime = Stopwatch.createStarted();
+    while (result == PortProbe.Result.NOT_READY && !hasElapsed(waitTime, getRejoinTimeout())) {
+      Uninterruptibles.sleepUninterruptibly(Rollout.POLL_INTERVAL);
+      result = probe.checkReadiness(monitored.cellUrl(), REJOIN_TIMEOUT);
+    }
+    return switch (result) {
+      case READY -> Optional.empty();
+      case NO_RESPONSE -> Optional.of(describeAbsence());
+      case NOT_READY ->
+          Optional.of(
+              "%s runs %s, but its /readyz has answered 503 for %d s"
+                  .formatted(
+                      monitored.nodeId(), settings.version(), getRejoinTimeout().toSeconds()));
+    };
+  }
+
+  private Duration getRejoinTimeout() {
+    return Comparators.min(REJOIN_TIMEOUT, settings.readyTimeout());
+  }
+
+  private void cancelTimeouts() {
+    absentTime.reset();
+    unreadyTime.reset();
   }
 
   private String describeAbsence() {
