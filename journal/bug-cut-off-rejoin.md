@@ -10,5 +10,6 @@ unreachable until it had counted as isolated for 7 s: 15.5-17.6 s without servic
 **Fix.** It first waits while it meets the condition of isolation (`RejoinCheck`). Dead peers are fenced meanwhile, which ends the wait.
 
 **Test.** `CutOffRejoinTest`. The scenario then took 12.0 and 13.8 s, at a load average of about 100, so it still missed its limit.
+In those runs no vote fenced the node, and it released its shards itself, after the calls' timeouts and its 7 s of isolation.
 
 **Cost.** A node that rejoins just as all of its peers fail is ready only after their leases have expired.
