@@ -7,9 +7,9 @@ started, and read a stored 500 as 0.
 
 **Cause.** Only a static initializer creates the constants, and the call graph followed one only at a read of a static field.
 
-**Fix.** The [second scan](bug-unscanned-state.md) also follows the initializer of every class whose code can run, and of every enum whose class literal
-occurs, as in `EnumSet.allOf`. The first scan is unchanged, so a version that ran on 83c3b02 is still recognized by its fingerprint.
+**Fix.** The [second scan](bug-unscanned-state.md) also follows the initializer of every enum whose class literal
+occurs, as in `valueOf` and `EnumSet.allOf`. Following that of every class [was undone](bug-foreign-initializer-state.md). The first scan is unchanged, so a version that ran on 83c3b02 is still recognized by its fingerprint.
 
-**Test.** Three cases of `SchemaCheckTest.checksStateThatIsOpenedIndirectly`, which failed before.
+**Test.** Two cases of `SchemaCheckTest.checksStateThatIsOpenedIndirectly`, which failed before.
 
 **Cost.** The scan's additional time was not measured.

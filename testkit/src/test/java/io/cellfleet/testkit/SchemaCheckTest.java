@@ -183,11 +183,6 @@ class SchemaCheckTest {
         void run() { for (Opener opener : EnumSet.allOf(E.class)) opener.open(context); }
         """,
         """
-        static final List<Opener> openers = new ArrayList<>();
-        static class Plugin { static { openers.add(c -> c.openMap("x", Long.class, %s.class)); } static void load() {} }
-        void run() { Plugin.load(); openers.getFirst().open(context); }
-        """,
-        """
         interface F { Object open(String name, Class<Long> key, Class<?> value); }
         void run() { F f = context::openMap; f.open("x", Long.class, %s.class); }
         """
@@ -197,6 +192,36 @@ class SchemaCheckTest {
         "interface Opener { void open(CellContext c); }" + body,
         "A => A => B",
         "[Long].a was removed");
+  }
+
+  @Test
+  void ignoresUnusedLambdaInTheClassOfAStaticHelper() throws Exception {
+    checkDeploys(
+        """
+        interface Opener { void open(CellContext c); }
+        record Booking(UUID id) {}
+        static class Shop {
+          static final Opener BOOKINGS = c -> c.openMap("x", Long.class, Booking.class);
+          static void addTax() {}
+        }
+        void run() { context.openMap("x", Long.class, Cart.class); }
+        %s
+        """,
+        "record Cart(long a) {} => record Cart(long a, long b) {} void pay() { Shop.addTax(); }",
+        null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "The state is not in the schema", withExceptions = AssertionError.class)
+  void refusesRenameInStateThatAnInitializerRegisters() throws Exception {
+    checkDeploys(
+        """
+        interface Opener { void open(CellContext c); }
+        static final List<Opener> openers = new ArrayList<>();
+        static class Plugin { static { openers.add(c -> c.openMap("x", Long.class, %s.class)); } static void load() {} }
+        void run() { Plugin.load(); openers.getFirst().open(context); }
+        """,
+        "A => B", "[Long].a was removed");
   }
 
   @Test

@@ -62,12 +62,12 @@ final class CallGraph {
   }
 
   /**
-   * Adds the static initializers that run without a read of a static field: that of each class
-   * whose code runs, and of each enum whose constants the JDK can look up by its class literal.
+   * Adds the static initializer of each enum whose constants the JDK can look up by its class
+   * literal, as in {@code valueOf}. That of another class counts only once a static field of it is
+   * read, since its lambdas may belong to other cell types.
    */
   void addInitializers() {
     for (MethodCode method : List.copyOf(methods)) {
-      addMethod(method.owner(), "<clinit>", "()V");
       for (AbstractInsnNode instruction : method.node().instructions) {
         if (instruction instanceof LdcInsnNode literal
             && literal.cst instanceof Type type

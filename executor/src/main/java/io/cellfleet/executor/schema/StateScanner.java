@@ -54,8 +54,8 @@ public final class StateScanner {
 
   /**
    * Also returns what is opened by a method reference, by the methods of a decoded argument or
-   * stored value, or by objects that any static initializer creates. That code is part of each
-   * later result of this scanner.
+   * stored value, or by enum constants that are looked up by name. That code is part of each later
+   * result of this scanner.
    */
   public List<StateDeclaration> findIndirectStates(List<Class<?>> argumentTypes) {
     Set<Class<?>> decodedTypes = new HashSet<>();
