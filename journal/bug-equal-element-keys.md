@@ -18,7 +18,7 @@ path, under any key, the instance has the unknown members of that JSON. Records 
 those of the value that it replaces.
 
 Two independent model testers found that the indexes were those of the first read, so a command that stored a list twice shifted its fields. Each write now
-updates them.
+updates them, which caused [another bug](bug-shared-list-elements.md). The sources caused [one too](bug-narrow-record-write.md).
 
 **Undone.** At first every decoded record carried its unknown members to any path, in a weak map. An independent model tester of
 that fix found two worse bugs. A copy between two states stored members that mean something else in the target, so the newer version got 500
@@ -35,5 +35,5 @@ reads a large cell page by page would retain all of it.
 **Test.** `UnknownFieldTest`. `elementsWithEqualKeysKeepTheirOwnFields` and `copyUnderAnotherKeyHasTheFieldsOfItsSource` failed before.
 `rebuiltCopyUnderAnotherKey…` and `copyAfterManyFurtherReads…` are expected to fail.
 
-**Cost.** One weak map entry for each element of a list with repeated keys, and one queue entry for each record that a command decodes. Unknown members now
+**Cost.** Two weak map entries for each element of a list with repeated keys, and one queue entry for each record that a command decodes. Unknown members now
 follow the declared ones in the stored JSON, which every version reads in any order.

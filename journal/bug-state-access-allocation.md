@@ -7,10 +7,9 @@ So did a command with 110,000 updates of map entries, or 200,000 reads.
 
 **Cause.** The limit of a call's allocation included the parsers and buffers of the runtime. Only a fixed estimate for each scanned entry was subtracted.
 
-**Fix.** The runtime measures what it allocates in each read and write of state (`StateAccessMeter`), and none of that counts. The values that cell code retains are
-still bounded, by the [result budget](result-budget.md) and the [heap guard](bug-heap-blame.md).
+**Fix.** The runtime measures what it allocates in each read and write of state (`StateAccessMeter`), and only an estimate of the decoded values counts.
+At first nothing of it counted, which was [a regression](bug-retained-reads.md).
 
-**Test.** `StateAccessMeterTest`, whose three cases failed before.
+**Test.** `StateAccessMeterTest`, whose three original cases failed before.
 
-**Cost.** Each access reads the thread's allocation twice; that time was not measured. A defective call that retains decoded values without end is now stopped only
-by a full heap or its timeout.
+**Cost.** Each access and each decoded value reads the thread's allocation twice; that time was not measured.

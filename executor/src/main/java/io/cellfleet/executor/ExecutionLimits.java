@@ -9,8 +9,8 @@ import java.time.Duration;
  * @param queueTimeout how long one invocation may wait for a worker, likewise, or for the {@link
  *     ResultBudget}
  * @param quarantineDuration how long a cell is refused after it exceeded a limit
- * @param maxAllocatedBytes how much one invocation may allocate, garbage included, apart from its
- *     reads and writes of state
+ * @param maxAllocatedBytes how much one invocation may allocate, garbage included, apart from the
+ *     runtime's garbage in reads and writes of state
  * @param maxPendingCount how many invocations may be queued or running
  */
 record ExecutionLimits(

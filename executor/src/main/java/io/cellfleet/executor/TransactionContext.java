@@ -61,14 +61,17 @@ final class TransactionContext implements CellContext {
     checkNotNull(defaultValue, "The defaultValue of state '%s' is null", name);
     ByteString key = StateKeys.createValueKey(name);
     ValueCodec<T> codec = ValueCodec.forState(type);
-    RecordSources.StateView sources = recordSources == null ? null : recordSources.createView(key);
+    RecordSources.StateView sources =
+        recordSources == null ? null : recordSources.createView(key, type);
     return new StoredValue<>() {
       @Override
       public T get() {
         ByteString json = transaction.readKey(key);
         return json == null
             ? defaultValue
-            : accessMeter.measureAccess(() -> codec.decodeState(json, name, sources));
+            : accessMeter.measureAccess(() ->
+                accessMeter.measureDecoding(
+                    json.size(), () -> codec.decodeState(json, name, sources)));
       }
 
       @Override

@@ -45,14 +45,13 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
     keyFormat = StateKeys.KeyFormat.forType(keyType);
     entryPrefix = keyFormat.createEntryPrefix(name);
     codec = ValueCodec.forState(valueType);
-    sources = recordSources == null ? null : recordSources.createView(entryPrefix);
+    sources = recordSources == null ? null : recordSources.createView(entryPrefix, valueType);
   }
 
   @Override
   public Optional<V> get(K key) {
-    return accessMeter.measureAccess(() ->
-        Optional.ofNullable(transaction.readKey(encodeKey(key)))
-            .map(json -> codec.decodeState(json, name, sources)));
+    return accessMeter.measureAccess(
+        () -> Optional.ofNullable(transaction.readKey(encodeKey(key))).map(this::decodeValue));
   }
 
   @Override
@@ -137,9 +136,13 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
         break;
       }
       K key = keyType.cast(keyFormat.decodeKey(entryKey.substring(entryPrefix.size())));
-      entries.add(new Entry<>(key, codec.decodeState(stored.getValue(), name, sources)));
+      entries.add(new Entry<>(key, decodeValue(stored.getValue())));
     }
     return Collections.unmodifiableList(entries);
+  }
+
+  private V decodeValue(ByteString json) {
+    return accessMeter.measureDecoding(json.size(), () -> codec.decodeState(json, name, sources));
   }
 
   private ByteString encodeKey(K key) {

@@ -185,8 +185,9 @@ final class Watchdog {
     if (usage.runningTicks == 1) {
       usage.initialAllocatedBytes = allocatedBytes;
     }
-    long accessBytes = meter.getAccessMeter().getAllocatedBytes();
-    if (allocatedBytes - usage.initialAllocatedBytes - limits.maxAllocatedBytes() <= accessBytes) {
+    long countedBytes =
+        meter.getAccessMeter().computeCountedBytes(allocatedBytes - usage.initialAllocatedBytes);
+    if (countedBytes <= limits.maxAllocatedBytes()) {
       return Optional.empty();
     }
     return Optional.of(

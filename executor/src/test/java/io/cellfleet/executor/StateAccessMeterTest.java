@@ -7,8 +7,11 @@ import io.cellfleet.api.CellContext;
 import io.cellfleet.api.Command;
 import io.cellfleet.api.StoredMap;
 import io.cellfleet.api.StoredValue;
+import java.lang.ref.Reference;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -16,46 +19,96 @@ class StateAccessMeterTest {
   private static final int ACCESS_COUNT = 200;
   private static final String TEXT = "x".repeat(200_000);
 
-  /**
-   * Each method makes the runtime allocate several times the limit, and allocates little itself.
-   */
+  /** Each method makes the runtime allocate more than the limit, and allocates little itself. */
   @Cell("text")
   public record TextCell(CellContext context) {
     @Command
     public void rewriteValue() throws InterruptedException {
-      StoredValue<String> value = context.openValue("value", String.class, TEXT);
-      repeatAccess(() -> value.set(value.get()));
+      StoredValue<String> value = context.openValue("value", String.class, "");
+      repeatAccess(1, () -> value.set(TEXT));
     }
 
     @Command
     public void rewriteEntry() throws InterruptedException {
-      StoredMap<Long, String> map = context.openMap("map", Long.class, String.class);
-      repeatAccess(() -> map.put(1L, map.get(1L).orElse(TEXT)));
+      StoredMap<Long, String> map = openMap("");
+      repeatAccess(1, () -> map.put(1L, TEXT));
     }
 
     @Command
-    public void scanEntries() throws InterruptedException {
-      StoredMap<Long, String> map = context.openMap("map", Long.class, String.class);
-      map.put(1L, TEXT);
-      repeatAccess(() -> map.scanFirst(1));
+    public void updateSmallEntry() throws InterruptedException {
+      StoredMap<Long, String> map = openMap("small");
+      repeatAccess(500, () -> map.put(1L, map.get(1L).orElseThrow()));
     }
 
-    /** Sleeps so that the watchdog observes the call between its accesses. */
-    private static void repeatAccess(Runnable access) throws InterruptedException {
-      for (int count = 0; count < ACCESS_COUNT; count++) {
+    @Command
+    public void scanSmallEntries() throws InterruptedException {
+      StoredMap<Long, String> map = openMap("small");
+      repeatAccess(500, () -> map.scanFirst(1));
+    }
+
+    @Command
+    public void retainValues() throws InterruptedException {
+      StoredValue<String> value = context.openValue("value", String.class, "");
+      value.set(TEXT);
+      retainReads(value::get);
+    }
+
+    @Command
+    public void retainEntries() throws InterruptedException {
+      StoredMap<Long, String> map = openMap(TEXT);
+      retainReads(() -> map.get(1L));
+    }
+
+    @Command
+    public void retainScans() throws InterruptedException {
+      StoredMap<Long, String> map = openMap(TEXT);
+      retainReads(() -> map.scanFirst(1));
+    }
+
+    private StoredMap<Long, String> openMap(String initialEntry) {
+      StoredMap<Long, String> map = context.openMap("map", Long.class, String.class);
+      map.put(1L, initialEntry);
+      return map;
+    }
+
+    /** Retains 40 MB, and then waits for the watchdog. */
+    private static void retainReads(Supplier<Object> read) throws InterruptedException {
+      List<Object> values = Stream.generate(read).limit(ACCESS_COUNT).toList();
+      try {
+        Thread.sleep(Duration.ofSeconds(10));
+      } finally {
+        Reference.reachabilityFence(values);
+      }
+    }
+
+    /** Sleeps so that the watchdog observes the call between its batches of accesses. */
+    private static void repeatAccess(int batchSize, Runnable access) throws InterruptedException {
+      for (int count = 0; count < ACCESS_COUNT * batchSize; count++) {
         access.run();
-        Thread.sleep(1);
+        if (count % batchSize == 0) {
+          Thread.sleep(1);
+        }
       }
     }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"rewriteValue", "rewriteEntry", "scanEntries"})
+  @ValueSource(strings = {"rewriteValue", "rewriteEntry", "updateSmallEntry", "scanSmallEntries"})
   void allocationOfTheRuntimeDoesNotCountTowardsTheLimit(String method) {
+    assertThat(callMethod(method)).isEqualTo("{}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"retainValues", "retainEntries", "retainScans"})
+  void decodedValuesCountTowardsTheLimit(String method) {
+    assertThat(callMethod(method)).contains("cell_memory_exceeded");
+  }
+
+  private static String callMethod(String method) {
     Duration timeout = Duration.ofMinutes(1);
     var limits = new ExecutionLimits(timeout, timeout, timeout, 16 << 20, 1);
     try (var host = new TestHost(Application.fromClasses(List.of(TextCell.class)), limits)) {
-      assertThat(host.callMethod("text/1/" + method, "")).isEqualTo("{}");
+      return host.callMethod("text/1/" + method, "");
     }
   }
 }

@@ -30,6 +30,12 @@ class UnknownFieldTest {
     INCREMENT_ALL,
     REMOVE_FIRST,
     REMOVE_FIRST_AND_STORE_TWICE,
+    REMOVE_FIRST_AND_STORE_ELSEWHERE,
+    SET_FIRST_AND_STORE_OTHERS_ELSEWHERE,
+    SET_FIRST_TWO_TO_9,
+    APPEND_EQUAL_AND_STORE_BEFORE_REMOVAL,
+    STORE_WITHOUT_FIRST_AND_RESTORE,
+    COPY_SOURCE_AFTER_ITS_CHANGE,
     PREPEND_EQUAL,
     REVERSE,
     REBUILD_REVERSED,
@@ -63,6 +69,29 @@ class UnknownFieldTest {
         case REMOVE_FIRST_AND_STORE_TWICE -> {
           lines.removeFirst();
           lists.put("target", new Lines(lines, List.of()));
+        }
+        case REMOVE_FIRST_AND_STORE_ELSEWHERE -> {
+          lines.removeFirst();
+          storeOrder(lines);
+        }
+        case SET_FIRST_AND_STORE_OTHERS_ELSEWHERE -> {
+          lines.set(0, new Line("tea", 9));
+          storeOrder(lines.subList(1, lines.size()));
+        }
+        case SET_FIRST_TWO_TO_9 -> lines.subList(0, 2).replaceAll(_ -> new Line("tea", 9));
+        case APPEND_EQUAL_AND_STORE_BEFORE_REMOVAL -> {
+          lines.add(new Line("tea", lines.getFirst().quantity()));
+          lists.put("target", new Lines(lines, List.of()));
+          lines.removeFirst();
+        }
+        case STORE_WITHOUT_FIRST_AND_RESTORE ->
+            lists.put("target", new Lines(lines.subList(1, lines.size()), List.of()));
+        case COPY_SOURCE_AFTER_ITS_CHANGE -> {
+          Lines source = lists.get("source").orElseThrow();
+          List<Line> remaining = source.lines().subList(1, source.lines().size());
+          lists.put("source", new Lines(remaining, List.of()));
+          lists.put("target", source);
+          return;
         }
         case PREPEND_EQUAL -> lines.addFirst(new Line("tea", lines.getFirst().quantity()));
         case REVERSE, REBUILD_REVERSED -> Collections.reverse(lines);
@@ -98,6 +127,12 @@ class UnknownFieldTest {
         lines.replaceAll(line -> new Line(line.sku(), line.quantity()));
       }
       lists.put("target", new Lines(lines, List.of()));
+    }
+
+    private void storeOrder(List<Line> lines) {
+      context
+          .openMap("orders", String.class, Lines.class)
+          .put("target", new Lines(lines, List.of()));
     }
   }
 
@@ -172,6 +207,26 @@ class UnknownFieldTest {
     String stored = "7" + "a".repeat(600_000) + " 7bob 7carol 7dave";
     assertThat(editWithOldVersion("1", stored, Edit.REMOVE_FIRST_AND_STORE_TWICE))
         .isEqualTo("7bob 7carol 7dave");
+  }
+
+  /** With 600,000 characters in one field, the value exceeds the tracking limit. */
+  @ParameterizedTest
+  @CsvSource({
+    "7%s 7bob 7carol 7dave, SET_FIRST_AND_STORE_OTHERS_ELSEWHERE, 9%s 7bob 7carol 7dave",
+    "7%s 7bob 7carol 7dave, REMOVE_FIRST_AND_STORE_ELSEWHERE, 7bob 7carol 7dave",
+    "7%s 7bob 7carol 7dave, STORE_WITHOUT_FIRST_AND_RESTORE, 7%s 7bob 7carol 7dave",
+    "7%s 7bob 7carol 7dave, COPY_SOURCE_AFTER_ITS_CHANGE, 7%s 7bob 7carol 7dave",
+    "7%s 7bob 7carol, APPEND_EQUAL_AND_STORE_BEFORE_REMOVAL, 7bob 7carol 7",
+    "7bob 7%s 7bob, SET_FIRST_TWO_TO_9, 9bob 9%s 7bob",
+    "7%s 7, SET_FIRST_TO_9, 9%s 7"
+  })
+  void equalElementsKeepTheirFieldsInEveryList(String stored, Edit edit, String expected) {
+    for (String name : List.of("alice", "a".repeat(600_000))) {
+      String lines = stored.replace("%s", name);
+      assertThat(editWithOldVersion(lines, lines, edit).replace(name, "%s"))
+          .as("with a name of %d characters", name.length())
+          .isEqualTo(expected);
+    }
   }
 
   @Test

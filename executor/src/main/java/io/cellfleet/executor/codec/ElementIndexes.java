@@ -1,6 +1,7 @@
 package io.cellfleet.executor.codec;
 
 import com.google.common.collect.MapMaker;
+import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,20 +17,27 @@ import org.jspecify.annotations.Nullable;
  * <p>Owned by the transaction's thread.
  */
 final class ElementIndexes {
+  /**
+   * The index of an element in some list, which may not be the one that a write replaces.
+   *
+   * @param inheritedJson the JSON from which the element was decoded, or that it replaced
+   */
+  record Position(int index, @Nullable ByteString inheritedJson) {}
+
   /** Compares keys by identity, and does not retain the records that cell code has discarded. */
-  private final Map<Object, Integer> indexes =
+  private final Map<Object, Position> positions =
       new MapMaker().concurrencyLevel(1).initialCapacity(2).weakKeys().makeMap();
 
-  void addIfKeysRepeat(List<?> elements, Function<Object, Object> keyFunction) {
+  static boolean hasRepeatedKey(List<?> elements, Function<Object, Object> keyFunction) {
     Set<Object> keys = new HashSet<>();
-    if (!elements.stream().map(keyFunction).allMatch(keys::add)) {
-      for (int index = 0; index < elements.size(); index++) {
-        indexes.put(elements.get(index), index);
-      }
-    }
+    return !elements.stream().map(keyFunction).allMatch(keys::add);
   }
 
-  @Nullable Integer findIndex(Object element) {
-    return indexes.get(element);
+  void setPosition(Object element, int index, @Nullable ByteString inheritedJson) {
+    positions.put(element, new Position(index, inheritedJson));
+  }
+
+  @Nullable Position findPosition(Object element) {
+    return positions.get(element);
   }
 }

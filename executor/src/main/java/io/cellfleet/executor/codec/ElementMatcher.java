@@ -4,13 +4,13 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
+import io.cellfleet.executor.codec.RecordSources.StateView;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,24 +29,19 @@ final class ElementMatcher {
 
   private final List<?> elements;
   private final List<StoredElement> stored;
-  private final Function<Object, @Nullable Integer> decodedIndexes;
-  private final Function<Object, RecordSources.@Nullable DecodedRecord> sources;
+  private final RecordCodec codec;
+  private final @Nullable StateView sources;
   private final @Nullable ByteString[] previousJson;
   private final boolean[] storedMatched;
 
-  /**
-   * {@code decodedIndexes} returns the index at which an instance was decoded, and {@code sources}
-   * its source. Either may return null.
-   */
   ElementMatcher(
       List<?> elements,
       List<StoredElement> stored,
-      Function<Object, Object> keyFunction,
-      Function<Object, @Nullable Integer> decodedIndexes,
-      Function<Object, RecordSources.@Nullable DecodedRecord> sources) {
+      RecordCodec codec,
+      @Nullable StateView sources) {
     this.elements = elements;
     this.stored = stored;
-    this.decodedIndexes = decodedIndexes;
+    this.codec = codec;
     this.sources = sources;
     previousJson = new ByteString[elements.size()];
     storedMatched = new boolean[stored.size()];
@@ -54,13 +49,13 @@ final class ElementMatcher {
     for (int index = 0; index < elements.size(); index++) {
       groups
           .computeIfAbsent(
-              keyFunction.apply(elements.get(index)),
+              codec.getKey(elements.get(index)),
               _ -> new KeyGroup(new ArrayList<>(1), new ArrayList<>(1)))
           .indexes()
           .add(index);
     }
     for (int index = 0; index < stored.size(); index++) {
-      KeyGroup group = groups.get(keyFunction.apply(stored.get(index).value()));
+      KeyGroup group = groups.get(codec.getKey(stored.get(index).value()));
       if (group != null) {
         group.storedIndexes().add(index);
       }
@@ -75,6 +70,9 @@ final class ElementMatcher {
   private void matchGroup(KeyGroup group) {
     List<Integer> indexes = group.indexes();
     List<Integer> storedIndexes = group.storedIndexes();
+    if (indexes.stream().allMatch(index -> findSource(index) != null)) {
+      return;
+    }
     if (indexes.size() > 1 || storedIndexes.size() > 1) {
       indexes.removeIf(this::tryMatchDecoded);
       storedIndexes.removeIf(storedIndex -> storedMatched[storedIndex]);
@@ -89,34 +87,55 @@ final class ElementMatcher {
     }
   }
 
-  /** The element may have been decoded from another list, so it must also equal the stored one. */
+  /** The position may be one in another list, so the stored JSON must also be the element's. */
   private boolean tryMatchDecoded(int index) {
-    Integer storedIndex = decodedIndexes.apply(elements.get(index));
-    if (storedIndex == null
-        || storedIndex >= stored.size()
-        || storedMatched[storedIndex]
-        || !stored.get(storedIndex).value().equals(elements.get(index))) {
+    ElementIndexes.Position position =
+        sources == null ? null : sources.getElementIndexes().findPosition(elements.get(index));
+    if (position == null || position.index() >= stored.size() || storedMatched[position.index()]) {
       return false;
     }
-    previousJson[index] = stored.get(storedIndex).json();
-    storedMatched[storedIndex] = true;
+    StoredElement candidate = stored.get(position.index());
+    RecordSources.DecodedRecord source = findSource(index);
+    ByteString inheritedJson = source == null ? position.inheritedJson() : source.json();
+    if (!candidate.value().equals(elements.get(index))
+        || !(candidate.json().equals(inheritedJson)
+            || candidate.json().equals(encodeElement(index, inheritedJson)))) {
+      return false;
+    }
+    previousJson[index] = candidate.json();
+    storedMatched[position.index()] = true;
     return true;
   }
 
-  /** Such an element needs no match, but no other may replace the stored one that it is. */
+  /**
+   * Such an element needs no match, but no other may replace the stored one that it is: its source,
+   * or what an earlier write of the transaction has made of that.
+   */
   private void removeElementsWithSource(List<Integer> indexes, List<Integer> storedIndexes) {
-    Multiset<Object> values = HashMultiset.create();
+    Multiset<ByteString> available =
+        HashMultiset.create(Lists.transform(storedIndexes, index -> stored.get(index).json()));
     Multiset<ByteString> documents = HashMultiset.create();
     indexes.removeIf(index -> {
-      RecordSources.DecodedRecord source = sources.apply(elements.get(index));
+      RecordSources.DecodedRecord source = findSource(index);
       if (source == null) {
         return false;
       }
       ByteString json = source.json();
-      return json == null ? values.add(source.instance()) : documents.add(json);
+      documents.add(json != null && available.contains(json) ? json : encodeElement(index, json));
+      return true;
     });
-    storedIndexes.removeIf(index ->
-        documents.remove(stored.get(index).json()) || values.remove(stored.get(index).value()));
+    storedIndexes.removeIf(index -> documents.remove(stored.get(index).json()));
+  }
+
+  private RecordSources.@Nullable DecodedRecord findSource(int index) {
+    return sources == null ? null : sources.findSource(elements.get(index), codec);
+  }
+
+  private ByteString encodeElement(int index, @Nullable ByteString inheritedJson) {
+    return Json.writeDocument(
+        generator -> codec.replaceValue(generator, elements.get(index), inheritedJson),
+        _ -> {},
+        sources);
   }
 
   private boolean isPermutation(List<Integer> indexes, List<Integer> storedIndexes) {

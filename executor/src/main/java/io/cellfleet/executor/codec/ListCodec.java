@@ -2,6 +2,7 @@ package io.cellfleet.executor.codec;
 
 import static com.google.common.base.Preconditions.checkNotNull;
 
+import com.google.protobuf.ByteString;
 import io.cellfleet.executor.codec.RecordSources.StateView;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +23,7 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
     }
     StateView sources = Json.findSources(parser);
     long unknownMemberCount = sources == null ? 0 : sources.getUnknownMemberCount();
+    int startOffset = sources == null ? 0 : Json.getTokenOffset(parser);
     List<Object> elements = new ArrayList<>();
     while (parser.nextToken() != JsonToken.END_ARRAY) {
       try {
@@ -32,10 +34,22 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
     }
     if (sources != null
         && sources.getUnknownMemberCount() > unknownMemberCount
-        && elementCodec instanceof RecordCodec recordCodec) {
-      sources.getElementIndexes().addIfKeysRepeat(elements, recordCodec::getKey);
+        && elementCodec instanceof RecordCodec recordCodec
+        && ElementIndexes.hasRepeatedKey(elements, recordCodec::getKey)) {
+      trackElements(elements, Json.sliceFrom(parser, startOffset), recordCodec, sources);
     }
     return Collections.unmodifiableList(elements);
+  }
+
+  private static void trackElements(
+      List<Object> elements, ByteString listJson, RecordCodec recordCodec, StateView sources) {
+    try (JsonParser parser = Json.openParser(listJson)) {
+      for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
+        ByteString json = Json.sliceValue(parser);
+        sources.addElementSource(elements.get(index), recordCodec, json);
+        sources.getElementIndexes().setPosition(elements.get(index), index, json);
+      }
+    }
   }
 
   @Override
@@ -64,21 +78,19 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
       stored.add(new ElementMatcher.StoredElement(element, Json.sliceFrom(previous, startOffset)));
     }
     StateView sources = Json.findSources(generator);
-    var matcher =
-        new ElementMatcher(
-            elements,
-            stored,
-            recordCodec::getKey,
-            element -> sources == null ? null : sources.getElementIndexes().findIndex(element),
-            element -> recordCodec.findSource(generator, element));
+    var matcher = new ElementMatcher(elements, stored, recordCodec, sources);
     generator.writeStartArray();
     for (int index = 0; index < elements.size(); index++) {
       recordCodec.replaceValue(generator, elements.get(index), matcher.findPreviousJson(index));
     }
     generator.writeEndArray();
-    if (sources != null) {
+    if (sources != null && ElementIndexes.hasRepeatedKey(elements, recordCodec::getKey)) {
       // A further write of the transaction replaces this list.
-      sources.getElementIndexes().addIfKeysRepeat(elements, recordCodec::getKey);
+      for (int index = 0; index < elements.size(); index++) {
+        sources
+            .getElementIndexes()
+            .setPosition(elements.get(index), index, matcher.findPreviousJson(index));
+      }
     }
   }
 

@@ -161,7 +161,7 @@ final class RecordCodec implements TypeCodec {
     }
   }
 
-  RecordSources.@Nullable DecodedRecord findSource(JsonGenerator generator, Object value) {
+  private RecordSources.@Nullable DecodedRecord findSource(JsonGenerator generator, Object value) {
     StateView sources = Json.findSources(generator);
     return sources == null ? null : sources.findSource(value, this);
   }

@@ -1,10 +1,13 @@
 package io.cellfleet.executor.codec;
 
+import com.google.common.collect.MapMaker;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +15,10 @@ import org.jspecify.annotations.Nullable;
  * own unknown members under any key.
  *
  * <p>Invariant: a source applies only at the schema path from which it was decoded, since a member
- * can have another meaning in another state or component. Only the records of the last {@link
- * #MAX_TRACKED_BYTES} of decoded values are retained, or else the last value.
+ * can have another meaning in another state or component. It applies only until the state is
+ * written with another class, which may declare and change its unknown members. Only the records of
+ * the last {@link #MAX_TRACKED_BYTES} of decoded values are retained, or else the last value. List
+ * elements that their keys do not identify keep their sources while they are reachable.
  *
  * <p>Owned by the transaction's thread.
  */
@@ -23,18 +28,30 @@ public final class RecordSources {
   /**
    * One decoded record.
    *
+   * @param instance null in a map with weak keys
    * @param codec identifies the component path, since no two components share a codec
-   * @param json null if the record has no unknown member at any depth
+   * @param json may be null if the record has no unknown member at any depth
    * @param offset the number of bytes that were decoded before the value that contains the record
    */
   record DecodedRecord(
-      Object instance,
+      @Nullable Object instance,
       ByteString stateKey,
       RecordCodec codec,
       @Nullable ByteString json,
       long offset) {}
 
+  /**
+   * The last write of a state. Each offset is a number of decoded bytes.
+   *
+   * @param otherTypeOffset the offset of the last write with a class other than {@code type}, or 0
+   */
+  private record LastWrite(Class<?> type, long offset, long otherTypeOffset) {}
+
   private final ElementIndexes elementIndexes = new ElementIndexes();
+  private final Map<ByteString, LastWrite> lastWrites = new HashMap<>();
+
+  /** Has weak identity keys. Null until a list with repeated keys has unknown members. */
+  private @Nullable Map<Object, DecodedRecord> elementSources;
 
   /** Oldest first. */
   private final Deque<DecodedRecord> sources = new ArrayDeque<>(2);
@@ -47,9 +64,9 @@ public final class RecordSources {
   private long valueOffset;
   private long unknownMemberCount;
 
-  /** Returns the view of the value or map that {@code stateKey} identifies. */
-  public StateView createView(ByteString stateKey) {
-    return new StateView(stateKey);
+  /** Returns the view of the value or map that {@code stateKey} identifies, as {@code type}. */
+  public StateView createView(ByteString stateKey, Class<?> type) {
+    return new StateView(stateKey, type);
   }
 
   private void removeOldestSource() {
@@ -64,9 +81,26 @@ public final class RecordSources {
   /** The sources of one state. */
   public final class StateView {
     private final ByteString stateKey;
+    private final Class<?> type;
 
-    private StateView(ByteString stateKey) {
+    private StateView(ByteString stateKey, Class<?> type) {
       this.stateKey = stateKey;
+      this.type = type;
+    }
+
+    /** Invalidates the sources that other classes have decoded from this state. */
+    void recordWrite() {
+      if (unknownMemberCount > 0 || !sources.isEmpty()) {
+        lastWrites.put(stateKey, new LastWrite(type, decodedBytes, getMinValidOffset()));
+      }
+    }
+
+    private long getMinValidOffset() {
+      LastWrite write = lastWrites.get(stateKey);
+      if (write == null) {
+        return 0;
+      }
+      return write.type().equals(type) ? write.otherTypeOffset() : write.offset();
     }
 
     ElementIndexes getElementIndexes() {
@@ -105,6 +139,14 @@ public final class RecordSources {
       unindexedCount++;
     }
 
+    /** Adds a source that is not subject to {@link #MAX_TRACKED_BYTES}. */
+    void addElementSource(Object element, RecordCodec codec, ByteString json) {
+      if (elementSources == null) {
+        elementSources = new MapMaker().concurrencyLevel(1).weakKeys().makeMap();
+      }
+      elementSources.put(element, new DecodedRecord(null, stateKey, codec, json, valueOffset));
+    }
+
     /** Returns null unless {@code codec} has decoded {@code record} from this state. */
     @Nullable DecodedRecord findSource(Object record, RecordCodec codec) {
       if (unindexedCount > 0) {
@@ -114,8 +156,14 @@ public final class RecordSources {
           index.put(source.instance(), source);
         }
       }
-      DecodedRecord source = index.get(record);
-      return source != null && source.codec().equals(codec) && source.stateKey().equals(stateKey)
+      DecodedRecord source = elementSources == null ? null : elementSources.get(record);
+      if (source == null) {
+        source = index.get(record);
+      }
+      return source != null
+              && source.codec().equals(codec)
+              && source.stateKey().equals(stateKey)
+              && source.offset() >= getMinValidOffset()
           ? source
           : null;
     }

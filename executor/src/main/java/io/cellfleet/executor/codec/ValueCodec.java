@@ -74,6 +74,9 @@ public final class ValueCodec<T> {
   public ByteString encodeState(
       Object value, @Nullable ByteString previousJson, @Nullable StateView sources) {
     checkNotNull(value, "Expected a value of %s, got null", type);
+    if (sources != null) {
+      sources.recordWrite();
+    }
     ByteString inheritedJson =
         previousJson != null
                 && !(codec instanceof ScalarCodec)
