@@ -12,7 +12,8 @@ has it as a cause, the call fails with that error whatever cell code does next: 
 After the change, 40,779 classes of libraries passed the JVM's verifier, and none failed it.
 
 **What remains.** The runtime does not see an error that only the JDK catches, such as one that `CompletableFuture.exceptionally` replaces, or that a
-`finally` block discards by returning.
+`finally` block discards by returning. Another independent model tester showed the first on a real node. The JDK's classes are not instrumented, and no
+fix was tried: `HeapGuardTest.discardsResultOfCallWhoseErrorTheJdkCaught` is expected to fail.
 
 **Test.** `HeapGuardTest.discardsResultOfCallThatCaughtTheErrorOfTheJvm`, which failed before.
 

@@ -7,6 +7,7 @@ import io.cellfleet.api.RejectionException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Has one method for each way in which cell code can use the whole heap. */
@@ -59,6 +60,14 @@ public record HeapFillingCell(CellContext context) {
     } catch (ReflectiveOperationException _) {
       return new Count(-1);
     }
+  }
+
+  @Query
+  public Count catchRefusedAllocationInFuture() {
+    return CompletableFuture.completedFuture(0)
+        .thenApply(_ -> allocateHugeArray())
+        .exceptionally(_ -> new Count(-1))
+        .join();
   }
 
   @Query

@@ -52,6 +52,14 @@ class HeapGuardTest {
     assertThat(runMethod("catchRefusedAllocation")).startsWith("OVERLOADED");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The JDK's catch blocks have no checks",
+      withExceptions = AssertionError.class)
+  void discardsResultOfCallWhoseErrorTheJdkCaught() throws Exception {
+    assertThat(runMethod("catchRefusedAllocationInFuture")).contains("cell_memory_exceeded");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"allocateHugeArray", "retainWithinJdk"})
   void blamesCallWhoseOwnAllocationTheJvmRefuses(String method) throws Exception {
