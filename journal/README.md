@@ -118,6 +118,7 @@ that was known at that release.
 - [A drain waited for compactions and splits](bug-drain-behind-merges.md)
 - [The only serving node gave up its shards in favor of drained nodes](bug-drained-majority-isolation.md)
 - [The schema check missed state that an enum constant from `valueOf` opens](bug-enum-lookup-state.md)
+- [A valid version was refused for state that only another cell type opens](bug-foreign-initializer-state.md)
 - [A new owner expired no idempotency record for 3 minutes](bug-expiry-after-restart.md)
 - [Failed handoffs added layers until no node could load a cell](bug-failed-handoff-layers.md)
 - [Concurrent fault scenarios exhausted the test's file descriptors](bug-fault-test-descriptors.md)
@@ -141,6 +142,7 @@ that was known at that release.
 - [A cell that loaded slowly was evicted before its use](bug-slow-load-eviction.md)
 - [A shard with a large cell never moved over a slow peer link](bug-slow-peer-link-balance.md)
 - [The runtime's own garbage quarantined cells with large values](bug-state-access-allocation.md)
+- [A call that retained its reads was never quarantined](bug-retained-reads.md)
 - [`--read-check witness` served stale reads](bug-suspended-witness.md)
 - [A node on a synchronized copy joined the original fleet](bug-synchronized-bucket.md)
 - [A drain on a throttled store could reach its deadline](bug-throttled-drain.md)
@@ -157,6 +159,8 @@ that was known at that release.
 - [Cancelling one call damaged the calls of other cells](bug-cancelled-batch.md)
 - [A valid application was refused for a state name that it never opens](bug-conditional-state-name.md)
 - [An old version swapped or dropped the fields of a newer one](bug-equal-element-keys.md)
+- [A write through a narrow record reverted the command's earlier write](bug-narrow-record-write.md)
+- [Elements that were stored in a second list got each other's newer fields](bug-shared-list-elements.md)
 - [A long order id blocked an example cart](bug-example-order-id.md)
 - [One cell's stack overflow broke a class for all cells of the node](bug-failed-initializer.md)
 - [Cell code that filled the heap ended its node](bug-heap-filling-cell.md)
