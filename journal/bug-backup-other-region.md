@@ -6,7 +6,7 @@
 
 **Cause.** Both clients took their region and credentials from the default chains.
 
-**Fix.** `--to-region` and `--to-profile`. A tester of backups also suspected, rightly, that `--to` was checked only against the
+**Fix.** `--to-region` and `--to-profile`. An independent model tester of backups also suspected, rightly, that `--to` was checked only against the
 source's own prefixes such as `members/`. It is now refused below those of any fleet whose root record the target's credentials can
 read. A store's refusal now names the key.
 

@@ -19,7 +19,7 @@ twice as many writes as the segments, and the median write took 1.0-2.4 s instea
 bypasses that limit, and the next one supersedes a throttled one: 0.29-0.39 s.
 
 **Tests.** `LogMarkTest`. The simulator and `CorruptionScenarios` no longer exempt the newest segment. The reproducing script
-passed its one complete run.
+passed its one complete run. A mutation that ignores the marks was missed by 600 seeds, so it was not added.
 
 **Cost.** A second round trip per write, up to 125 more PUTs a second per log, and 8 per new log; see [the measurement](fix-cost.md).
 A damaged mark fails the same cells as a damaged segment. Earlier releases ignore marks, and leave them behind if they clean up a log.

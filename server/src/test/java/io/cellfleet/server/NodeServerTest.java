@@ -57,6 +57,9 @@ final class NodeServerTest {
   @Test
   void answersHealthChecksWithoutToken() throws IOException {
     assertThat(fetchStatus(server.getAdminAddress(), "GET /readyz/")).isEqualTo(200);
+    node.isLeaseConfirmed = false;
+    assertThat(fetchStatus(server.getAdminAddress(), "GET /readyz")).isEqualTo(503);
+    node.isLeaseConfirmed = true;
     node.state = "lease_lapsed";
     assertThat(fetchStatus(server.getAdminAddress(), "GET /readyz")).isEqualTo(503);
     assertThat(fetchStatus(server.getAdminAddress(), "GET /livez")).isEqualTo(200);

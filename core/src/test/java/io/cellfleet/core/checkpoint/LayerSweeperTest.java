@@ -8,6 +8,10 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.bucket.RequestSender;
 import io.cellfleet.core.lease.LeaseStore;
+import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.state.Transaction;
+import io.cellfleet.core.testing.InMemoryStore;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
 import java.time.Duration;
@@ -33,6 +37,38 @@ class LayerSweeperTest {
     owner.stop();
     assertThat(fleet.startNode("reader").sendRequest(buildQuery("id")).getReply().getVersion())
         .isEqualTo(2);
+  }
+
+  @Test
+  void erasesDeletedCellAfterDelayedDuplicateOfItsLayer() {
+    InMemoryStore store = fleet.environment.store;
+    store.handler =
+        request -> {
+          if (request instanceof StoreRequest.Create create
+              && create.key().startsWith("layers/")
+              && create.body().toStringUtf8().contains("secret")) {
+            fleet.environment.scope.schedule(
+                Duration.ofMinutes(15), () -> store.applyRequest(request));
+          }
+          return store.applyRequest(request);
+        };
+    fleet.runSeconds(15);
+    owner.sendRequest(buildCommand("id").setArgument(ByteString.copyFromUtf8("secret")));
+    fleet.runSeconds(45);
+    assertThat(objects.subMap("layers/", "layers0").values())
+        .anyMatch(layer -> layer.toStringUtf8().contains("secret"));
+    fleet.cellMethod =
+        (_, state) -> {
+          var transaction = new Transaction(state);
+          transaction.allowWrites();
+          transaction.deleteCell();
+          return new ExecutionResult.Returned(ByteString.EMPTY, transaction.takeMutations());
+        };
+
+    assertThat(owner.sendRequest(buildCommand("id")).hasReply()).isTrue();
+    fleet.runSeconds(32 * 60);
+
+    assertThat(objects.values()).noneMatch(object -> object.toStringUtf8().contains("secret"));
   }
 
   @Test

@@ -57,6 +57,7 @@ public final class FakeNode implements Node {
   public volatile long dateSeconds = DATE_SECONDS;
   public volatile long latestWaitedNanos;
   public volatile String state = "ready";
+  public volatile boolean isLeaseConfirmed = true;
   public volatile List<String> gateReasons = List.of();
   public volatile List<NodeDescription> fleet = List.of();
   public volatile CompletableFuture<Void> fleetAvailable = completedFuture(null);
@@ -131,7 +132,7 @@ public final class FakeNode implements Node {
 
   @Override
   public CompletableFuture<Boolean> confirmReadiness() {
-    return CompletableFuture.completedFuture(isReady());
+    return CompletableFuture.completedFuture(isReady() && isLeaseConfirmed);
   }
 
   @Override
