@@ -16,8 +16,8 @@ final class StateAccessMeter {
   /** The fixed allocation of one JSON parser. */
   private static final int PARSER_GARBAGE_BYTES = 850;
 
-  /** The heap per JSON byte of a list of short strings. Further allocation is taken for garbage. */
-  private static final long MAX_EXPANSION_FACTOR = 5;
+  /** Allocation per JSON byte beyond this is taken for garbage once a value is decoded. */
+  private static final long MAX_EXPANSION_FACTOR = 10;
 
   private long completedBytes;
 
@@ -26,10 +26,19 @@ final class StateAccessMeter {
 
   private volatile long decodedBytes;
 
+  /** The thread's allocation that no decoded value accounts for, while one is being decoded. */
+  private volatile long decodingOffsetBytes = Long.MAX_VALUE;
+
   /** Runs {@code decoder} within an access, and counts the estimated size of its result. */
   <T> T measureDecoding(int jsonBytes, Supplier<T> decoder) {
     long startBytes = THREADS.getCurrentThreadAllocatedBytes();
-    T value = decoder.get();
+    decodingOffsetBytes = startBytes - decodedBytes;
+    T value;
+    try {
+      value = decoder.get();
+    } finally {
+      decodingOffsetBytes = Long.MAX_VALUE;
+    }
     long valueBytes = THREADS.getCurrentThreadAllocatedBytes() - startBytes - PARSER_GARBAGE_BYTES;
     long totalBytes =
         decodedBytes + Math.clamp(valueBytes, jsonBytes, MAX_EXPANSION_FACTOR * jsonBytes);
@@ -57,10 +66,14 @@ final class StateAccessMeter {
   }
 
   /**
-   * Returns the part of the execution's {@code allocatedBytes} that counts towards its limit.
-   * During an access, that is only the decoded values.
+   * Returns the allocation that counts towards the execution's limit. During an access, that is
+   * only the decoded values, including an incomplete one.
+   *
+   * @param threadBytes the worker's allocated bytes
+   * @param initialBytes the same at the start of the execution
    */
-  long computeCountedBytes(long allocatedBytes) {
-    return decodedBytes + Math.max(0, Math.max(0, allocatedBytes) - maxAllocatedBytes);
+  long computeCountedBytes(long threadBytes, long initialBytes) {
+    long ownBytes = Math.max(0, Math.max(0, threadBytes - initialBytes) - maxAllocatedBytes);
+    return Math.max(decodedBytes + ownBytes, threadBytes - decodingOffsetBytes);
   }
 }

@@ -186,7 +186,7 @@ final class Watchdog {
       usage.initialAllocatedBytes = allocatedBytes;
     }
     long countedBytes =
-        meter.getAccessMeter().computeCountedBytes(allocatedBytes - usage.initialAllocatedBytes);
+        meter.getAccessMeter().computeCountedBytes(allocatedBytes, usage.initialAllocatedBytes);
     if (countedBytes <= limits.maxAllocatedBytes()) {
       return Optional.empty();
     }
