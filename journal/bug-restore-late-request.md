@@ -29,6 +29,7 @@ last 3 s, between 1 and 16 MiB. Test: `UploadWindowTest`. A fleet that answers s
 after 18 MB, the command exited with 1 on a 408, after 138 of 300 cells. An upload that gets 408 or `request_expired`, or loses its
 connection, now resets the window and waits for its turn again, up to three times. It keeps its key, and the 60 s start again
 only if no attempt can have been applied. The same script restores all 300 cells in 118 s (1 run each). Tests:
-`RestoreCommandIT.repeatsUploadsThatSlowLinkHasEndedAndAppliesThemOnce`, and in `UploadWindowTest` one that replaces a test which
+`RestoreCommandIT.repeatsUploadsThatSlowLinkHasEndedAndAppliesThemOnce` and `shrinksWindowBeforeRepeatingSlowUploads`,
+and in `UploadWindowTest` one that replaces a test which
 required that no request in flight expires. An independent model tester also saw, by reading, that an `OutOfMemoryError` in an upload's thread would
 leave out a cell with exit code 0. It now fails the command (`RestoreCommandIT.failsIfUploadThreadThrowsError`).

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ObjectArrays;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpExchange;
 import io.cellfleet.cli.main.Main;
@@ -12,6 +13,7 @@ import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.SchemaMember;
 import io.cellfleet.core.schema.SchemaStore;
+import io.cellfleet.core.state.CellId;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -22,10 +24,13 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -108,6 +113,64 @@ class RestoreCommandIT {
     }
     assertThat(attemptCount).hasValueGreaterThan(2);
     assertThat(readLatestNote()).isEqualTo("later");
+  }
+
+  /** The first cell's 1.5 MB widen the window for both others, whose 1.2 MB exceed its minimum. */
+  @Test
+  void shrinksWindowBeforeRepeatingSlowUploads() throws IOException {
+    List<String> idsInScanOrder =
+        Stream.of("b", "c", "d")
+            .map(id -> new CellId(CellId.computeHash("notebook", id), "notebook", id))
+            .sorted()
+            .map(CellId::id)
+            .toList();
+    for (String id : idsInScanOrder) {
+      for (int count = id.equals(idsInScanOrder.getFirst()) ? 14 : 5; count > 0; count--) {
+        assertThat(fleet.addNote(id, "x".repeat(100_000))).isEqualTo(200);
+      }
+    }
+    String backupUrl = "s3://cellfleet/large";
+    assertThat(fleet.runCommand("backup", "--to", backupUrl).exitCode()).isZero();
+    var attemptCount = new AtomicInteger();
+    var slowUploads = new CountDownLatch(2);
+    var activeRepeatCount = new AtomicInteger();
+    List<Integer> concurrentRepeatCounts = new CopyOnWriteArrayList<>();
+    try (var proxy = new StubServer()) {
+      proxy.addRoute(
+          "/",
+          exchange -> {
+            HttpRequest request = copyRequest(exchange);
+            if (!request.method().equals("POST")) {
+              return sendRequest(request);
+            }
+            int attempt = attemptCount.incrementAndGet();
+            if (attempt == 2 || attempt == 3) {
+              slowUploads.countDown();
+              checkState(
+                  Uninterruptibles.awaitUninterruptibly(slowUploads, Duration.ofSeconds(30)));
+              return new StubServer.Response(408, "");
+            }
+            if (attempt > 3) {
+              concurrentRepeatCounts.add(activeRepeatCount.incrementAndGet());
+              Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+              activeRepeatCount.decrementAndGet();
+            }
+            return new StubServer.Response(200, "{\"changedKeyCount\": 1}");
+          });
+
+      CommandResult result =
+          fleet.runCommand(
+              "restore",
+              "--from=" + backupUrl,
+              "--admin=" + proxy.getAddress(),
+              "--dry-run",
+              "notebook/b",
+              "notebook/c",
+              "notebook/d");
+
+      assertThat(result.exitCode()).as(result.stderr()).isZero();
+    }
+    assertThat(concurrentRepeatCounts).containsExactly(1, 1);
   }
 
   @Test

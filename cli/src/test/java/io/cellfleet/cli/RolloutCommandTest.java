@@ -528,21 +528,23 @@ class RolloutCommandTest {
     assertThat(result.stderr()).contains("n1-v2 runs v2, but has not been ready");
   }
 
-  @ParameterizedTest(name = "stop fails: {0}")
-  @ValueSource(booleans = {true, false})
-  void resumedSurgeStopsSuccessorThatHasNoLeaseYetBeforeStartingItAgain(boolean stopFails) {
+  @ParameterizedTest(name = "start fails: {0}, stop fails: {1}")
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void resumedSurgeStopsSuccessorThatHasNoLeaseYetBeforeStartingItAgain(
+      boolean startFails, boolean stopFails) {
     List<String> command =
         server.createActionCommand((action, nodeId, version) -> {
           actions.add(action + " " + nodeId);
-          if (actions.size() == 1 || (actions.size() == 2 && stopFails)) {
+          if ((actions.size() == 1 && startFails) || (actions.size() == 2 && stopFails)) {
             failCommand();
           } else if (action.equals("stop")) {
             nodes.remove(nodeId);
-          } else {
+          } else if (actions.size() > 1) {
             startNode(nodeId, version);
           }
         });
-    runRollout(command, "--surge=1", "--node-ids=n1");
+    assertThat(runRollout(command, "--surge=1", "--node-ids=n1", "--ready-timeout=4s").exitCode())
+        .isEqualTo(1);
 
     CommandResult result = runRollout(command, "--surge=1", "--node-ids=n1");
 

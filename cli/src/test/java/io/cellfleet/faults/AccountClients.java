@@ -66,6 +66,7 @@ final class AccountClients implements CheckedClients {
   /** Returns the account's command count. The retry timeout starts after any outage. */
   private long sendTransfer(String path, String body) throws InterruptedException {
     String idempotencyKey = UUID.randomUUID().toString();
+    long firstStartUs = scenario.history.getTimeUs();
     while (true) {
       long startUs = scenario.history.getTimeUs();
       Response response;
@@ -79,6 +80,16 @@ final class AccountClients implements CheckedClients {
       }
       checkState(
           response.status() == 200, "Request to path=%s got %s, expected 200", path, response);
+      long endUs = outageEndUs;
+      if (firstStartUs <= endUs && endUs != Long.MAX_VALUE) {
+        long delayMs = scenario.getElapsedMs(endUs);
+        checkState(
+            delayMs <= ProbeClient.RETRY_TIMEOUT.toMillis(),
+            "Request to path=%s succeeded %s ms after the outage, expected at most %s",
+            path,
+            delayMs,
+            ProbeClient.RETRY_TIMEOUT);
+      }
       return response.body().required("commandCount").asLong();
     }
   }

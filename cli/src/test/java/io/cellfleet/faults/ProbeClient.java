@@ -39,7 +39,7 @@ import tools.jackson.databind.JsonNode;
 record ProbeClient(HttpClient http, HistoryWriter history) {
   static final int CELL_COUNT = 512;
 
-  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
+  static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
 
   /** The outcome of one attempt. The status is 0 if the connection failed. */
   record Response(int status, long version, long generation, String owner, JsonNode body) {
