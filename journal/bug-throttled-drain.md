@@ -11,6 +11,8 @@ each key, so deletes took about 60% of its rate, and each batch of 25 stopped al
 as few as 5 keys. In virtual time, with 1,400 writes a second, the first drain took 17-28 s before (6 runs) and 5-9 s after (3 runs).
 The longer period alone gave 9-13 s, with 4,000-11,000 requests that timed out; the small batches ended those.
 
+On real processes the scenario then passed its one run, on a busy machine, with drains of 12.0, 15.6, 6.4, 13.7, 5.4 and 3.3 s.
+
 **Test.** `DeletionQueueTest.leavesMostOfThrottledRateToOtherWritesAndStillDeletesBacklog`.
 
 **Cost.** After the start of throttling, a segment can stay for about 4 minutes.

@@ -151,7 +151,11 @@ final class PeerRequestDispatcher {
       case PROBE_INCARNATION ->
           prober.checkProcessGone(request.getProbeIncarnation()).thenApply(response::setConfirmed);
       case HEARTBEAT ->
-          completedFuture(response.setHeartbeat(observer.answerHeartbeat(request.getHeartbeat())));
+          completedFuture(
+              response.setHeartbeat(
+                  observer.answerHeartbeat(request.getHeartbeat()).toBuilder()
+                      .setCallerFenced(
+                          membership.findEndedLease(request.getSender()).isPresent())));
       case OBSERVE_INCARNATION ->
           observer.observePeer(request.getObserveIncarnation()).thenApply(response::setObservation);
       case PENDING_RECOVERY -> {

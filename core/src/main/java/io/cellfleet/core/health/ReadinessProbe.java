@@ -41,10 +41,7 @@ public final class ReadinessProbe {
     this.observer = observer;
   }
 
-  /**
-   * Returns whether the store shows the lease as live, or a peer answers that could announce its
-   * fence.
-   */
+  /** Returns whether the store shows the lease as live, or a peer knows of no fence. */
   public CompletableFuture<Boolean> confirmLease() {
     if (result.isDone() && scope.hasElapsed(startNanos, RESULT_TTL)) {
       startNanos = scope.readNanos();
@@ -67,7 +64,9 @@ public final class ReadinessProbe {
         scope.spawn(
             observer
                 .sendHeartbeat(peer, HeartbeatRequest.getDefaultInstance())
-                .thenAccept(answer -> answer.ifPresent(_ -> confirmed.complete(true)))));
+                .thenAccept(answer ->
+                    answer.ifPresent(
+                        heartbeat -> confirmed.complete(!heartbeat.getCallerFenced())))));
     return scope.limitWait(confirmed, PEER_TIMEOUT, false);
   }
 }

@@ -10,20 +10,25 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadinessProbeTest {
   private final TestFleet fleet = new TestFleet();
   private final TestNode victim = fleet.startNode("victim");
   private final List<TestNode> peers = List.of(fleet.startNode("first"), fleet.startNode("second"));
 
-  @Test
-  void isNotReadyOnceFencedWhileCutOffFromPeersAndStore() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void isNotReadyOnceFencedWhileCutOffFromPeersAndStore(boolean canCallPeers) {
     fleet.runSeconds(60);
     String id = fleet.findCellOwnedBy("victim", victim);
     String incarnation = victim.getIncarnation();
     assertThat(confirmReadiness()).isTrue();
     victim.store = (_, _, _) -> new CompletableFuture<>();
-    victim.transport = (_, _) -> new CompletableFuture<>();
+    if (!canCallPeers) {
+      victim.transport = (_, _) -> new CompletableFuture<>();
+    }
     peers.forEach(peer ->
         peer.transport =
             (address, request) ->
