@@ -118,7 +118,6 @@ that was known at that release.
 - [A drain waited for compactions and splits](bug-drain-behind-merges.md)
 - [The only serving node gave up its shards in favor of drained nodes](bug-drained-majority-isolation.md)
 - [The schema check missed state that an enum constant from `valueOf` opens](bug-enum-lookup-state.md)
-- [A valid version was refused for state that only another cell type opens](bug-foreign-initializer-state.md)
 - [A new owner expired no idempotency record for 3 minutes](bug-expiry-after-restart.md)
 - [Failed handoffs added layers until no node could load a cell](bug-failed-handoff-layers.md)
 - [Concurrent fault scenarios exhausted the test's file descriptors](bug-fault-test-descriptors.md)
@@ -134,15 +133,17 @@ that was known at that release.
 - [Compactions of large cells starved loads](bug-loads-behind-merges.md)
 - [A recovery read a log of unbounded size](bug-log-recovery-memory.md)
 - [Ordinary map keys made stored values unreadable](bug-map-key-collisions.md)
+- [A write through a narrow record reverted the command's earlier write](bug-narrow-record-write.md)
 - [Refusals took seconds under overload](bug-overload-refusals.md)
 - [A fenced node reported ready](bug-ready-after-fence.md)
 - [A repaired layer stayed damaged, and its alarms did not fire](bug-repaired-layer-alarms.md)
 - [A command took effect twice within 2 minutes of a replay](bug-replay-window.md)
+- [A call that retained its reads was never quarantined](bug-retained-reads.md)
+- [Elements that were stored in a second list got each other's newer fields](bug-shared-list-elements.md)
 - [The simulator took a fenced node for a voter](bug-simulator-minority-check.md)
 - [A cell that loaded slowly was evicted before its use](bug-slow-load-eviction.md)
 - [A shard with a large cell never moved over a slow peer link](bug-slow-peer-link-balance.md)
 - [The runtime's own garbage quarantined cells with large values](bug-state-access-allocation.md)
-- [A call that retained its reads was never quarantined](bug-retained-reads.md)
 - [`--read-check witness` served stale reads](bug-suspended-witness.md)
 - [A node on a synchronized copy joined the original fleet](bug-synchronized-bucket.md)
 - [A drain on a throttled store could reach its deadline](bug-throttled-drain.md)
@@ -159,10 +160,9 @@ that was known at that release.
 - [Cancelling one call damaged the calls of other cells](bug-cancelled-batch.md)
 - [A valid application was refused for a state name that it never opens](bug-conditional-state-name.md)
 - [An old version swapped or dropped the fields of a newer one](bug-equal-element-keys.md)
-- [A write through a narrow record reverted the command's earlier write](bug-narrow-record-write.md)
-- [Elements that were stored in a second list got each other's newer fields](bug-shared-list-elements.md)
 - [A long order id blocked an example cart](bug-example-order-id.md)
 - [One cell's stack overflow broke a class for all cells of the node](bug-failed-initializer.md)
+- [A valid version was refused for state that only another cell type opens](bug-foreign-initializer-state.md)
 - [Cell code that filled the heap ended its node](bug-heap-filling-cell.md)
 - [Methods of a package-private superclass were not served](bug-inherited-methods.md)
 - [A burst of commands with large results ended both nodes](bug-large-command-results.md)

@@ -9,7 +9,7 @@
 **Fix.** A check reads the lease (`ReadinessProbe`). If the store has not answered after 250 ms, an answer of one of three peers
 suffices, so a slow store does not make the whole fleet unready. Checks within 200 ms share one result.
 At first any answer sufficed, and the reproducing script failed 1 of 2 runs: its node can still call its peers. An answer now says whether
-the caller is fenced.
+the caller is fenced, and the script passed 3 of 3.
 
 **Test.** `ReadinessProbeTest`. It was an expected failure before.
 

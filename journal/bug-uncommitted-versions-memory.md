@@ -16,4 +16,6 @@ model tester of the fix found that.
 
 **Tests.** `PeakMemoryTest.boundsPagesOfUncommittedVersionsDuringStoreStall` and `TableTest.countsLargeValueAsSharedWhileHeightChanges`.
 
+The reproducing script passed on 12 cores. On 5, which its 2,000 threads saturated, it reached its time limit with the node still running.
+
 **Cost.** Such commands get 429 earlier, and each write compares the changed path of two trees.
