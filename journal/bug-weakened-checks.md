@@ -28,3 +28,6 @@ the two that cut all traffic still miss the 10 s. In the run of 12.0 s no peer f
   share. No promise covers either, and each change fixed a measured fault: healthy machines were flagged, and one node of three got
   three quarters of the load. Both original inputs are back in the tests with today's results. The slowness test now has its
   limit at 70 ms instead of 90, and so fails if the threshold rises from 4 to 5 ms.
+
+**A wrong check.** Without the permission for all nodes, `conservesMoneyInBackupsDuringCrashes` counted the node that it pauses for 3 s as
+healthy, and failed once for that node's fence. Its other checks passed in that run. That node, and no other, may now lose its lease.

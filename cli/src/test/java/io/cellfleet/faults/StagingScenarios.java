@@ -54,7 +54,13 @@ class StagingScenarios extends BackupScenario {
           runBackup("owner", () -> crashLargestOwner(fleet.getNodes()));
           List<NodeMonitor> writers = faults.findWriters();
           runBackup("writers", () -> crashNodes(writers));
-          runBackup("pause", () -> pauseNode(findLargestOwner(fleet.getNodes()), 3_000));
+          runBackup(
+              "pause",
+              () -> {
+                NodeMonitor owner = findLargestOwner(fleet.getNodes());
+                permitFencing(List.of(owner));
+                pauseNode(owner, 3_000);
+              });
           fleet.getProcesses().killNodes(fleet.getNodes());
           accounts.suspendTimeoutDuring(() -> copyFleet("crashed"));
           restartFleet();
