@@ -33,5 +33,10 @@ Waiting queries count as cells in use, so they can make a node refuse commands.
 
 **Regression.** The limit first counted two workers, and the table measures that version. An independent model tester then starved a method with one slow or hung cell.
 It now counts cells, without cancelled calls, for values above 1/512 of the heap (`LargeValueTest.slowCellDoesNotExcludeOtherCells`). A cell's eight queries can each hold a value.
+With the change undone, that test fails already because the slow cell's four queries do not all start. With two slow queries it fails too, since the other cell's
+call starts only after their timeout of 30 s.
 
 **Limit.** Two slow cells at once still delay that method for all others. Nothing predicts a method's first large value. If 64 slow calls each build one at the same moment, only the heap guard stops them.
+`LargeValueTest.twoSlowCellsDoNotExcludeOtherCells` (429 after the queue's timeout) and `buildsTwoOfTheFirstLargeValuesAtATime` (5 values at the first
+sample above two) are expected to fail. They pull in opposite directions: a slow call can build its value at any moment, so each further call that is admitted
+beside it raises the peak that ended nodes, and limiting every method before its first large value would let two slow cells block any method. No fix was tried.

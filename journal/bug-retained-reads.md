@@ -15,7 +15,9 @@ incomplete value in full. Writes still do not count.
 512 MiB exited. With the final rule, in one run each, no node exited and the cells were quarantined; four on one node first caused four 429s, against one on 83c3b02.
 
 **Test.** `StateAccessMeterTest.decodedValuesCountTowardsTheLimit`, whose three cases failed before. The test of the earlier fix required that 200 reads of 200 KB
-pass a limit of 16 MiB, which was this bug. It now has 200 such writes, and 100,000 reads of a small value.
+pass a limit of 16 MiB, which was this bug: without a collection, a discarded value cannot be told from a retained one. Such a read counts 993 KB with its parser's buffers.
+`largeReadsBelowTheLimitSucceed` has the same three methods with a limit of 220 MB, a tenth above their reads. Two of them fail if their writes count too.
+`valueCountsWhileItIsDecoded` fails if only complete values count.
 
 **Cost.** As on 83c3b02, a call that reads large values again and again reaches the limit even if it discards them. A value whose objects exceed ten times its JSON
 is undercounted, and then only the heap guard bounds it.

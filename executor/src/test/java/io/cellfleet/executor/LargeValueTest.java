@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bounds the values that methods build before they can reserve memory for them. */
 class LargeValueTest {
@@ -55,6 +57,13 @@ class LargeValueTest {
         RELEASES.acquire();
       }
       return new Text("x".repeat(VALUE_BYTES));
+    }
+
+    @Query
+    public Text holdTextUntilRelease() throws InterruptedException {
+      var text = new Text("x".repeat(VALUE_BYTES));
+      RELEASES.acquire();
+      return text;
     }
 
     @Command
@@ -139,6 +148,46 @@ class LargeValueTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A slow call counts although it has not built its value yet",
+      withExceptions = AssertionError.class)
+  void twoSlowCellsDoNotExcludeOtherCells() {
+    host.close();
+    host = createHost(Duration.ofSeconds(3));
+    host.callMethod("report/first/queryTextAfterRelease", "waits=false");
+    List<CompletableFuture<ExecutionResult>> slowCalls =
+        Stream.of("slow1", "slow2")
+            .map(id -> host.submitRequest("report/" + id + "/queryTextAfterRelease", "waits=true"))
+            .toList();
+    try {
+      await().until(() -> RELEASES.getQueueLength() == slowCalls.size());
+
+      assertThat(host.callMethod("report/other/queryTextAfterRelease", "waits=false"))
+          .doesNotStartWith("OVERLOADED");
+    } finally {
+      releaseCalls(slowCalls);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The limit applies only once a call has returned or stored a large value",
+      withExceptions = AssertionError.class)
+  void buildsTwoOfTheFirstLargeValuesAtATime() {
+    List<CompletableFuture<ExecutionResult>> calls = submitCalls("holdTextUntilRelease", "");
+    try {
+      await().until(() -> RELEASES.getQueueLength() >= 2);
+      for (long endNanos = System.nanoTime() + TIMEOUT.toNanos() / 3;
+          System.nanoTime() - endNanos < 0;
+          LockSupport.parkNanos(Watchdog.TICK_INTERVAL.toNanos())) {
+        assertThat(RELEASES.getQueueLength()).isEqualTo(2);
+      }
+    } finally {
+      releaseCalls(calls);
+    }
+  }
+
+  @Test
   void doesNotLimitMethodThatReturnsStoredState() {
     host.callMethod("report/first/storeText", "");
     assertThat(host.callMethod("report/first/readText", "waits=false"))
@@ -180,6 +229,13 @@ class LargeValueTest {
     return IntStream.range(0, CALL_COUNT)
         .mapToObj(index -> host.submitRequest("report/" + index + "/" + method, argument))
         .toList();
+  }
+
+  /** A call that is still queued, or that the budget repeats, needs a permit too. */
+  private static void releaseCalls(List<CompletableFuture<ExecutionResult>> calls) {
+    RELEASES.release(1_000);
+    calls.forEach(CompletableFuture::join);
+    RELEASES.drainPermits();
   }
 
   private static void expectResults(List<CompletableFuture<ExecutionResult>> calls) {

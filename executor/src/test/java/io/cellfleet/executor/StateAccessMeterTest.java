@@ -2,22 +2,29 @@ package io.cellfleet.executor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.cellfleet.api.Cell;
 import io.cellfleet.api.CellContext;
 import io.cellfleet.api.Command;
 import io.cellfleet.api.StoredMap;
 import io.cellfleet.api.StoredValue;
+import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StateAccessMeterTest {
   private static final int ACCESS_COUNT = 200;
   private static final String TEXT = "x".repeat(200_000);
+  private static final long LIMIT_BYTES = 16 << 20;
+
+  /** A read of {@link #TEXT} counts with its parser's buffers, at 5 bytes per character. */
+  private static final long LARGE_READ_LIMIT_BYTES = ACCESS_COUNT * TEXT.length() * 11L / 2;
 
   /** Each method makes the runtime allocate more than the limit, and allocates little itself. */
   @Cell("text")
@@ -44,6 +51,24 @@ class StateAccessMeterTest {
     public void scanSmallEntries() throws InterruptedException {
       StoredMap<Long, String> map = openMap("small");
       repeatAccess(500, () -> map.scanFirst(1));
+    }
+
+    @Command
+    public void readAndRewriteValue() throws InterruptedException {
+      StoredValue<String> value = context.openValue("value", String.class, TEXT);
+      repeatAccess(1, () -> value.set(value.get()));
+    }
+
+    @Command
+    public void readAndRewriteEntry() throws InterruptedException {
+      StoredMap<Long, String> map = openMap(TEXT);
+      repeatAccess(1, () -> map.put(1L, map.get(1L).orElseThrow()));
+    }
+
+    @Command
+    public void scanEntries() throws InterruptedException {
+      StoredMap<Long, String> map = openMap(TEXT);
+      repeatAccess(1, () -> map.scanFirst(1));
     }
 
     @Command
@@ -95,18 +120,45 @@ class StateAccessMeterTest {
   @ParameterizedTest
   @ValueSource(strings = {"rewriteValue", "rewriteEntry", "updateSmallEntry", "scanSmallEntries"})
   void allocationOfTheRuntimeDoesNotCountTowardsTheLimit(String method) {
-    assertThat(callMethod(method)).isEqualTo("{}");
+    assertThat(callMethod(method, LIMIT_BYTES)).isEqualTo("{}");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"retainValues", "retainEntries", "retainScans"})
   void decodedValuesCountTowardsTheLimit(String method) {
-    assertThat(callMethod(method)).contains("cell_memory_exceeded");
+    assertThat(callMethod(method, LIMIT_BYTES)).contains("cell_memory_exceeded");
   }
 
-  private static String callMethod(String method) {
+  @ParameterizedTest
+  @ValueSource(strings = {"readAndRewriteValue", "readAndRewriteEntry", "scanEntries"})
+  void largeReadsBelowTheLimitSucceed(String method) {
+    assertThat(callMethod(method, LARGE_READ_LIMIT_BYTES)).isEqualTo("{}");
+  }
+
+  @Test
+  void valueCountsWhileItIsDecoded() {
+    var meter = new StateAccessMeter();
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long initialBytes = threads.getCurrentThreadAllocatedBytes();
+    Supplier<Long> decoder =
+        () -> {
+          byte[] incompleteValue = new byte[1 << 20];
+          long countedBytes =
+              meter.computeCountedBytes(threads.getCurrentThreadAllocatedBytes(), initialBytes);
+          Reference.reachabilityFence(incompleteValue);
+          return countedBytes;
+        };
+
+    long firstBytes = meter.measureAccess(() -> meter.measureDecoding(1 << 20, decoder));
+    long secondBytes = meter.measureAccess(() -> meter.measureDecoding(1 << 20, decoder));
+
+    assertThat(firstBytes).isBetween(1L << 20, 3L << 19);
+    assertThat(secondBytes).isBetween(2L << 20, 5L << 19);
+  }
+
+  private static String callMethod(String method, long limitBytes) {
     Duration timeout = Duration.ofMinutes(1);
-    var limits = new ExecutionLimits(timeout, timeout, timeout, 16 << 20, 1);
+    var limits = new ExecutionLimits(timeout, timeout, timeout, limitBytes, 1);
     try (var host = new TestHost(Application.fromClasses(List.of(TextCell.class)), limits)) {
       return host.callMethod("text/1/" + method, "");
     }

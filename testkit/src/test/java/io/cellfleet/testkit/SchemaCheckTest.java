@@ -221,7 +221,7 @@ class SchemaCheckTest {
         static class Plugin { static { openers.add(c -> c.openMap("x", Long.class, %s.class)); } static void load() {} }
         void run() { Plugin.load(); openers.getFirst().open(context); }
         """,
-        "A => B", "[Long].a was removed");
+        "A => A => B", "[Long].a was removed");
   }
 
   @Test
