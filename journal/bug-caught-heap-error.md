@@ -11,10 +11,16 @@ stored its fallback value, and got 200.
 has it as a cause, the call fails with that error whatever cell code does next: with 429, or `cell_memory_exceeded` if it is [to blame](bug-heap-blame.md).
 After the change, 40,779 classes of libraries passed the JVM's verifier, and none failed it.
 
-**What remains.** The runtime does not see an error that only the JDK catches, such as one that `CompletableFuture.exceptionally` replaces, or that a
-`finally` block discards by returning. Another independent model tester showed the first on a real node. The JDK's classes are not instrumented, and no
-fix was tried: `HeapGuardTest.discardsResultOfCallWhoseErrorTheJdkCaught` is expected to fail.
+**Second fix.** Another independent model tester showed on a real node that `CompletableFuture.exceptionally` still hid the error, and a `finally` block that returns did too.
 
-**Test.** `HeapGuardTest.discardsResultOfCallThatCaughtTheErrorOfTheJvm`, which failed before.
+- A `finally` block gets the same call, and so does a lambda with a `Throwable` parameter. The compiler's exception entry that covers the handler's own first store is shortened.
+- A future can keep the error where no application code sees it, and the JDK is not instrumented. But the JVM clears all soft references before it refuses an allocation. So a call
+  that uses a future holds one, and gets 429 if it is cleared at the end. The refusal may have been another thread's, so that cell is not blamed.
 
-**Cost.** A walk over the causes of each caught exception, whose time was not measured. Code that deliberately recovers from a full heap now fails.
+After this change 69,386 classes of 150 libraries passed the verifier, and none failed it; 11,267 lacked a dependency or could not be loaded for another reason.
+
+**Test.** `HeapGuardTest`: `discardsResultOfCallThatCaughtTheErrorOfTheJvm`, `…WhoseErrorTheJdkCaught`, `…WhoseErrorStaysInAFuture` (two of its three cases were run before the fix) and
+`discardsResultThatAFinallyBlockReturnsAfterTheError`, which failed before.
+
+**Cost.** A walk over the causes of each caught exception, whose time was not measured. Code that deliberately recovers from a full heap now fails. A call that uses a future
+gets 429 if the heap was exhausted while it ran, even if its own allocations succeeded. A method near 32 KiB of bytecode gets no checks, as before.

@@ -2,6 +2,7 @@ package io.cellfleet.executor;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
@@ -75,6 +76,12 @@ final class HeapGuard {
    */
   private @Nullable OutOfMemoryError failure;
 
+  /**
+   * Null unless the current call has used a future of the JDK, which can catch the JVM's error
+   * unseen. The JVM clears every soft reference before it refuses an allocation.
+   */
+  private @Nullable SoftReference<Object> shortageDetector;
+
   /** The heap in use when this guard stopped the call as a possible cause, or else 0. */
   private long usedBytesAtFailure;
 
@@ -83,6 +90,7 @@ final class HeapGuard {
     account.markStopped();
     endMeasurement();
     failure = null;
+    shortageDetector = null;
     sampleInterval = 1;
     remainingCheckCount = 1;
     initialBytes = -1;
@@ -91,15 +99,35 @@ final class HeapGuard {
     }
   }
 
-  /** Returns and forgets the heap error of the calling thread's call, if any. */
-  static Optional<Throwable> takeFailure() {
+  /**
+   * Returns and forgets the heap error of the calling thread's call, if any.
+   *
+   * @param thrown what the call has thrown, or null if it has returned
+   */
+  static Optional<Throwable> takeFailure(@Nullable Throwable thrown) {
     if (!(Thread.currentThread() instanceof WorkerThread worker)) {
       return Optional.empty();
     }
     HeapGuard guard = worker.getHeapGuard();
-    Optional<Throwable> taken = Optional.ofNullable(guard.failure);
+    Throwable taken = guard.failure;
+    SoftReference<Object> detector = guard.shortageDetector;
     guard.failure = null;
-    return taken;
+    guard.shortageDetector = null;
+    // The refused allocation may be another thread's, so the call is not blamed.
+    if (taken == null
+        && !(thrown instanceof OutOfMemoryError)
+        && detector != null
+        && detector.refersTo(null)) {
+      taken = new SharedShortageError();
+    }
+    return Optional.ofNullable(taken);
+  }
+
+  /** Makes the call fail if the heap is exhausted between now and its end. */
+  void startShortageDetection() {
+    if (shortageDetector == null) {
+      shortageDetector = new SoftReference<>(new Object());
+    }
   }
 
   /** Makes the call fail if {@code caught} is, or wraps, the JVM's refusal of an allocation. */

@@ -63,13 +63,13 @@ public final class TransactionRunner {
       meter.waitForHeap();
       ByteString body = method.invokeMethod(context, request, transaction, meter);
       // Cell code that has caught the guard's error has not computed its real result.
-      Optional<Throwable> heapFailure = HeapGuard.takeFailure();
+      Optional<Throwable> heapFailure = HeapGuard.takeFailure(/* thrown= */ null);
       if (heapFailure.isPresent()) {
         throw heapFailure.get();
       }
       result = new ExecutionResult.Returned(body, transaction.takeMutations());
     } catch (Throwable caught) {
-      Throwable thrown = HeapGuard.takeFailure().orElse(caught);
+      Throwable thrown = HeapGuard.takeFailure(caught).orElse(caught);
       if (thrown instanceof VirtualMachineError || thrown instanceof LinkageError) {
         WorkerThread.markTainted();
       }

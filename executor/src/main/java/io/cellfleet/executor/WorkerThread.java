@@ -55,7 +55,17 @@ public final class WorkerThread extends Thread {
     }
   }
 
-  /** Called at the start of a {@code catch} block, whose frame may have any type for its value. */
+  /** Called at the start of a method that uses a future of the JDK. */
+  public static void startShortageDetection() {
+    if (currentThread() instanceof WorkerThread worker) {
+      worker.heapGuard.startShortageDetection();
+    }
+  }
+
+  /**
+   * Called at the start of an exception handler, whose frame may have any type for its value, and
+   * of a lambda that receives an exception.
+   */
   public static void inspectCaught(Object caught) {
     if (currentThread() instanceof WorkerThread worker && caught instanceof Throwable thrown) {
       worker.heapGuard.inspectCaught(thrown);

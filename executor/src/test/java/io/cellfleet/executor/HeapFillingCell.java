@@ -4,11 +4,14 @@ import io.cellfleet.api.Cell;
 import io.cellfleet.api.CellContext;
 import io.cellfleet.api.Query;
 import io.cellfleet.api.RejectionException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 
 /** Has one method for each way in which cell code can use the whole heap. */
 @Cell("heap")
@@ -68,6 +71,61 @@ public record HeapFillingCell(CellContext context) {
         .thenApply(_ -> allocateHugeArray())
         .exceptionally(_ -> new Count(-1))
         .join();
+  }
+
+  /** No method of the application receives the error. */
+  @Query
+  public Count ignoreFailedFuture() {
+    var future = CompletableFuture.supplyAsync(this::readStateAndAllocateArray, Runnable::run);
+    return future.isCompletedExceptionally() ? new Count(-1) : future.join();
+  }
+
+  @Query
+  public Count ignoreFailedCallOfTheJdk() {
+    var future = CompletableFuture.completedFuture(1 << 30).thenApply(ByteBuffer::allocate);
+    return new Count(future.isCompletedExceptionally() ? -1 : future.join().capacity());
+  }
+
+  @Query
+  public Count ignoreFailedTask() {
+    var task = new FutureTask<>(this::readStateAndAllocateArray);
+    task.run();
+    return task.state() == Future.State.FAILED ? new Count(-1) : task.resultNow();
+  }
+
+  @Query
+  public Count recoverFromExceptionInFuture() {
+    return CompletableFuture.completedFuture("x")
+        .thenApply(text -> new Count(Long.parseLong(text)))
+        .exceptionally(_ -> new Count(-1))
+        .join();
+  }
+
+  @Query
+  @SuppressWarnings({"finally", "Finally"})
+  public Count returnFromFinally() {
+    Count count = new Count(-1);
+    try {
+      count = allocateHugeArray();
+    } finally {
+      return count;
+    }
+  }
+
+  /**
+   * The compiler lets the handler of this {@code finally} block cover its own first instruction.
+   */
+  @Query
+  @SuppressWarnings({"finally", "Finally"})
+  public Count returnFromFinallyAfterCatch() {
+    Count count = new Count(-1);
+    try {
+      count = allocateHugeArray();
+    } catch (ArithmeticException e) {
+      throw new IllegalStateException(e);
+    } finally {
+      return count;
+    }
   }
 
   @Query

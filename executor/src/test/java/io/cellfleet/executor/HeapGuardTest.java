@@ -53,11 +53,25 @@ class HeapGuardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The JDK's catch blocks have no checks",
-      withExceptions = AssertionError.class)
   void discardsResultOfCallWhoseErrorTheJdkCaught() throws Exception {
     assertThat(runMethod("catchRefusedAllocationInFuture")).contains("cell_memory_exceeded");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ignoreFailedFuture", "ignoreFailedTask", "ignoreFailedCallOfTheJdk"})
+  void discardsResultOfCallWhoseErrorStaysInAFuture(String method) throws Exception {
+    assertThat(runMethod(method)).startsWith("OVERLOADED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"returnFromFinally", "returnFromFinallyAfterCatch"})
+  void discardsResultThatAFinallyBlockReturnsAfterTheError(String method) throws Exception {
+    assertThat(runMethod(method)).contains("cell_memory_exceeded");
+  }
+
+  @Test
+  void keepsFallbackForAnotherExceptionInAFuture() throws Exception {
+    assertThat(runMethod("recoverFromExceptionInFuture")).isEqualTo("{'count':-1}");
   }
 
   @ParameterizedTest

@@ -24,7 +24,7 @@ class StateAccessMeterTest {
   private static final long LIMIT_BYTES = 16 << 20;
 
   /** A read of {@link #TEXT} counts with its parser's buffers, at 5 bytes per character. */
-  private static final long LARGE_READ_LIMIT_BYTES = ACCESS_COUNT * TEXT.length() * 11L / 2;
+  private static final long LARGE_READ_LIMIT_BYTES = 11L * ACCESS_COUNT * TEXT.length() / 2;
 
   /** Each method makes the runtime allocate more than the limit, and allocates little itself. */
   @Cell("text")
@@ -143,10 +143,12 @@ class StateAccessMeterTest {
     Supplier<Long> decoder =
         () -> {
           byte[] incompleteValue = new byte[1 << 20];
-          long countedBytes =
-              meter.computeCountedBytes(threads.getCurrentThreadAllocatedBytes(), initialBytes);
-          Reference.reachabilityFence(incompleteValue);
-          return countedBytes;
+          try {
+            return meter.computeCountedBytes(
+                threads.getCurrentThreadAllocatedBytes(), initialBytes);
+          } finally {
+            Reference.reachabilityFence(incompleteValue);
+          }
         };
 
     long firstBytes = meter.measureAccess(() -> meter.measureDecoding(1 << 20, decoder));
