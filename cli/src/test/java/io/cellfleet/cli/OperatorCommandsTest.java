@@ -4,8 +4,6 @@ import static io.cellfleet.cli.CommandResult.runCommand;
 import static io.cellfleet.cli.NodeJson.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
 import io.netty.pkitesting.CertificateBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -15,7 +13,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
-import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -132,12 +129,8 @@ class OperatorCommandsTest {
             .addSanIpAddress("127.0.0.1")
             .setIsCertificateAuthority(true)
             .buildSelfSigned();
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(certificate.toKeyManagerFactory().getKeyManagers(), null, null);
-    HttpsServer httpsServer = HttpsServer.create(StubServer.ANY_PORT, 0);
-    httpsServer.setHttpsConfigurator(new HttpsConfigurator(context));
     server.close();
-    server = new StubServer(httpsServer);
+    server = StubServer.startWithTls(certificate);
     addFleet("ready");
     String admin = "--admin=https://" + server.getAddress();
     String authority =

@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -22,6 +26,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,13 +52,18 @@ class RolloutCommandTest {
   void startServer() throws IOException {
     IntStream.range(0, 5).forEach(index -> startNode("n" + index, "v1"));
     server = new StubServer();
+    addRoutes();
+  }
+
+  private void addRoutes() {
     server.addRoute(
         "/v1/fleet",
         _ -> {
           var response =
               nodes.isEmpty()
                   ? new StubServer.Response(503, "{}")
-                  : new StubServer.Response(200, NodeJson.encodeFleet(servedBy, nodes.values()));
+                  : new StubServer.Response(
+                      200, NodeJson.encodeFleet(findServingNodeId(), nodes.values()));
           viewListener.run();
           return response;
         });
@@ -585,14 +595,14 @@ class RolloutCommandTest {
 
   @ParameterizedTest(name = "{0} node reports successor as {1}")
   @CsvSource({
-    "draining, absent, 1",
-    "drained, absent, 1",
-    "draining, unreachable, 1",
-    "drained, unreachable, 0",
-    "draining, ready, 0"
+    "draining, absent, 'n0-v2 was ready after its restart, but no longer runs v2'",
+    "drained, absent, 'n0-v2 was ready after its restart, but no longer runs v2'",
+    "draining, unreachable, 'n0-v2 was ready after its restart, but no longer runs v2'",
+    "drained, unreachable, cannot verify that n0-v2 still runs v2",
+    "draining, ready, cannot verify that n0-v2 still runs v2"
   })
   void surgeChecksSuccessorInViewOfLastNode(
-      String lastNodeState, String successorState, int expectedExitCode) {
+      String lastNodeState, String successorState, String expectedReason) {
     nodes.keySet().retainAll(Set.of("n0"));
     List<String> command =
         createCommand(
@@ -610,11 +620,7 @@ class RolloutCommandTest {
               viewListener = nodes::clear;
             });
 
-    CommandResult result = runRollout(command, "--surge=1");
-
-    assertThat(result.exitCode()).as(result.stderr()).isEqualTo(expectedExitCode);
-    assertThat(result.stderr().contains("n0-v2 was ready after its restart, but no longer runs v2"))
-        .isEqualTo(expectedExitCode == 1);
+    assertOutcome(runRollout(command, "--surge=1", "--ready-timeout=10s"), expectedReason);
   }
 
   @ParameterizedTest(name = "{0} failures")
@@ -677,11 +683,89 @@ class RolloutCommandTest {
                 }
               });
 
-      CommandResult result = runRollout(command, "--surge=1");
-
-      assertThat(result.exitCode()).as(result.stderr()).isEqualTo(crashes ? 1 : 0);
-      assertThat(result.stderr().contains("no longer runs v2")).isEqualTo(crashes);
+      assertOutcome(
+          runRollout(command, "--surge=1", "--ready-timeout=10s"),
+          crashes ? "no --admin node reports on it, and cannot connect to " + cellUrl : null);
     }
+  }
+
+  @Test
+  void surgeChecksPortOfEachSuccessorAlthoughFirstWasUnreachableAtFirst() throws IOException {
+    nodes.keySet().retainAll(Set.of("n0", "n1"));
+    try (var first = new StubServer();
+        var second = new StubServer()) {
+      first.addRoute(
+          "/",
+          _ -> {
+            checkState(nodes.isEmpty(), "The connection closes without a response");
+            return new StubServer.Response(200, "");
+          });
+      second.addRoute("/", _ -> new StubServer.Response(nodes.isEmpty() ? 502 : 200, ""));
+      cellUrl = "http://" + first.getAddress();
+      gateListener = () -> cellUrl = "http://" + second.getAddress();
+
+      assertOutcome(
+          runRollout(createCommand("stop n0 v2", nodes::clear), "--surge=1", "--ready-timeout=10s"),
+          "cannot verify that n0-v2 still runs v2: no --admin node reports on it, and http://%s/readyz has answered 502"
+              .formatted(second.getAddress()));
+    }
+  }
+
+  @ParameterizedTest(name = "certificate for {0}, status {1}")
+  @CsvSource({
+    "127.0.0.1, 200,",
+    "127.0.0.1, 503, /readyz has answered 503",
+    "127.0.0.2, 200, the TLS handshake with"
+  })
+  void surgeChecksPortOverTlsWithoutToken(
+      String certifiedAddress, int status, String expectedReason, @TempDir Path directory)
+      throws Exception {
+    nodes.keySet().retainAll(Set.of("n0"));
+    X509Bundle authority =
+        new CertificateBuilder().subject("CN=ca").setIsCertificateAuthority(true).buildSelfSigned();
+    Path authorityFile =
+        Files.writeString(directory.resolve("ca.pem"), authority.getCertificatePEM());
+    server.close();
+    server = startTlsServer(authority, "127.0.0.1");
+    addRoutes();
+    List<String> tokens = new CopyOnWriteArrayList<>();
+    try (var commandServer = new StubServer();
+        StubServer successor = startTlsServer(authority, certifiedAddress)) {
+      successor.addRoute(
+          "/readyz",
+          exchange -> {
+            tokens.addAll(exchange.getRequestHeaders().getOrDefault("Authorization", List.of()));
+            return new StubServer.Response(status, "");
+          });
+      cellUrl = "https://" + successor.getAddress();
+
+      CommandResult result =
+          runRollout(
+              commandServer.createActionCommand((action, nodeId, version) -> {
+                if (action.equals("stop")) {
+                  nodes.clear();
+                } else {
+                  startNode(nodeId, version);
+                }
+              }),
+              "--surge=1",
+              "--ready-timeout=10s",
+              "--admin=https://" + server.getAddress(),
+              "--admin-token=secret",
+              "--ca-certificate=" + authorityFile);
+
+      assertOutcome(result, expectedReason);
+      assertThat(tokens).isEmpty();
+    }
+  }
+
+  private static StubServer startTlsServer(X509Bundle authority, String certifiedAddress)
+      throws Exception {
+    return StubServer.startWithTls(
+        new CertificateBuilder()
+            .subject("CN=node")
+            .addSanIpAddress(certifiedAddress)
+            .buildIssuedBy(authority));
   }
 
   @Test
@@ -697,8 +781,8 @@ class RolloutCommandTest {
 
   @ParameterizedTest(name = "absent from a ready node's view: {0}, 503 responses: {1}")
   @CsvSource({
-    "true, 2, ''",
-    "false, 2, ''",
+    "true, 2,",
+    "false, 2,",
     "true, 1000000, no longer runs v2",
     "false, 1000000, /readyz has answered 503"
   })
@@ -725,14 +809,14 @@ class RolloutCommandTest {
 
       CommandResult result = runRollout(command, "--surge=1", "--ready-timeout=10s");
 
-      assertThat(result.exitCode()).as(result.stderr()).isEqualTo(expectedReason.isEmpty() ? 0 : 1);
-      assertThat(result.stderr()).contains(expectedReason);
+      assertOutcome(result, expectedReason);
       assertThat(probeCount).hasValueGreaterThan(2);
     }
   }
 
   @Test
-  void surgeAcceptsSuccessorThatReturnsInViewOfLeavingNode() {
+  void surgeAcceptsSuccessorThatReturnsInViewOfLeavingNode() throws IOException {
+    var probeCount = new AtomicInteger();
     nodes.keySet().retainAll(Set.of("n0"));
     List<String> command =
         createCommand(
@@ -746,15 +830,24 @@ class RolloutCommandTest {
               awaitCurrentView();
               viewListener = nodes::clear;
             });
+    try (var port = new StubServer()) {
+      // Only the final check gets a 200, so the view must end the absence.
+      port.addRoute(
+          "/readyz",
+          _ ->
+              new StubServer.Response(
+                  nodes.isEmpty() && probeCount.incrementAndGet() == 1 ? 200 : 503, ""));
+      cellUrl = "http://" + port.getAddress();
 
-    CommandResult result = runRollout(command, "--surge=1");
-
-    assertThat(result.exitCode()).as(result.stderr()).isZero();
+      assertOutcome(runRollout(command, "--surge=1"), null);
+    }
   }
 
   @Test
   void surgeRollbackStartsNoNodeWithoutViewOfFleet() {
-    CommandResult result = runRollout(createStopThatHidesSuccessor(), "--surge=1", "--rollback");
+    CommandResult result =
+        runRollout(
+            createStopThatHidesSuccessor(), "--surge=1", "--rollback", "--ready-timeout=10s");
 
     assertThat(actions).containsExactly("start n0-v2 v2", "stop n0 v2");
     assertThat(result.stderr()).contains("The rollback failed", "/v1/fleet returned 503");
@@ -775,16 +868,70 @@ class RolloutCommandTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Neither an --admin node nor the successor's port can report the crash",
-      withExceptions = AssertionError.class)
   void surgeFailsIfSuccessorWithoutReachablePortCrashesAfterLastView() {
     nodes.keySet().retainAll(Set.of("n0"));
 
-    CommandResult result = runRollout(createCommand("stop n0 v2", nodes::clear), "--surge=1");
+    CommandResult result =
+        runRollout(createCommand("stop n0 v2", nodes::clear), "--surge=1", "--ready-timeout=10s");
 
-    checkState(actions.contains("stop n0 v2"), actions);
-    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(actions).containsExactly("start n0-v2 v2", "stop n0 v2");
+    assertOutcome(result, "the last view of the fleet has no cellUrl for it");
+  }
+
+  @Test
+  void surgeAcceptsSuccessorWithoutReachablePortIfViewReturns() {
+    nodes.keySet().retainAll(Set.of("n0"));
+    var viewCount = new AtomicInteger();
+    List<String> command =
+        createCommand(
+            "stop n0 v2",
+            () -> {
+              ObjectNode successor = nodes.get("n0-v2");
+              nodes.clear();
+              viewListener =
+                  () -> {
+                    if (viewCount.incrementAndGet() == 8) {
+                      nodes.put("n0-v2", successor);
+                    }
+                  };
+            });
+
+    assertOutcome(runRollout(command, "--surge=1"), null);
+    assertThat(viewCount).hasValueGreaterThan(8);
+  }
+
+  @Test
+  void surgeBuildsValidNodeIdsFromAnyVersionLabel() {
+    nodes.keySet().retainAll(Set.of("n0"));
+
+    assertOutcome(runRollout(createCommand(), "--surge=1", "--to-version=app:1.0+a"), null);
+    assertThat(nodes).containsOnlyKeys("n0-app_1.0_a");
+    for (int run = 0; run < 2; run++) {
+      assertOutcome(
+          runRollout(
+              createCommand(), "--surge=1", "--to-version=1.1+b/c", "--node-ids=n0-app_1.0_a"),
+          null);
+      assertThat(nodes).containsOnlyKeys("n0-1.1_b_c");
+    }
+    assertThat(actions).hasSize(4);
+  }
+
+  /** A null {@code expectedReason} requires a complete rollout. */
+  private static void assertOutcome(CommandResult result, String expectedReason) {
+    assertThat(result.exitCode()).as(result.stderr()).isEqualTo(expectedReason == null ? 0 : 1);
+    if (expectedReason == null) {
+      assertThat(result.parseJson().path("stopReason").isString()).as(result.stdout()).isFalse();
+      assertThat(result.parseJson().required("remaining")).isEmpty();
+    } else {
+      assertThat(result.parseJson().required("stopReason").asString()).contains(expectedReason);
+    }
+  }
+
+  /** Another {@code --admin} node answers once {@link #servedBy} has stopped. */
+  private String findServingNodeId() {
+    return nodes.containsKey(servedBy)
+        ? servedBy
+        : nodes.keySet().stream().findAny().orElse(servedBy);
   }
 
   /** Returns once a view that was encoded after this call began has been served. */

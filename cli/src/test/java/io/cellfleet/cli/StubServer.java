@@ -4,12 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
 
 /** An HTTP server on a free loopback port, whose handlers run concurrently. */
 final class StubServer implements AutoCloseable {
@@ -32,10 +36,18 @@ final class StubServer implements AutoCloseable {
     this(HttpServer.create(ANY_PORT, 0));
   }
 
-  StubServer(HttpServer server) {
+  private StubServer(HttpServer server) {
     this.server = server;
     server.setExecutor(Thread::startVirtualThread);
     server.start();
+  }
+
+  static StubServer startWithTls(X509Bundle certificate) throws Exception {
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(certificate.toKeyManagerFactory().getKeyManagers(), null, null);
+    HttpsServer server = HttpsServer.create(ANY_PORT, 0);
+    server.setHttpsConfigurator(new HttpsConfigurator(context));
+    return new StubServer(server);
   }
 
   String getAddress() {

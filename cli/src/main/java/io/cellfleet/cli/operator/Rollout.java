@@ -100,9 +100,6 @@ final class Rollout {
   private FleetView fleet;
   private boolean canaryPassed;
 
-  /** False after a failed probe, since a firewall would make each further one time out too. */
-  private boolean probesPorts = true;
-
   /** Why {@link #fleet} is outdated, or null if it is current. */
   private @Nullable String fleetError;
 
@@ -251,7 +248,8 @@ final class Rollout {
    */
   private void waitUntilFleetIsUpgraded() {
     Stopwatch waitTime = Stopwatch.createStarted();
-    while (stopReasons.isEmpty() && !(listOutdatedNodes().isEmpty() && areUpgradedNodesReady())) {
+    while (stopReasons.isEmpty()
+        && !(listOutdatedNodes().isEmpty() && areUpgradedNodesReady() && verifyUpgradedNodes())) {
       boolean timedOut = waitTime.elapsed().compareTo(settings.readyTimeout()) >= 0;
       for (FleetView.Node node : listOutdatedNodes()) {
         if (node.isReady() || timedOut) {
@@ -267,12 +265,27 @@ final class Rollout {
     }
     if (stopReasons.isEmpty()) {
       skipped.forEach(this::checkIdIsUnique);
-      // A surge may have stopped every node through which the fleet is read.
-      replacements.stream()
-          .flatMap(replacement -> replacement.findMonitor().stream())
-          .forEach(monitor ->
-              monitor.checkLatestView(fleetError != null, probe).ifPresent(this::stopRollout));
+      if (hasCurrentView()) {
+        listMonitors().forEach(monitor -> monitor.checkLatestView().ifPresent(this::stopRollout));
+      }
     }
+  }
+
+  /** A surge may have stopped every node through which the fleet is read. */
+  private boolean verifyUpgradedNodes() {
+    return hasCurrentView()
+        || listMonitors().stream().allMatch(monitor -> monitor.verifyPort(probe));
+  }
+
+  /** Returns whether the latest poll got a view from a node that knows the whole fleet. */
+  private boolean hasCurrentView() {
+    return fleetError == null && (fleet.isServedByReadyNode() || fleet.isServedByLeavingNode());
+  }
+
+  private List<UpgradedNodeMonitor> listMonitors() {
+    return replacements.stream()
+        .flatMap(replacement -> replacement.findMonitor().stream())
+        .toList();
   }
 
   /** Returns the selected nodes that run another version, or are still starting. */
@@ -347,7 +360,7 @@ final class Rollout {
   private void checkUpgradedNode(NodeReplacement replacement) {
     UpgradedNodeMonitor monitor = replacement.findMonitor().orElse(null);
     if (monitor != null && stopReasons.isEmpty()) {
-      if (fleetError == null && (fleet.isServedByReadyNode() || fleet.isServedByLeavingNode())) {
+      if (hasCurrentView()) {
         monitor.observeFleet(fleet).ifPresent(this::stopRollout);
         checkIdIsUnique(replacement.successorId);
       }
@@ -359,9 +372,7 @@ final class Rollout {
   }
 
   private boolean areUpgradedNodesReady() {
-    return replacements.stream()
-        .flatMap(replacement -> replacement.findMonitor().stream())
-        .allMatch(UpgradedNodeMonitor::isReady);
+    return listMonitors().stream().allMatch(UpgradedNodeMonitor::isReady);
   }
 
   /**
@@ -406,9 +417,6 @@ final class Rollout {
     try {
       if (!waiting.isEmpty() && unavailableCount < settings.maxUnavailable()) {
         NodeReplacement next = waiting.getFirst();
-        if (probesPorts) {
-          probesPorts = next.findMonitor().map(monitor -> monitor.probePort(probe)).orElse(true);
-        }
         if (next.getPhase() == Phase.AWAITING_DRAIN && pollDrainPermission(next.nodeId)) {
           next.startDrain(fleet);
           printProgress(next.nodeId + (settings.surgeCount() > 0 ? ": stopping" : ": restarting"));

@@ -17,11 +17,11 @@ final class SuccessorIds {
     String suffix =
         fleet
             .findNode(nodeId)
-            .map(node -> "-" + node.appVersion())
+            .map(node -> formatSuffix(node.appVersion()))
             .filter(nodeId::endsWith)
             .orElse("");
     String baseId = nodeId.substring(0, nodeId.length() - suffix.length());
-    String shortId = baseId + "-" + version;
+    String shortId = baseId + formatSuffix(version);
     // The suffix of node-1 is an index, not the version 1, if there is also a node-3.
     boolean mayBeIndex = suffix.matches("-\\d+");
     // After a stopped surge, a node and its successor both run, and each needs its own successor.
@@ -34,8 +34,8 @@ final class SuccessorIds {
                     || (mayBeIndex && node.nodeId().startsWith(baseId + "-"))
                     || (!node.appVersion().equals(version)
                         && (node.nodeId().equals(baseId)
-                            || node.nodeId().equals(baseId + "-" + node.appVersion()))));
-    return baseIdShared ? nodeId + "-" + version : shortId;
+                            || node.nodeId().equals(baseId + formatSuffix(node.appVersion())))));
+    return baseIdShared ? nodeId + formatSuffix(version) : shortId;
   }
 
   static Optional<FleetView.Node> findRunningSuccessor(
@@ -57,7 +57,7 @@ final class SuccessorIds {
     }
     int minBaseLength =
         fleet.nodes().stream()
-            .map(node -> "-" + node.appVersion())
+            .map(node -> formatSuffix(node.appVersion()))
             .filter(nodeId::endsWith)
             .mapToInt(suffix -> nodeId.length() - suffix.length())
             .min()
@@ -66,7 +66,7 @@ final class SuccessorIds {
         end > 0 && end >= minBaseLength;
         end = nodeId.lastIndexOf('-', end - 1)) {
       String baseId = nodeId.substring(0, end);
-      String successorId = baseId + "-" + settings.version();
+      String successorId = baseId + formatSuffix(settings.version());
       if ((baseId.equals(nodeId) || !settings.nodeIds().contains(baseId))
           && findRunningSuccessor(successorId, settings.version(), fleet).isPresent()) {
         return Optional.of(successorId);
@@ -101,6 +101,11 @@ final class SuccessorIds {
       }
     }
     return conflicts;
+  }
+
+  /** Replaces each character of {@code version} that {@code --node-id} refuses. */
+  private static String formatSuffix(String version) {
+    return "-" + version.replaceAll("[^A-Za-z0-9._-]", "_");
   }
 
   /** A node reports no version until its first lease is written. */

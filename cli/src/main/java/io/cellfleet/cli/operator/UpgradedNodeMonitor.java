@@ -2,7 +2,6 @@ package io.cellfleet.cli.operator;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -14,7 +13,6 @@ import java.util.Optional;
  */
 final class UpgradedNodeMonitor {
   private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(15);
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(2);
   private static final String INCARNATION_COUNTER = "incarnations_started";
 
@@ -24,8 +22,11 @@ final class UpgradedNodeMonitor {
   private FleetView.Node monitored;
   private boolean missingFromLatestView;
 
-  /** The node's cell port has answered this machine, so a later failure is significant. */
-  private boolean portReachable;
+  /** Runs from the first call of {@link #verifyPort} after the latest view. */
+  private final Stopwatch verificationTime = Stopwatch.createUnstarted();
+
+  /** Why the latest probe of {@link #verifyPort} has failed, or empty if it has succeeded. */
+  private Optional<String> portProblem = Optional.empty();
 
   UpgradedNodeMonitor(FleetView.Node monitored, Rollout.Settings settings) {
     this.monitored = monitored;
@@ -42,6 +43,7 @@ final class UpgradedNodeMonitor {
    * the process has exited. The view of a leaving node starts no timeout, since none may follow it.
    */
   Optional<String> observeFleet(FleetView fleet) {
+    verificationTime.reset();
     Optional<FleetView.Node> current =
         fleet.findIncarnation(monitored.incarnation()).or(() -> findLaterIncarnation(fleet));
     if (fleet.isServedByReadyNode()) {
@@ -70,17 +72,25 @@ final class UpgradedNodeMonitor {
 
   /** Must be called while no ready node gives a view, since none may report the node's return. */
   void observePort(PortProbe probe) {
-    if (!isReady()
-        && portReachable
-        && probe.checkReadiness(monitored.cellUrl(), READINESS_TIMEOUT) == PortProbe.Result.READY) {
+    if (!isReady() && probe.checkReadiness(monitored.cellUrl(), READINESS_TIMEOUT).isEmpty()) {
       cancelTimeouts();
     }
   }
 
-  /** Returns why the rollout must stop if the node has been absent or unready for too long. */
+  /**
+   * Returns why the rollout must stop if the node has been absent, unready or unverified for too
+   * long.
+   */
   Optional<String> checkTimeouts() {
     if (hasElapsed(absentTime, getRejoinTimeout())) {
       return Optional.of(describeAbsence());
+    }
+    if (portProblem.isPresent() && hasElapsed(verificationTime, getRejoinTimeout())) {
+      return Optional.of(
+          missingFromLatestView
+              ? describeAbsence()
+              : "cannot verify that %s still runs %s: no --admin node reports on it, and %s. Check it with `status`, and list a node that stays or a successor in --admin"
+                  .formatted(monitored.nodeId(), settings.version(), portProblem.get()));
     }
     return !absentTime.isRunning() && hasElapsed(unreadyTime, settings.readyTimeout())
         ? Optional.of(
@@ -91,36 +101,20 @@ final class UpgradedNodeMonitor {
   }
 
   /**
-   * Must be called before the views of the fleet can end. Returns whether the port has answered.
+   * Returns whether the node's cell port has reported readiness since the latest view. It probes
+   * only until the first success, because a node delays its shutdown for repeated health checks.
    */
-  boolean probePort(PortProbe probe) {
-    portReachable = portReachable || probe.getsResponse(monitored.cellUrl(), PROBE_TIMEOUT);
-    return portReachable;
+  boolean verifyPort(PortProbe probe) {
+    if (!verificationTime.isRunning() || portProblem.isPresent()) {
+      setRunning(verificationTime, true);
+      portProblem = probe.checkReadiness(monitored.cellUrl(), getRejoinTimeout());
+    }
+    return portProblem.isEmpty();
   }
 
-  /**
-   * Returns why the rollout must fail if no further view follows. If the latest one is outdated,
-   * the node's port shows whether it has since exited, lost its lease, or resumed from a pause.
-   */
-  Optional<String> checkLatestView(boolean viewOutdated, PortProbe probe) {
-    if (!viewOutdated || !portReachable) {
-      return missingFromLatestView ? Optional.of(describeAbsence()) : Optional.empty();
-    }
-    PortProbe.Result result = probe.checkReadiness(monitored.cellUrl(), REJOIN_TIMEOUT);
-    Stopwatch waitTime = Stopwatch.createStarted();
-    while (result == PortProbe.Result.NOT_READY && !hasElapsed(waitTime, getRejoinTimeout())) {
-      Uninterruptibles.sleepUninterruptibly(Rollout.POLL_INTERVAL);
-      result = probe.checkReadiness(monitored.cellUrl(), REJOIN_TIMEOUT);
-    }
-    return switch (result) {
-      case READY -> Optional.empty();
-      case NO_RESPONSE -> Optional.of(describeAbsence());
-      case NOT_READY ->
-          Optional.of(
-              "%s runs %s, but its /readyz has answered 503 for %d s"
-                  .formatted(
-                      monitored.nodeId(), settings.version(), getRejoinTimeout().toSeconds()));
-    };
+  /** Returns why the rollout must fail if it ends with the latest view. */
+  Optional<String> checkLatestView() {
+    return missingFromLatestView ? Optional.of(describeAbsence()) : Optional.empty();
   }
 
   private Duration getRejoinTimeout() {
