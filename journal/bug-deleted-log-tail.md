@@ -25,6 +25,4 @@ passed its one complete run. A mutation that ignores the marks was missed by 600
 A damaged mark fails the same cells as a damaged segment. Earlier releases ignore marks, and leave them behind if they clean up a log.
 
 **What cannot be detected.** A bucket that is put back to an earlier state as a whole equals that valid state, in any design whose only
-durable state is the bucket. Whoever puts back one object can also put back any other that refers to it, so such references
-would detect only some cases. None was built.
-`KnownIssuesTest.detectsEarlierVersionOfOwnershipRecord` is expected to fail.
+durable state is the bucket. Single leases and ownership records have [marks of their own](bug-earlier-version.md).

@@ -13,7 +13,7 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 | K5 | Witness reads are stale | **Fixed** by [removing them](bug-suspended-witness.md): `ReadRevocationTest.neverConfirmsReadsAsWitness` |
 | K6 | The schema check misses renames | **Fixed** for a rename over two deploys: `SchemaCheckTest`. **Impossible** for swapped names, reflection and a missing `schema`, where the node has [the input of a valid deploy](bug-undeclared-removals.md) |
 | K7 | A node of 9fe86a9 keeps its bugs | **Impossible**: a released binary cannot change, and it cannot replay a recorded rejection. It ends with the upgrade. `KnownFleetIssuesTest.appliesNoCommandAfterItsRejectionBesideNodeOfFirstRelease` gives a current node that release's lease |
-| K8 | Objects that are put back, and other undetected damage | **Impossible** for a whole bucket, which then [equals an earlier valid state](bug-deleted-log-tail.md). **Open** for single objects: `KnownIssuesTest.detectsEarlierVersionOfOwnershipRecord`. The seal, checksum and memory cases have no test |
+| K8 | Objects that are put back, and other undetected damage | **Fixed** for a [lease or ownership record](bug-earlier-version.md): `VersionMarksTest`. **Impossible** for an object with its mark, or a whole bucket, which then equals an earlier valid state: `KnownIssuesTest.detectsEarlierVersionOfOwnershipRecordWithoutItsMark`. The seal, checksum and memory cases have no test |
 | K9 | A wrong `Date` fires alarms early | **Impossible** without trusting another clock: a store that stays ahead gives the nodes the same input as clocks of theirs that are behind. `KnownIssuesTest.firesNoAlarmEarlyIfStoreDateStaysAhead` |
 | K10 | The Java client writes to another fleet | **Fixed** once it has reached its fleet, or if its first samples disagree: `ForeignFleetTest`. **Impossible** if its URL and token are [those of the other fleet's clients](bug-client-foreign-fleet.md) |
 | K11 | A handoff notice's date is ignored | **Fixed**: `ForwardedRepeatTest.adoptsDateOfHandoffNoticeThatArrivesAfterShardWasReadFromBucket` |

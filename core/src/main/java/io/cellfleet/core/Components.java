@@ -460,6 +460,7 @@ final class Components {
             peers,
             statuses,
             shards,
+            ownership,
             logHost,
             recovery,
             admission,

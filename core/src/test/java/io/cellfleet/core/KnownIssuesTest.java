@@ -40,12 +40,13 @@ class KnownIssuesTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void detectsEarlierVersionOfOwnershipRecord() {
+  void detectsEarlierVersionOfOwnershipRecordWithoutItsMark() {
     TestNode owner = startNodeWithShards();
     Map<String, ByteString> earlierRecords = Map.copyOf(objects.subMap("shards/", "shards0"));
     checkState(owner.sendRequest(buildCommand("id")).hasReply());
     owner.stop();
     objects.putAll(earlierRecords);
+    objects.subMap("versions/", "versions0").clear();
 
     assertVersionOrDamage(1);
   }

@@ -189,18 +189,17 @@ class FaultyNodeTest {
   }
 
   @Test
-  void detectsNodeThatFencesEveryUnreachablePeer() {
+  void detectsFleetThatFencesHealthyPeer() {
     assertDetected(
         "HealthyNodeNeverFenced",
         Mode.MIXED,
         (config, environment) -> {
+          // All nodes take the same half of the incarnations for gone.
           PeerTransport transport =
               (target, channel, request, timeout) ->
-                  environment
-                      .transport()
-                      .call(target, channel, request, timeout)
-                      .thenApply(result ->
-                          result instanceof PeerResult.Answered ? result : new PeerResult.Gone());
+                  target.incarnation().hashCode() % 2 == 0
+                      ? environment.scheduler().compute(PeerResult.Gone::new)
+                      : environment.transport().call(target, channel, request, timeout);
           return createNode(config, environment, environment.store(), transport);
         });
   }

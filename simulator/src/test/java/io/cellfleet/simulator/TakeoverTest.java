@@ -45,7 +45,12 @@ class TakeoverTest {
 
   @Test
   void commitsInStandbyLogWhileWriterIsPaused() {
-    var run = new FleetRun(0);
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      assertCommitsInStandbyLog(new FleetRun(seed));
+    }
+  }
+
+  private static void assertCommitsInStandbyLog(FleetRun run) {
     var healthy = new ArrayList<>(run.fleet.getProcesses());
     healthy.sort(Comparator.comparing(process -> process.getIncarnation().orElseThrow()));
     NodeProcess writer = healthy.removeFirst();
@@ -57,8 +62,9 @@ class TakeoverTest {
     writer.getLoop().pause();
     Set<CellName> pending = run.clients.probeCells(Operation.Kind.WRITE, () -> healthy);
     int cellCount = pending.size();
+    // The hedge and its segment have 400 ms, and the mark has the store's longest round trip.
     // No takeover has finished by then, so the writer's own cells remain.
-    run.queue.runFor(400 * Nanos.MILLISECOND);
+    run.queue.runFor((400 + 150) * Nanos.MILLISECOND);
     assertThat(pending.size()).isBetween(1, cellCount / 4);
     assertThat(run.countSegments(standby + "-1/")).isGreaterThan(standbyCount);
   }

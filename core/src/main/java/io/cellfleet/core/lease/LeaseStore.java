@@ -5,9 +5,11 @@ import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.CasResult;
 import io.cellfleet.core.bucket.Priority;
+import io.cellfleet.core.bucket.VersionMarks;
 import io.cellfleet.core.bucket.Versioned;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
+import io.cellfleet.core.proto.VersionMark;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +27,12 @@ public final class LeaseStore {
 
   private final TaskScope scope;
   private final Bucket bucket;
+  private final VersionMarks<Lease> marks;
 
   public LeaseStore(TaskScope scope, Bucket bucket) {
     this.scope = scope;
     this.bucket = bucket;
+    this.marks = new VersionMarks<>(scope, bucket, Lease.parser(), LeaseStore::getVersion);
   }
 
   public static String getKey(String incarnation) {
@@ -48,6 +52,19 @@ public final class LeaseStore {
     return lease.getState() == LeaseState.RECOVERED || lease.getState() == LeaseState.RETIRED;
   }
 
+  /**
+   * Returns the sequence up to which no recovery from this or a later version of {@code lease}
+   * needs a log.
+   */
+  public static long getReleasedSequence(Lease lease) {
+    if (hasFinalRecords(lease)) {
+      return Long.MAX_VALUE;
+    }
+    return lease.getRollUpsCount() == 0
+        ? lease.getBaseSequence()
+        : lease.getRollUpsList().getLast().getLastSequence();
+  }
+
   public CompletableFuture<Versioned<Lease>> readLease(String incarnation, Priority priority) {
     return bucket.read(getKey(incarnation), Lease.parser(), priority);
   }
@@ -55,12 +72,35 @@ public final class LeaseStore {
   /** Replaces the lease that has {@code expectedEtag}, or creates it when that is null. */
   public CompletableFuture<CasResult<Lease>> writeLease(
       Lease.Builder lease, @Nullable String expectedEtag, Priority priority) {
-    return bucket.compareAndSet(
-        getKey(lease.getIncarnation()),
-        expectedEtag,
-        lease.setWriteId(scope.getRandom().nextLong()).build(),
-        Lease.parser(),
-        priority);
+    String key = getKey(lease.getIncarnation());
+    return bucket
+        .compareAndSet(
+            key,
+            expectedEtag,
+            lease.setWriteId(scope.getRandom().nextLong()).build(),
+            Lease.parser(),
+            priority)
+        .thenApply(result -> {
+          // No shard needs the records of a retired lease.
+          if (result instanceof CasResult.Applied<Lease>
+              && lease.getState() != LeaseState.RETIRED) {
+            marks.raiseMark(key, result.current().value());
+          }
+          return result;
+        });
+  }
+
+  /**
+   * Returns the result of {@code read}, unless an earlier version of the lease has been put back.
+   */
+  public CompletableFuture<Versioned<Lease>> verifyVersion(
+      String incarnation, CompletableFuture<Versioned<Lease>> read, Priority priority) {
+    return marks.verifyVersion(getKey(incarnation), read, priority);
+  }
+
+  /** Fencing is no version of its own, because a lease that loses it is fenced again. */
+  private static VersionMark getVersion(Lease lease) {
+    return VersionMark.newBuilder().setSequence(getReleasedSequence(lease)).build();
   }
 
   public CompletableFuture<Boolean> containsAnyLease() {

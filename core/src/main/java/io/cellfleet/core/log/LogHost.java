@@ -241,7 +241,7 @@ public final class LogHost {
                         .readLease(client, Priority.CHECKPOINT)
                         .thenAccept(clientLease ->
                             log.releaseRecords(
-                                client, RollUpWriter.getReleasedSequence(clientLease.value()))),
+                                client, LeaseStore.getReleasedSequence(clientLease.value()))),
                     _ -> {}))
         .thenRun(() -> {
           if (log.getDescriptor().getNumber() > 0

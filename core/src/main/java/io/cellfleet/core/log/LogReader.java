@@ -170,7 +170,7 @@ public final class LogReader {
                             .readLease(client, priority)
                             .thenAccept(lease ->
                                 content.releaseBatches(
-                                    client, RollUpWriter.getReleasedSequence(lease.value()))),
+                                    client, LeaseStore.getReleasedSequence(lease.value()))),
                         _ -> {})));
   }
 

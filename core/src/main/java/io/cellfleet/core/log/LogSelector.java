@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.lease.LeaseKeeper;
+import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.proto.Lease;
@@ -136,7 +137,7 @@ public final class LogSelector {
   }
 
   private CompletableFuture<Void> updateSelection() {
-    long releasedSequence = RollUpWriter.getReleasedSequence(lease.getPublishedLease());
+    long releasedSequence = LeaseStore.getReleasedSequence(lease.getPublishedLease());
     if (lastSequences
         .entrySet()
         .removeIf(entry ->

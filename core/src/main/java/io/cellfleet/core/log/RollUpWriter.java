@@ -9,11 +9,9 @@ import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.layer.LayerStore;
 import io.cellfleet.core.layer.LogRecords;
 import io.cellfleet.core.lease.LeaseKeeper;
-import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.Layer;
-import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.RollUp;
 import java.time.Duration;
@@ -96,19 +94,6 @@ public final class RollUpWriter {
   /** Deletes a result of {@link #writeLargeChange} that no record references. */
   public void discardLargeChange(Layer reference) {
     deletions.add(reference.getKey());
-  }
-
-  /**
-   * Returns the sequence up to which no recovery from this or a later version of {@code lease}
-   * needs a log.
-   */
-  static long getReleasedSequence(Lease lease) {
-    if (LeaseStore.hasFinalRecords(lease)) {
-      return Long.MAX_VALUE;
-    }
-    return lease.getRollUpsCount() == 0
-        ? lease.getBaseSequence()
-        : lease.getRollUpsList().getLast().getLastSequence();
   }
 
   void addCommittedRecord(LogRecord record) {

@@ -10,11 +10,13 @@ import io.cellfleet.core.bucket.CasResult;
 import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.bucket.Priority;
+import io.cellfleet.core.bucket.VersionMarks;
 import io.cellfleet.core.bucket.Versioned;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.Route;
 import io.cellfleet.core.proto.SplitState;
+import io.cellfleet.core.proto.VersionMark;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -32,10 +34,13 @@ public final class OwnershipStore {
 
   private final TaskScope scope;
   private final Bucket bucket;
+  private final VersionMarks<OwnershipRecord> marks;
 
   public OwnershipStore(TaskScope scope, Bucket bucket) {
     this.scope = scope;
     this.bucket = bucket;
+    this.marks =
+        new VersionMarks<>(scope, bucket, OwnershipRecord.parser(), OwnershipStore::getVersion);
   }
 
   /**
@@ -88,6 +93,11 @@ public final class OwnershipStore {
   /** Reads a record, after finishing any split that it takes part in. */
   public CompletableFuture<Versioned<OwnershipRecord>> readRecord(
       ShardId shard, Priority priority) {
+    return marks.verifyVersion(getKey(shard), readAndFinishSplit(shard, priority), priority);
+  }
+
+  private CompletableFuture<Versioned<OwnershipRecord>> readAndFinishSplit(
+      ShardId shard, Priority priority) {
     return bucket
         .find(getKey(shard), OwnershipRecord.parser(), priority)
         .thenCompose(found -> {
@@ -118,8 +128,9 @@ public final class OwnershipStore {
   /** Reads a record as it is stored, without finishing a pending split. */
   public CompletableFuture<OwnershipRecord> readRecordWithoutRepair(
       ShardId shard, Priority priority) {
-    return bucket
-        .read(getKey(shard), OwnershipRecord.parser(), priority)
+    String key = getKey(shard);
+    return marks
+        .verifyVersion(key, bucket.read(key, OwnershipRecord.parser(), priority), priority)
         .thenApply(Versioned::value);
   }
 
@@ -156,8 +167,30 @@ public final class OwnershipStore {
     if (replacement.getSplitState() == SplitState.NEW_LEAF) {
       replacement.setSplitState(SplitState.LEAF);
     }
-    return writeRecord(
-        replacement.setWriteId(scope.getRandom().nextLong()).build(), expected.etag(), priority);
+    OwnershipRecord record = replacement.setWriteId(scope.getRandom().nextLong()).build();
+    String key = getKey(ShardId.of(record));
+    return writeRecord(record, expected.etag(), priority)
+        .thenCompose(result -> {
+          if (result instanceof CasResult.Conflict<OwnershipRecord>) {
+            return marks
+                .verifyVersion(key, completedFuture(result.current()), priority)
+                .thenApply(_ -> result);
+          }
+          marks.raiseMark(key, record);
+          return completedFuture(result);
+        });
+  }
+
+  public boolean hasPendingMarks() {
+    return marks.hasPendingWrites();
+  }
+
+  private static VersionMark getVersion(OwnershipRecord record) {
+    return VersionMark.newBuilder()
+        .setState(isSplit(record) ? record.getSplitStateValue() : 0)
+        .setGeneration(record.getGeneration())
+        .setSequence(record.getCheckpointSequence())
+        .build();
   }
 
   /**
@@ -185,7 +218,7 @@ public final class OwnershipStore {
     return child.equals(ShardId.ROOT)
         ? completedFuture(null)
         : CorruptObjectException.handleWith(
-            Futures.discardResult(readRecord(child.getParent(), priority)), _ -> {});
+            Futures.discardResult(readAndFinishSplit(child.getParent(), priority)), _ -> {});
   }
 
   private CompletableFuture<CasResult<OwnershipRecord>> writeRecord(

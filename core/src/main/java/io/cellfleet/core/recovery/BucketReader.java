@@ -10,6 +10,7 @@ import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.bucket.Priority;
+import io.cellfleet.core.bucket.Versioned;
 import io.cellfleet.core.checkpoint.ShardContent;
 import io.cellfleet.core.config.Tuning;
 import io.cellfleet.core.layer.Batches;
@@ -138,9 +139,11 @@ public final class BucketReader {
 
   /** Reads a lease, without its secret. */
   public CompletableFuture<Lease> readLease(String incarnation) {
-    return leases
-        .readLease(incarnation, PRIORITY)
-        .thenApply(lease -> lease.value().toBuilder().clearSecret().build());
+    return leases.readLease(incarnation, PRIORITY).thenApply(BucketReader::removeSecret);
+  }
+
+  private static Lease removeSecret(Versioned<Lease> lease) {
+    return lease.value().toBuilder().clearSecret().build();
   }
 
   /**
@@ -180,7 +183,10 @@ public final class BucketReader {
   /** Adds to {@code logged}, which has been read, what the current lease of {@code owner} names. */
   private CompletableFuture<UnresolvedLog> completeLog(
       Lease owner, Function<LogDescriptor, List<LogRecord>> logged) {
-    return readLease(owner.getIncarnation())
+    String incarnation = owner.getIncarnation();
+    return leases
+        .verifyVersion(incarnation, leases.readLease(incarnation, PRIORITY), PRIORITY)
+        .thenApply(BucketReader::removeSecret)
         .thenCompose(current ->
             (LeaseStore.hasFinalRecords(current)
                     ? readFinalRecords(current)

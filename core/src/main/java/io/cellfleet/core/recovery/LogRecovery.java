@@ -183,8 +183,13 @@ public final class LogRecovery {
 
   private CompletableFuture<Optional<Lease.Builder>> writeIfFenced(
       Takeover takeover, CompletableFuture<CasResult<Lease>> fence) {
+    Versioned<Lease> lease = takeover.getVersion();
     CompletableFuture<List<LogRecord>> collected =
-        collectRecords(scope, layers, takeover.getVersion().value(), takeover::stopAndRead);
+        collectRecords(scope, layers, lease.value(), takeover::stopAndRead)
+            .thenCombine(
+                leases.verifyVersion(
+                    lease.value().getIncarnation(), completedFuture(lease), Priority.OWNERSHIP),
+                (records, _) -> records);
     return fence.thenCompose(result -> {
       if (result instanceof CasResult.Conflict<Lease>) {
         return collected.handle((_, _) -> Optional.empty());

@@ -44,6 +44,7 @@ final class StorageFormatTest {
   private static final String BASE_ARCHIVE_83C3B02 = "format-1-83c3b02.zip";
   private static final String REVISION_ONE_ARCHIVE_83C3B02 = "format-1-revision-1-83c3b02.zip";
   private static final String BASE_ARCHIVE_WITH_MARKS = "format-1-marks.zip";
+  private static final String BASE_ARCHIVE_WITH_VERSIONS = "format-1-versions.zip";
   private static final String BACKUP_ARCHIVE = "format-1-backup.zip";
   private static final List<String> PHASES =
       List.of("first", "inline", "roll-up", "shared-log", "own-log");
@@ -66,7 +67,13 @@ final class StorageFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {BASE_ARCHIVE, BASE_ARCHIVE_83C3B02, BASE_ARCHIVE_WITH_MARKS})
+  @ValueSource(
+      strings = {
+        BASE_ARCHIVE,
+        BASE_ARCHIVE_83C3B02,
+        BASE_ARCHIVE_WITH_MARKS,
+        BASE_ARCHIVE_WITH_VERSIONS
+      })
   void restoresEveryCellAndReplaysRepliesAfterOneMinute(String archive) throws IOException {
     openBucketAfter(readArchive(archive), Duration.ofMinutes(1));
 
@@ -105,6 +112,22 @@ final class StorageFormatTest {
     openBucketAfter(new BucketSnapshot(objects), Duration.ofMinutes(1));
 
     assertThat(fleet.dumpState("small-0").toString()).contains("data_corrupt", "key=logs/");
+  }
+
+  @Test
+  void versionMarksRevealEarlierOwnershipRecords() throws IOException {
+    var objects = new TreeMap<>(readArchive(BASE_ARCHIVE_WITH_VERSIONS).objects());
+    objects
+        .subMap("shards/", "shards0")
+        .replaceAll((key, body) -> {
+          OwnershipRecord record = Frames.decode(key, body, OwnershipRecord.parser());
+          return Frames.encode(
+              key, record.toBuilder().setGeneration(record.getGeneration() - 1).build());
+        });
+
+    openBucketAfter(new BucketSnapshot(objects), Duration.ofMinutes(1));
+
+    assertThat(fleet.dumpState("small-0").toString()).contains("data_corrupt", "earlier version");
   }
 
   @Test

@@ -1,0 +1,121 @@
+package io.cellfleet.core.bucket;
+
+import static io.cellfleet.core.testing.TestFleet.buildCommand;
+import static io.cellfleet.core.testing.TestFleet.buildQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.lease.LeaseStore;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.testing.TestEnvironment;
+import io.cellfleet.core.testing.TestFleet;
+import io.cellfleet.core.testing.TestFleet.TestNode;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class VersionMarksTest {
+  private final TestFleet fleet = new TestFleet();
+  private final TestEnvironment environment = fleet.environment;
+  private final NavigableMap<String, ByteString> objects = environment.store.objects;
+  private final SortedMap<String, ByteString> records = objects.subMap("shards/", "shards0");
+  private final SortedMap<String, ByteString> marks = objects.subMap("versions/", "versions0");
+
+  @AfterEach
+  void checkInvariants() {
+    assertThat(environment.invariantViolations).isEmpty();
+  }
+
+  @Test
+  void reportsRecordFromBeforeReleaseUntilLatestIsRestored() {
+    TestNode owner = startNode("owner");
+    Map<String, ByteString> earlierRecords = Map.copyOf(records);
+    assertThat(owner.sendRequest(buildCommand("id")).hasReply()).isTrue();
+    owner.stop();
+    Map<String, ByteString> latestRecords = Map.copyOf(records);
+
+    putObjects(earlierRecords);
+
+    TestNode reader = startNode("reader");
+    assertEarlierVersion(reader.sendRequest(buildQuery("id")), "shards/");
+    putObjects(latestRecords);
+    fleet.runSeconds(30);
+    assertThat(reader.sendRequest(buildQuery("id")).getReply().getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void reportsRecordFromBeforeCheckpointOfRunningOwner() {
+    TestNode owner = startNode("owner");
+    Map<String, ByteString> earlierRecords = Map.copyOf(records);
+    assertThat(owner.sendRequest(buildCommand("id")).hasReply()).isTrue();
+    fleet.runSeconds(60);
+
+    putObjects(earlierRecords);
+    assertThat(owner.sendRequest(buildCommand("id")).getReply().getVersion()).isEqualTo(2);
+    fleet.runSeconds(60);
+
+    assertEarlierVersion(owner.sendRequest(buildQuery("id")), "shards/");
+  }
+
+  @Test
+  void reportsLeaseFromBeforeRollUp() {
+    TestNode entry = startNode("entry");
+    TestNode owner = startNode("owner");
+    fleet.runSeconds(120);
+    // The owner's records must go through a log that another node writes and truncates.
+    startNode("other");
+    String id = fleet.findCellOwnedBy("owner", entry);
+    String key = LeaseStore.getKey(owner.getIncarnation());
+    ByteString earlierLease = objects.get(key);
+    assertThat(entry.sendRequest(buildCommand(id)).hasReply()).isTrue();
+    fleet.runSeconds(8);
+    owner.kill();
+
+    environment.store.putObject(key, earlierLease);
+    fleet.runSeconds(15);
+
+    assertEarlierVersion(entry.sendRequest(buildQuery(id)), key);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesWithoutIntactMarksAndWritesThemAgain(boolean isDeleted) {
+    TestNode owner = startNode("owner");
+    assertThat(owner.sendRequest(buildCommand("id")).hasReply()).isTrue();
+    owner.stop();
+    assertThat(marks).isNotEmpty();
+    if (isDeleted) {
+      marks.clear();
+    } else {
+      marks.replaceAll((_, body) -> body.substring(0, 9));
+    }
+
+    TestNode successor = startNode("successor");
+
+    Map<String, ByteString> earlierRecords = Map.copyOf(records);
+    assertThat(successor.sendRequest(buildCommand("id")).getReply().getVersion()).isEqualTo(2);
+    successor.stop();
+    putObjects(earlierRecords);
+    assertEarlierVersion(startNode("reader").sendRequest(buildQuery("id")), "shards/");
+  }
+
+  private TestNode startNode(String nodeId) {
+    TestNode node = fleet.startNode(nodeId);
+    fleet.runSeconds(15);
+    return node;
+  }
+
+  private void putObjects(Map<String, ByteString> bodies) {
+    bodies.forEach(environment.store::putObject);
+  }
+
+  private static void assertEarlierVersion(CellResponse response, String keyPrefix) {
+    assertThat(response.getError().getKind()).as("%s", response).isEqualTo(ErrorKind.DATA_CORRUPT);
+    assertThat(response.getError().getDetail()).contains("key=" + keyPrefix, "earlier version");
+  }
+}

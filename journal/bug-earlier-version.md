@@ -1,0 +1,31 @@
+# An earlier version of a lease or ownership record lost writes without an error
+
+**Found by** the project's own review of damaged objects. It was a documented limit.
+
+**How it showed.** After a stop, the ownership records from before a write were put back. The cell then answered 200 without that write.
+A crashed node's lease from before a roll-up did the same, because the shared log had dropped the records of that roll-up.
+
+**Cause.** Nothing else in the bucket said which version these objects had reached.
+
+**Fix.** After each write that advances one of them, its writer raises a mark under `versions/` (`VersionMarks`). Every read of an ownership
+record, each recovery and each backup reads the mark too. An object below its mark is read again, since the first read may have been older, and is then damage.
+An owner whose write conflicts with such a record ends its incarnation, so that the claim reports it.
+
+**Test.** `VersionMarksTest`. Without the fix, two cases got the cell's earlier state, and the running owner's case got another error.
+
+**What remains.**
+
+- An object that is put back together with its mark, or whose mark is deleted, equals a valid earlier state. A further mark would only move that limit.
+  `KnownIssuesTest.detectsEarlierVersionOfOwnershipRecordWithoutItsMark` is expected to fail.
+- No write waits for its mark. If the writer crashes within that round trip, the version just before goes unnoticed until the next write.
+  Waiting would double the pause of each handoff and claim, to cover an operator's mistake that coincides with such a crash.
+- Earlier releases write no marks.
+
+**Cost.** One more PUT per checkpoint, handoff, claim and roll-up, at a low priority: by calculation about 60 a second for 60 busy nodes. One more concurrent GET per read of
+an ownership record and per recovery. A stopping node waits up to 2 s for its marks. Marks are never deleted, like their objects.
+
+**Two simulator tests were replaced,** because the marks' random numbers changed every trace, and each had passed only for its particular trace.
+
+- `commitsInStandbyLogWhileWriterIsPaused` allowed 400 ms, from when a commit took one round trip. Since the [log marks](bug-deleted-log-tail.md), 8 of 16 seeds
+  missed that without this change. It now allows one more round trip of 150 ms, and runs several seeds instead of one.
+- The faulty node that must trip `HealthyNodeNeverFenced` did so in none of 300 seeds. Its replacement fences a healthy peer without needing a coincidence of faults.
