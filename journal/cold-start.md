@@ -89,3 +89,12 @@ No earlier build ran beside them, so they show neither a gain nor a loss. No wri
 
 The first row also had answers after 10 s and lost connections, with a schedule lag p99 of up to 21.7 s in the generator. What remains is that a new request is as likely to be
 admitted as one from the outage, which `RetryBacklogTest` models.
+
+## The first node claimed nearly all shards
+
+On eight cores of a busy machine, the scenario took 15.3 and 10.0 s, and at 83c3b02 31.3 and 9.0 s (one run each; the last shared its cores with a build). So that release is no better.
+The log of the first run showed a cause beside the backlog: the first node joined without peers, and had claimed 54 of 64 shards when they joined 2 s later.
+Their [races](bug-synchronized-bucket.md) and heap growth had outlasted its 1.2 s per rank.
+
+A node that finds over 32 orphans and no peer now waits 1 s. In the 4 s after its join, it claims nothing in place of a joining peer. A node grows no heap while a peer restores.
+`ColdStartTest` had 64 of 64 claims on the first node without these rules. They delay the restart of a single node with that many shards by 1 s.

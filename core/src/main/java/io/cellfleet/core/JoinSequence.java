@@ -153,7 +153,8 @@ final class JoinSequence {
 
   /**
    * In a deploy, this node is about to receive all cells of one of its peers. The preparation ends
-   * early if this node stops, or if no peer is left that could take cells meanwhile.
+   * early if this node stops, in a cold start, or if no peer is left that could take cells
+   * meanwhile.
    */
   private CompletableFuture<Void> prepareHeap() {
     double meanResidentBytes =
@@ -173,6 +174,7 @@ final class JoinSequence {
             .waitUntil(() ->
                 ended.isDone()
                     || state.isDraining()
+                    || coldStart.hasRestoringPeer()
                     || membership.getMembers().stream().noneMatch(Member::isAcceptingShards))
             .thenRun(() -> ended.complete(null)));
     return ended;

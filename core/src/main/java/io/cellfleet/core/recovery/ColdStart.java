@@ -74,7 +74,7 @@ public final class ColdStart {
     }
   }
 
-  private boolean hasRestoringPeer() {
+  public boolean hasRestoringPeer() {
     return membership.listMembers(Member::isReachable).stream()
         .anyMatch(member -> member.getStatus().getRestoring());
   }

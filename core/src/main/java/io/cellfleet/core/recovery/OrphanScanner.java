@@ -57,6 +57,15 @@ public final class OrphanScanner implements RouteRepair {
   /** Bounds the duplicate work when the whole fleet is behind, as after a cold start. */
   private static final int MAX_CONCURRENT_FALLBACKS = 6;
 
+  /** More orphans than this come from a fleet of several nodes, which may be starting too. */
+  private static final int MAX_SINGLE_NODE_ORPHANS = 32;
+
+  /** After its join, a node without peers waits this long for the others of such a fleet. */
+  private static final Duration PEER_DISCOVERY_TIMEOUT = Duration.ofSeconds(1);
+
+  /** After its join, a node waits this long for joining peers before it claims in their place. */
+  private static final Duration PEER_JOIN_TIMEOUT = Duration.ofSeconds(4);
+
   /** The progress on one route. A newer route of the shard starts afresh. */
   private static final class Orphan {
     final long sinceNanos;
@@ -80,6 +89,10 @@ public final class OrphanScanner implements RouteRepair {
   private final Map<Route, Orphan> orphans = new LinkedHashMap<>();
   private final Set<ShardId> resolvingShards = new HashSet<>();
   private long orphanCount;
+  private long startNanos;
+
+  /** When this node last saw a joining peer, within {@link #PEER_JOIN_TIMEOUT}. */
+  private long peerJoinNanos;
 
   public OrphanScanner(
       TaskScope scope,
@@ -100,6 +113,8 @@ public final class OrphanScanner implements RouteRepair {
   }
 
   public void startTimers() {
+    startNanos = scope.readNanos();
+    peerJoinNanos = startNanos;
     membership.addListener(_ -> scanTask.requestRun());
     scope.repeat(SCAN_INTERVAL, this::scanRoutes);
     scanRoutes();
@@ -162,6 +177,10 @@ public final class OrphanScanner implements RouteRepair {
     orphans.keySet().retainAll(new HashSet<>(orphaned));
     orphaned.forEach(route -> orphans.computeIfAbsent(route, _ -> new Orphan(scope.readNanos())));
     orphanCount = orphans.values().stream().filter(orphan -> orphan.failure == null).count();
+    if (!scope.hasElapsed(startNanos, PEER_JOIN_TIMEOUT)
+        && membership.getMembers().stream().anyMatch(Member::isJoining)) {
+      peerJoinNanos = scope.readNanos();
+    }
     orphans.entrySet().stream()
         .sorted(Comparator.comparing(entry -> !entry.getValue().requested))
         .toList()
@@ -223,19 +242,34 @@ public final class OrphanScanner implements RouteRepair {
   }
 
   private boolean hasRankDelayElapsed(Route route, Orphan orphan) {
+    if (orphan.requested && computeDueRank(orphan.sinceNanos) >= MAX_REQUESTED_RANK) {
+      return true;
+    }
+    if (ShardOwner.of(route) instanceof ShardOwner.Assigned) {
+      return hasDueRank(route, Member::isAcceptingShards, orphan.sinceNanos);
+    }
+    // The first node of a cold start would otherwise claim everything, and then be overloaded.
+    boolean expectsPeers =
+        orphanCount > MAX_SINGLE_NODE_ORPHANS
+            && membership.getMembers().isEmpty()
+            && !scope.hasElapsed(startNanos, PEER_DISCOVERY_TIMEOUT);
+    return !expectsPeers
+        && hasDueRank(
+            route,
+            member -> member.isAcceptingShards() || member.isJoining(),
+            Math.max(orphan.sinceNanos, peerJoinNanos));
+  }
+
+  private boolean hasDueRank(Route route, Predicate<Member> isCandidate, long sinceNanos) {
+    int dueRank = computeDueRank(sinceNanos);
+    return membership.computeRank(route.getShard(), isCandidate, dueRank + 1) <= dueRank;
+  }
+
+  private int computeDueRank(long sinceNanos) {
     long delayNanos = CLAIM_DELAY_PER_RANK.toNanos() * Math.max(1, orphanCount / ORPHANS_PER_DELAY);
-    int dueRank =
-        resolvingShards.size() >= MAX_CONCURRENT_FALLBACKS
-            ? 0
-            : (int) ((scope.readNanos() - orphan.sinceNanos) / delayNanos);
-    // Peers that are still joining count too, or the first node of a cold start would claim
-    // everything.
-    Predicate<Member> isCandidate =
-        ShardOwner.of(route) instanceof ShardOwner.None
-            ? member -> member.isAcceptingShards() || member.isJoining()
-            : Member::isAcceptingShards;
-    return (orphan.requested && dueRank >= MAX_REQUESTED_RANK)
-        || membership.computeRank(route.getShard(), isCandidate, dueRank + 1) <= dueRank;
+    return resolvingShards.size() >= MAX_CONCURRENT_FALLBACKS
+        ? 0
+        : (int) ((scope.readNanos() - sinceNanos) / delayNanos);
   }
 
   /**

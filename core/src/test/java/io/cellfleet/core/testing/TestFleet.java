@@ -108,9 +108,14 @@ public final class TestFleet {
     }
 
     public TestNode start() {
+      return startFor(Duration.ofSeconds(5));
+    }
+
+    /** Starts the node, and runs the fleet for {@code duration}. */
+    public TestNode startFor(Duration duration) {
       nodes.add(this);
       environment.scope.spawn(node.start());
-      environment.loop.runFor(Duration.ofSeconds(5));
+      environment.loop.runFor(duration);
       return this;
     }
 
