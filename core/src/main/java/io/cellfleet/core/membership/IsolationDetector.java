@@ -1,10 +1,13 @@
 package io.cellfleet.core.membership;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
@@ -21,12 +24,22 @@ public final class IsolationDetector {
   /** Long enough for dead peers, whose leases still report their last counts, to be fenced. */
   private static final Duration MIN_DURATION = Duration.ofSeconds(7);
 
+  /** Applies instead if this node reaches no peer, and one that reaches others is alive. */
+  private static final Duration MIN_CONFIRMED_DURATION = Duration.ofSeconds(4);
+
+  /** Of a dead peer's lease, this node can see an outdated version and the last one. */
+  private static final int LIVE_LEASE_VERSION_COUNT = 3;
+
   private final TaskScope scope;
   private final StoreClock clock;
   private final Membership membership;
   private final LeaseKeeper lease;
   private final Predicate<String> unrecoverable;
   private final BooleanSupplier draining;
+
+  /** The versions of each peer's lease that this node has seen while it reached no peer. */
+  private final SetMultimap<String, Long> leaseWriteIds = HashMultimap.create();
+
   private long connectedNanos;
   private boolean isolated;
   private long isolationDateSeconds;
@@ -80,7 +93,10 @@ public final class IsolationDetector {
     if (!isCutOff()) {
       connectedNanos = scope.readNanos();
     }
-    isolated = scope.hasElapsed(connectedNanos, MIN_DURATION);
+    recordLeaseVersions();
+    isolated =
+        scope.hasElapsed(
+            connectedNanos, hasLiveConnectedPeer() ? MIN_CONFIRMED_DURATION : MIN_DURATION);
     if (isolated) {
       isolationDateSeconds = clock.getDateSeconds();
     }
@@ -89,5 +105,26 @@ public final class IsolationDetector {
     var _ =
         lease.updateLease(
             draft -> draft.setReachablePeerCount(publishedCount).setIsolated(isolated));
+  }
+
+  private void recordLeaseVersions() {
+    if (countReachablePeers() > 0) {
+      leaseWriteIds.clear();
+      return;
+    }
+    leaseWriteIds.keySet().removeIf(incarnation -> membership.findMember(incarnation) == null);
+    for (Member member : membership.getMembers()) {
+      Set<Long> writeIds = leaseWriteIds.get(member.getIncarnation());
+      if (writeIds.size() < LIVE_LEASE_VERSION_COUNT) {
+        writeIds.add(member.getLease().getWriteId());
+      }
+    }
+  }
+
+  private boolean hasLiveConnectedPeer() {
+    return membership.getMembers().stream()
+        .anyMatch(member ->
+            member.getReachablePeerCount() > 0
+                && leaseWriteIds.get(member.getIncarnation()).size() == LIVE_LEASE_VERSION_COUNT);
   }
 }
