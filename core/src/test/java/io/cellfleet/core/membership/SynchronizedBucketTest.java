@@ -58,6 +58,11 @@ class SynchronizedBucketTest {
     checkFleetsStaySeparate(Duration.ZERO, Duration.ZERO);
   }
 
+  @Test
+  void nodeOnCopyGetsNoShardIfSynchronizationTakesOneNanosecond() {
+    checkFleetsStaySeparate(Duration.ofNanos(1), Duration.ZERO);
+  }
+
   private void checkFleetsStaySeparate(Duration copyDelay, Duration requestDelay) {
     TestNode original = fleet.startNode("original");
     fleet.startNode("peer");
