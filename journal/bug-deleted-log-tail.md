@@ -18,7 +18,7 @@ writes, because stores slow down on a key with many versions. `spec/log_marks.pm
 twice as many writes as the segments, and the median write took 1.0-2.4 s instead of 0.16-0.18 s (6 runs each, virtual time). Now a mark
 bypasses that limit, and the next one supersedes a throttled one: 0.29-0.39 s.
 
-**Tests.** `LogMarkTest`. The simulator and `CorruptionScenarios` no longer exempt the newest segment. The reproducing script
+**Tests.** `LogMarkTest`, of whose 7 cases 6 fail without marks. The simulator and `CorruptionScenarios` no longer exempt the newest segment. The reproducing script
 passed its one complete run. A mutation that ignores the marks was missed by 600 seeds, so it was not added.
 
 **Cost.** A second round trip per write, up to 125 more PUTs a second per log, and 8 per new log; see [the measurement](fix-cost.md).

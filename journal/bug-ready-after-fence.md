@@ -11,6 +11,6 @@ suffices, so a slow store does not make the whole fleet unready. Checks within 2
 At first any answer sufficed, and the reproducing script failed 1 of 2 runs: its node can still call its peers. An answer now says whether
 the caller is fenced, and the script passed 3 of 3.
 
-**Test.** `ReadinessProbeTest`. It was an expected failure before.
+**Test.** `ReadinessProbeTest`. It was an expected failure before, and its second case fails without the fenced answer.
 
 **Cost.** `/readyz` takes a round trip to the store, at most 0.9 s, and up to five GETs a second.
