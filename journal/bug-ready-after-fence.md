@@ -6,10 +6,11 @@
 
 **Cause.** Readiness used the node's own clock and the lease's 3 s, but peers fence by a vote after 0.4 s, and cannot tell such a node.
 
-**Fix.** A check reads the lease (`ReadinessProbe`). If the store has not answered after 250 ms, an answer of one of three peers
-suffices, so a slow store does not make the whole fleet unready. Checks within 200 ms share one result.
+**Fix.** A check reads the lease (`ReadinessProbe`). If the store has not answered after 250 ms, the answers of peers
+suffice, so a slow store does not make the whole fleet unready. Checks within 200 ms share one result.
 At first any answer sufficed, and the reproducing script failed 1 of 2 runs: its node can still call its peers. An answer now says whether
 the caller is fenced, and the script passed 3 of 3.
+An independent model tester of the core then cut off two of five nodes together, whose answers to each other kept them ready. Now half of the fleet, or of a sample of 33, must answer.
 
 **Test.** `ReadinessProbeTest`. It was an expected failure before, and its second case fails without the fenced answer.
 

@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * large fleet, which bounds the cost of a vote.
  */
 final class FailureVote {
-  private static final int MAX_OBSERVER_COUNT = 32;
+  static final int MAX_OBSERVER_COUNT = 32;
 
   /** Within this time, votes fence at most a third of the fleet, so a wrong one cannot cascade. */
   private static final Duration FENCE_LIMIT_PERIOD = Duration.ofSeconds(30);

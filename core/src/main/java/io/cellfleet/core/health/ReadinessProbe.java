@@ -6,10 +6,13 @@ import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.lease.BucketBarrier;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
+import io.cellfleet.core.proto.Heartbeat;
 import io.cellfleet.core.proto.HeartbeatRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /**
  * Confirms for a health check that this incarnation is not fenced. Peers fence a silent node long
@@ -23,8 +26,6 @@ public final class ReadinessProbe {
 
   /** Below the time in which peers can vote. */
   private static final Duration RESULT_TTL = Duration.ofMillis(200);
-
-  private static final int MAX_PEER_COUNT = 3;
 
   private final TaskScope scope;
   private final BucketBarrier barrier;
@@ -41,7 +42,7 @@ public final class ReadinessProbe {
     this.observer = observer;
   }
 
-  /** Returns whether the store shows the lease as live, or a peer knows of no fence. */
+  /** Returns whether the store shows the lease as live, or half of the fleet knows of no fence. */
   public CompletableFuture<Boolean> confirmLease() {
     if (result.isDone() && scope.hasElapsed(startNanos, RESULT_TTL)) {
       startNanos = scope.readNanos();
@@ -54,19 +55,30 @@ public final class ReadinessProbe {
     return result;
   }
 
-  /** Without two peers there is no vote, and only the lease's expiry fences this node. */
+  /**
+   * A vote needs a majority, so half of the nodes include one that would know of it. Without two
+   * peers there is no vote, and only the lease's expiry fences this node.
+   */
   private CompletableFuture<Boolean> askPeers(CompletableFuture<Boolean> confirmed) {
-    List<Member> peers = membership.streamSuccessors().limit(MAX_PEER_COUNT).toList();
+    List<Member> peers =
+        membership.streamSuccessors().limit(FailureVote.MAX_OBSERVER_COUNT).toList();
     if (peers.size() < 2) {
       return completedFuture(true);
     }
+    var missingAnswerCount = new AtomicInteger(peers.size() / 2);
+    Consumer<Heartbeat> recordAnswer =
+        heartbeat -> {
+          if (heartbeat.getCallerFenced()) {
+            confirmed.complete(false);
+          } else if (missingAnswerCount.decrementAndGet() == 0) {
+            confirmed.complete(true);
+          }
+        };
     peers.forEach(peer ->
         scope.spawn(
             observer
                 .sendHeartbeat(peer, HeartbeatRequest.getDefaultInstance())
-                .thenAccept(answer ->
-                    answer.ifPresent(
-                        heartbeat -> confirmed.complete(!heartbeat.getCallerFenced())))));
+                .thenAccept(answer -> answer.ifPresent(recordAnswer))));
     return scope.limitWait(confirmed, PEER_TIMEOUT, false);
   }
 }

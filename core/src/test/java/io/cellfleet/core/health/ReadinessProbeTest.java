@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -41,6 +42,24 @@ class ReadinessProbeTest {
     assertThat(victim.node.hasLiveLease()).as("the lease by the node's own clock").isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void isNotReadyOnceFencedWhileItReachesOnlyPeerThatIsCutOffToo(int neighborIndex) {
+    List<TestNode> majority = new ArrayList<>(peers);
+    majority.addAll(List.of(fleet.startNode("third"), fleet.startNode("fourth")));
+    TestNode neighbor = majority.remove(neighborIndex);
+    fleet.runSeconds(120);
+    String id = fleet.findCellOwnedBy("victim", victim);
+    List<TestNode> minority = List.of(victim, neighbor);
+    minority.forEach(node -> node.store = (_, _, _) -> new CompletableFuture<>());
+    limitCallsToGroup(minority);
+    limitCallsToGroup(majority);
+    assertThat(majority.getFirst().sendRequest(buildCommand(id)).hasReply()).isTrue();
+
+    assertThat(confirmReadiness()).isFalse();
+    assertThat(victim.node.hasLiveLease()).as("the lease by the node's own clock").isTrue();
+  }
+
   @Test
   void staysReadyWhileStoreStallsForWholeFleet() {
     Stream.concat(peers.stream(), Stream.of(victim))
@@ -58,5 +77,15 @@ class ReadinessProbeTest {
 
   private boolean confirmReadiness() {
     return fleet.environment.loop.awaitResult(victim.node.confirmReadiness());
+  }
+
+  private void limitCallsToGroup(List<TestNode> group) {
+    List<String> incarnations = group.stream().map(TestNode::getIncarnation).toList();
+    group.forEach(node ->
+        node.transport =
+            (address, request) ->
+                incarnations.contains(address.incarnation())
+                    ? fleet.deliverCall(address, request)
+                    : new CompletableFuture<>());
   }
 }
