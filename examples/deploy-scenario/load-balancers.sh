@@ -6,9 +6,9 @@ run_haproxy() {
   run_haproxy_with_option 'option httpchk' "$@"
 }
 
-# This check only connects. Requests succeed if the port is closed for less than HAProxy's 3 s of retries.
+# This check only connects. By default, HAProxy retries a refused connection on the same node, for 3 s.
 run_haproxy_tcp() {
-  run_haproxy_with_option '' "$@"
+  run_haproxy_with_option 'option redispatch' "$@"
 }
 
 run_haproxy_with_option() {

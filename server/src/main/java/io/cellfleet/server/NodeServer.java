@@ -1,5 +1,7 @@
 package io.cellfleet.server;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Comparators;
@@ -13,9 +15,9 @@ import io.cellfleet.server.eventloop.AdmissionQueue;
 import io.cellfleet.server.eventloop.LagProbe;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
+import io.cellfleet.server.eventloop.PortReservation;
 import io.cellfleet.server.http.AdminApi;
 import io.cellfleet.server.http.CellApi;
-import io.cellfleet.server.http.DeferredApi;
 import io.cellfleet.server.http.HttpApi;
 import io.cellfleet.server.http.HttpLimits;
 import io.cellfleet.server.http.HttpServer;
@@ -35,11 +37,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs one node on its own event loop, behind the cell, peer and admin listeners.
+ *
+ * <p>Invariant: the cell port refuses connections until the node has started. A proxy takes a
+ * refused connection to another node, but cannot repeat a request that it has sent.
  *
  * <p>Its methods block, and are called off the event loop. Shutdown deadlines are measured on the
  * calling thread, so they hold even if the event loop is stuck.
@@ -79,23 +85,26 @@ public final class NodeServer implements AutoCloseable {
   private final HostedNode hosted;
   private final NodeMetrics metrics;
   private final HttpServer adminServer;
-  private final HttpServer cellServer;
+  private final PortReservation cellPort;
+  private final PortReservation.ServerFactory<HttpServer> cellServerFactory;
   private final RefusalLog refusalLog;
   private final ReadinessCheck adminReadiness;
   private final ReadinessCheck cellReadiness;
-  private final HttpApi cellApi;
 
-  /** Completes with {@link #cellApi} when the node has started, or is stopping. */
-  private final CompletableFuture<HttpApi> availableCellApi = new CompletableFuture<>();
+  // The event loop owns these two.
+  private @Nullable HttpServer cellServer;
+  private boolean isStopping;
 
   /** Binds the listeners and creates the node, which joins the fleet in {@link #startNode}. */
   public static NodeServer bind(ServerConfig config, NodeFactory nodeFactory) throws IOException {
+    var cellPort = new PortReservation(config.cellAddress());
     // Loading Micrometer is slow, so it overlaps with the rest.
     CompletableFuture<NodeMetrics> metrics = CompletableFuture.supplyAsync(NodeMetrics::new);
     var loop = NodeEventLoop.createForCores(Runtime.getRuntime().availableProcessors());
     try {
-      return new NodeServer(config, nodeFactory, loop, metrics);
+      return new NodeServer(config, nodeFactory, loop, cellPort, metrics);
     } catch (IOException | RuntimeException e) {
+      cellPort.close();
       loop.close();
       metrics.join().close();
       throw e;
@@ -106,10 +115,12 @@ public final class NodeServer implements AutoCloseable {
       ServerConfig config,
       NodeFactory nodeFactory,
       NodeEventLoop loop,
+      PortReservation cellPort,
       CompletableFuture<NodeMetrics> metricsFuture)
       throws IOException {
     this.config = config;
     this.loop = loop;
+    this.cellPort = cellPort;
     var detector =
         new PauseDetector(loop, config.pauseThreshold(), System::nanoTime, InstantSource.system());
     ResultBudget resultBudget = ResultBudget.createForHeap();
@@ -151,26 +162,12 @@ public final class NodeServer implements AutoCloseable {
                 metricsFuture.resultNow().recordResponse(request, status, durationNanos);
               }
             });
-    cellServer =
-        new HttpServer(
-            loop,
-            loop.getIoLoops(),
-            detector,
-            admissionQueue,
-            config.cellAddress(),
-            config.certificate(),
-            new DeferredApi(availableCellApi),
-            HttpLimits.DEFAULT,
-            resultBudget,
-            refusalLog);
-    // After the cell listener, because creating its key is slow, and proxies retry a refused
-    // connection only briefly.
     int peerPort =
         PeerServer.listen(
                 loop, detector, admissionQueue, config.peerAddress(), nodeFuture, resultBudget)
             .getPort();
     var ports =
-        new BoundPorts(peerPort, cellServer.getAddress().getPort(), config.certificate() != null);
+        new BoundPorts(peerPort, cellPort.getAddress().getPort(), config.certificate() != null);
     hosted =
         nodeFactory.createNode(
             loop,
@@ -189,13 +186,26 @@ public final class NodeServer implements AutoCloseable {
           process.pollCollectors();
         });
     var tracer = new RequestTracer(loop, process, metrics::recordStages);
-    cellApi =
+    HttpApi cellApi =
         cellReadiness.addRoutes(
             new CellApi(hosted.node(), hosted.application(), loop, config.apiToken(), tracer));
+    cellServerFactory =
+        address ->
+            new HttpServer(
+                loop,
+                loop.getIoLoops(),
+                detector,
+                admissionQueue,
+                address,
+                config.certificate(),
+                cellApi,
+                HttpLimits.DEFAULT,
+                resultBudget,
+                refusalLog);
   }
 
   public InetSocketAddress getCellAddress() {
-    return cellServer.getAddress();
+    return cellPort.getAddress();
   }
 
   public InetSocketAddress getAdminAddress() {
@@ -203,11 +213,11 @@ public final class NodeServer implements AutoCloseable {
   }
 
   /**
-   * Returns the outcome of {@link Node#start}, without blocking. Cell connections are held until
-   * then.
+   * Runs {@link Node#start} and then listens on the cell port, without blocking. No task runs
+   * between the two, so the port is open before a health check or a peer finds the node ready.
    */
   public CompletableFuture<Void> startNode() {
-    return loop.submit(hosted.node()::start).thenRun(() -> availableCellApi.complete(cellApi));
+    return loop.submit(() -> hosted.node().start().thenCompose(_ -> startCellServer()));
   }
 
   /** Returns the outcome of {@link Node#stop}, without blocking and without a deadline. */
@@ -230,7 +240,10 @@ public final class NodeServer implements AutoCloseable {
         "finish requests",
         startNanos,
         REQUEST_DEADLINE,
-        () -> cellServer.stop().thenRun(refusalLog::flushCounts));
+        () ->
+            cellServer == null
+                ? completedFuture(null)
+                : cellServer.stop().thenRun(refusalLog::flushCounts));
     runShutdownStep("end lease", startNanos, STOP_DEADLINE, hosted.node()::stop);
     Uninterruptibles.sleepUninterruptibly(FLUSH_DELAY);
   }
@@ -241,6 +254,19 @@ public final class NodeServer implements AutoCloseable {
     hosted.cleanup().run();
     loop.close();
     metrics.close();
+    cellPort.close();
+  }
+
+  /** If another process has taken the port, the node leaves the fleet before the result fails. */
+  private CompletableFuture<Void> startCellServer() {
+    try {
+      if (!isStopping) {
+        cellServer = cellPort.replaceWithServer(cellServerFactory);
+      }
+      return completedFuture(null);
+    } catch (IOException e) {
+      return hosted.node().stop().thenCompose(_ -> failedFuture(e));
+    }
   }
 
   /**
@@ -249,8 +275,12 @@ public final class NodeServer implements AutoCloseable {
    * connections are waited for.
    */
   private CompletableFuture<Void> drainAndServeRemainingTraffic() {
-    availableCellApi.complete(cellApi);
-    cellServer.beginStop(
+    isStopping = true;
+    HttpServer server = cellServer;
+    if (server == null) {
+      return hosted.node().drain();
+    }
+    server.beginStop(
         /* awaitsNewConnections= */ adminReadiness.isPolled() || cellReadiness.isPolled());
     CompletableFuture<Void> drained = hosted.node().drain();
     if (config.shutdownDelay().isZero()) {
@@ -263,15 +293,15 @@ public final class NodeServer implements AutoCloseable {
     loop.schedule(
         Comparators.max(config.shutdownDelay(), detectionTime), () -> delayElapsed.complete(null));
     return CompletableFuture.allOf(drained, delayElapsed)
-        .thenRun(() -> pollTraffic(trafficCeased))
+        .thenRun(() -> pollTraffic(server, trafficCeased))
         .thenCompose(_ -> trafficCeased);
   }
 
-  private void pollTraffic(CompletableFuture<Void> trafficCeased) {
-    if (cellServer.hasTrafficCeased()) {
+  private void pollTraffic(HttpServer server, CompletableFuture<Void> trafficCeased) {
+    if (server.hasTrafficCeased()) {
       trafficCeased.complete(null);
     } else {
-      loop.schedule(TRAFFIC_POLL_INTERVAL, () -> pollTraffic(trafficCeased));
+      loop.schedule(TRAFFIC_POLL_INTERVAL, () -> pollTraffic(server, trafficCeased));
     }
   }
 

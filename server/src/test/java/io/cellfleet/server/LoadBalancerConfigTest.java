@@ -7,6 +7,9 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpServer;
+import io.cellfleet.server.eventloop.PauseDetector;
+import io.cellfleet.server.http.BearerToken;
+import io.cellfleet.server.testing.FakeNode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -59,6 +62,33 @@ final class LoadBalancerConfigTest {
         assertThat(fetchResponse(address, "GET /", "").status()).isEqualTo(200);
       }
       backends.set(index, startBackend(backendAddress));
+    }
+  }
+
+  @Test
+  void failsNoRequestWhileNodeIsStarting(@TempDir Path directory) throws Exception {
+    InetSocketAddress address = startNginx(directory);
+    InetSocketAddress cellAddress = backends.getFirst().getAddress();
+    backends.getFirst().stop(0);
+    var config =
+        new ServerConfig(
+            cellAddress,
+            ANY_PORT,
+            ANY_PORT,
+            BearerToken.NONE,
+            BearerToken.NONE,
+            Duration.ZERO,
+            PauseDetector.DEFAULT_THRESHOLD);
+
+    try (NodeServer _ =
+        NodeServer.bind(
+            config,
+            (_, _, _, _, _) ->
+                new NodeServer.HostedNode(new FakeNode(), FakeNode.APPLICATION, () -> {}))) {
+      for (int requestIndex = 0; requestIndex < 4; requestIndex++) {
+        assertThat(fetchResponse(address, "POST /v1/cells/cart/c1/add", "{}").status())
+            .isEqualTo(200);
+      }
     }
   }
 

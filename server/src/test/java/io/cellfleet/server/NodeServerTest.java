@@ -4,6 +4,7 @@ import static io.cellfleet.server.testing.RawHttpClient.ANY_PORT;
 import static io.cellfleet.server.testing.RawHttpClient.fetchResponse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -22,6 +23,7 @@ import io.cellfleet.server.testing.TestConfigs;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 final class NodeServerTest {
   private static final String COMMAND = "POST /v1/cells/cart/c1/add";
@@ -331,19 +335,52 @@ final class NodeServerTest {
   }
 
   @Test
-  void holdsRequestUntilNodeHasStartedOrHoldTimesOut() throws Exception {
-    server.close();
-    server =
-        NodeServer.bind(
-            createConfig(ANY_PORT, ANY_PORT), (eventLoop, _, _, _, _) -> hostNode(eventLoop));
-    assertThat(fetchResponse(server.getCellAddress(), COMMAND, "").body()).contains("not_ready");
+  void refusesConnectionsUntilNodeHasStarted() throws Exception {
+    CompletableFuture<Void> started = startServerWithIncompleteJoin();
 
-    try (var client = new RawHttpClient(server.getCellAddress()).sendRequest(COMMAND, "")) {
-      Thread.sleep(200);
-      assertThat(node.clientRequests).isEmpty();
-      server.startNode().join();
+    assertCellPortRefuses();
+    assertThat(fetchStatus(server.getAdminAddress(), "GET /livez")).isEqualTo(200);
 
-      assertThat(client.readResponse().status()).isEqualTo(200);
+    loop.submit(
+            () -> {
+              node.started.complete(null);
+              // In the same task, because the next one can report that the node is ready.
+              assertThatCode(() -> new RawHttpClient(server.getCellAddress()).close())
+                  .doesNotThrowAnyException();
+              return started;
+            })
+        .join();
+    assertThat(fetchStatus(server.getCellAddress(), COMMAND)).isEqualTo(200);
+  }
+
+  @Test
+  void doesNotListenIfNodeStartsDuringStop() throws Exception {
+    CompletableFuture<Void> started = startServerWithIncompleteJoin();
+    var stopped = CompletableFuture.runAsync(server::stopGracefully);
+    await().until(() -> node.state.equals("draining"));
+
+    loop.execute(() -> node.started.complete(null));
+    started.join();
+
+    assertCellPortRefuses();
+    loop.execute(() -> node.drained.complete(null));
+    stopped.join();
+    assertThat(node.state).isEqualTo("stopped");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void leavesFleetIfCellPortIsTakenDuringStart() throws Exception {
+    CompletableFuture<Void> started = startServerWithIncompleteJoin();
+    try (var other = new ServerSocket()) {
+      other.bind(server.getCellAddress());
+
+      loop.execute(() -> node.started.complete(null));
+
+      assertThatThrownBy(started::join)
+          .hasMessageContaining("Cannot listen on")
+          .hasMessageContaining(":" + other.getLocalPort());
+      assertThat(node.state).isEqualTo("stopped");
     }
   }
 
@@ -365,6 +402,20 @@ final class NodeServerTest {
             () -> NodeServer.bind(config, (eventLoop, _, _, _, _) -> hostNode(eventLoop)))
         .hasMessageContaining("Cannot listen on")
         .hasMessageContaining(":" + server.getCellAddress().getPort());
+  }
+
+  private CompletableFuture<Void> startServerWithIncompleteJoin() throws IOException {
+    server.close();
+    node.started = new CompletableFuture<>();
+    server =
+        NodeServer.bind(
+            createConfig(ANY_PORT, ANY_PORT), (eventLoop, _, _, _, _) -> hostNode(eventLoop));
+    return server.startNode();
+  }
+
+  private void assertCellPortRefuses() {
+    assertThatThrownBy(() -> fetchStatus(server.getCellAddress(), COMMAND))
+        .isInstanceOf(ConnectException.class);
   }
 
   private CompletableFuture<Void> startStopAfterChecks(int checkCount) throws IOException {

@@ -5,6 +5,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -39,8 +40,8 @@ import org.slf4j.LoggerFactory;
  * before, whether or not it had been accepted. The socket itself stays open, because peers take a
  * refused connection for a dead process.
  *
- * <p>Constructed off the event loop, which then owns it and accepts. Each connection then runs on
- * one of the given loops.
+ * <p>Constructed on any thread. The event loop then owns it and accepts. Each connection then runs
+ * on one of the given loops.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed close needs no handling.
 public final class Listener {
@@ -111,7 +112,7 @@ public final class Listener {
           }
         };
     ChannelFactory<ServerChannel> channelFactory = () -> serverChannel;
-    ChannelFuture bound =
+    ChannelFuture registered =
         new ServerBootstrap()
             .group(loop.getNettyLoop())
             .channelFactory(channelFactory)
@@ -131,13 +132,18 @@ public final class Listener {
                     addConnection((Channel) connection, pipelineInitializer);
                   }
                 })
-            .bind(bindAddress)
+            .register()
             .awaitUninterruptibly();
+    // Unlike ServerBootstrap.bind, these two steps complete at once on the event loop.
+    ChannelFuture bound =
+        registered.isSuccess()
+            ? serverChannel
+                .bind(bindAddress)
+                .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+                .awaitUninterruptibly()
+            : registered;
     if (!bound.isSuccess()) {
-      throw new IOException(
-          "Cannot listen on %s: %s"
-              .formatted(NetUtil.toSocketAddressString(bindAddress), bound.cause().getMessage()),
-          bound.cause());
+      throw describeBindFailure(bindAddress, bound.cause());
     }
     address = (InetSocketAddress) serverChannel.localAddress();
     loop.scheduleRepeating(TICK_INTERVAL, this::countBacklogTick);
@@ -151,6 +157,13 @@ public final class Listener {
         discardBacklog();
       }
     });
+  }
+
+  static IOException describeBindFailure(InetSocketAddress bindAddress, Throwable cause) {
+    return new IOException(
+        "Cannot listen on %s: %s"
+            .formatted(NetUtil.toSocketAddressString(bindAddress), cause.getMessage()),
+        cause);
   }
 
   /** Returns the bound address. Thread-safe. */

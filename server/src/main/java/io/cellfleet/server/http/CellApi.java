@@ -77,6 +77,8 @@ public final class CellApi implements HttpApi {
           "invalid_deadline",
           "Expected one Cell-Deadline, a positive number of seconds since 1970");
 
+  private static final Problem STARTING =
+      new Problem(HttpResponseStatus.SERVICE_UNAVAILABLE, "not_ready", "The node is starting");
   private static final Problem WRONG_FLEET =
       new Problem(
           HttpResponseStatus.MISDIRECTED_REQUEST,
@@ -110,7 +112,7 @@ public final class CellApi implements HttpApi {
     // Before the token: another fleet's client has another token, and must retry elsewhere.
     String expectedFleetId = request.headers().get(CELL_FLEET);
     if (expectedFleetId != null && !expectedFleetId.equals(node.getFleetId())) {
-      return node.getFleetId().isEmpty() ? DeferredApi.STARTING : WRONG_FLEET;
+      return node.getFleetId().isEmpty() ? STARTING : WRONG_FLEET;
     }
     var target = RequestTarget.parse(request.uri());
     // A client checks an address in this way before it sends its token there.

@@ -3,7 +3,6 @@ package io.cellfleet.server.http;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import io.cellfleet.core.cell.RequestDeadline;
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.AdmissionQueue;
 import io.cellfleet.server.eventloop.ConcurrencyLimit;
@@ -23,14 +22,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Serves one {@link HttpApi}. Its connections are divided among the given I/O loops.
  *
- * <p>Constructed off the event loop, which then owns it.
+ * <p>Constructed on any thread. The event loop then owns it.
  */
 public final class HttpServer {
   /** Told of every response, refusals included. */
@@ -44,10 +42,6 @@ public final class HttpServer {
 
   /** How long a stop waits for a client that is in a handshake, or has packets in transit. */
   static final Duration ROUND_TRIP_TIMEOUT = Duration.ofSeconds(5);
-
-  /** Leaves time to start a held request before {@link RequestDeadline#SOCKET_TIMEOUT}. */
-  static final Duration HOLD_TIMEOUT =
-      RequestDeadline.SOCKET_TIMEOUT.minus(RequestDeadline.QUEUE_TIMEOUT);
 
   private static final Duration STOP_SWEEP_INTERVAL = Duration.ofMillis(10);
 
@@ -165,9 +159,6 @@ public final class HttpServer {
 
   private void installHandlers(Channel channel) {
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-    if (!api.getAvailability().isDone()) {
-      holdConnection(channel);
-    }
     ConnectionGroup group = requireNonNull(groups.get(channel.eventLoop()));
     var connection = new HttpConnection(this, group, (DuplexChannel) channel);
     group.addConnection(connection, channel);
@@ -175,15 +166,5 @@ public final class HttpServer {
     if (certificate != null) {
       TlsChannels.installHandler(channel, certificate.createHandler(channel));
     }
-  }
-
-  /** Leaves the input in the socket, where the usual limits on a request's age apply to it. */
-  private void holdConnection(Channel channel) {
-    channel.config().setAutoRead(false);
-    var _ =
-        api.getAvailability()
-            .copy()
-            .completeOnTimeout(null, HOLD_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
-            .thenRunAsync(() -> channel.config().setAutoRead(true), channel.eventLoop());
   }
 }

@@ -28,7 +28,6 @@ abstract class HttpServerFixture {
   private final List<RawHttpClient> clients = new ArrayList<>();
   private final AtomicLong queueClockNanos = new AtomicLong();
   volatile Duration queueingDelay = Duration.ZERO;
-  CompletableFuture<Void> availability = CompletableFuture.completedFuture(null);
   HttpServer server;
   ApiCertificate certificate;
 
@@ -41,8 +40,7 @@ abstract class HttpServerFixture {
   }
 
   void startServer(HttpLimits limits, BearerToken token) throws IOException {
-    startServer(
-        limits, new DeferredApi(availability.thenApply(_ -> node.createCellApi(loop, token))));
+    startServer(limits, node.createCellApi(loop, token));
   }
 
   void startServer(HttpLimits limits, HttpApi api) throws IOException {

@@ -12,8 +12,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
@@ -62,17 +60,6 @@ final class HttpsTest extends HttpServerFixture {
       assertServed(client);
       stopServer().get();
       assertProblem(client.sendRequest(COMMAND, "{}").readResponse(), 503, "node_stopping");
-    }
-  }
-
-  @Test
-  void holdsHandshakeUntilApiIsAvailable() throws Exception {
-    availability = new CompletableFuture<>();
-    startServer(HttpLimits.DEFAULT, BearerToken.NONE);
-
-    try (RawHttpClient client = openTlsConnection(original)) {
-      var _ = availability.completeOnTimeout(null, 500, TimeUnit.MILLISECONDS);
-      assertServed(client);
     }
   }
 

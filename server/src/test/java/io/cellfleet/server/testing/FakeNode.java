@@ -46,6 +46,7 @@ public final class FakeNode implements Node {
   public final Queue<CellRequest> clientRequests = new ConcurrentLinkedQueue<>();
   public final Queue<CellRequest> refusedRequests = new ConcurrentLinkedQueue<>();
   public final Queue<ByteString> peerRequests = new ConcurrentLinkedQueue<>();
+  public volatile CompletableFuture<Void> started = completedFuture(null);
   public final CompletableFuture<Void> drained = new CompletableFuture<>();
   public volatile Function<CellRequest, CompletableFuture<CellResponse>> clientHandler =
       request -> completedFuture(createReply(request.getArgument()));
@@ -103,7 +104,7 @@ public final class FakeNode implements Node {
 
   @Override
   public CompletableFuture<Void> start() {
-    return completedFuture(null);
+    return started;
   }
 
   @Override
