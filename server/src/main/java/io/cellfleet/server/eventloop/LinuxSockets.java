@@ -57,6 +57,16 @@ public final class LinuxSockets {
   }
 
   /**
+   * Returns the time since {@code connection} last sent data, or else since its handshake. It is
+   * zero if unknown.
+   */
+  static Duration readOutputAge(Channel connection) {
+    return connection instanceof EpollSocketChannel socket && socket.isOpen()
+        ? Duration.ofMillis(socket.tcpInfo().lastDataSent())
+        : Duration.ZERO;
+  }
+
+  /**
    * Restricts {@code listener} to an interface that does not exist. The kernel then refuses each
    * new SYN as on a closed port, but completes the handshakes that it has begun and keeps the
    * backlog.

@@ -2,8 +2,6 @@ package io.cellfleet.server.eventloop;
 
 import com.google.common.collect.Comparators;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import java.time.Duration;
@@ -17,7 +15,10 @@ import java.util.function.IntSupplier;
  * Bounds a listener's connections that have not authenticated. Above the limit, the listener
  * accepts nothing until one of them authenticates or the oldest have been closed.
  *
- * <p>The event loop owns each instance; only {@link #markAuthenticated} is thread-safe.
+ * <p>A grace period begins at the TCP handshake, so it also passes in the backlog. A connection
+ * that the node has begun to answer, in TLS or above it, has the whole period from its accept.
+ *
+ * <p>The event loop owns each instance; the static methods are called on a connection's loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed close needs no handling.
 public final class UnauthenticatedConnections {
@@ -32,6 +33,9 @@ public final class UnauthenticatedConnections {
 
   private static final Duration RECHECK_INTERVAL = Duration.ofMillis(20);
   private static final int MAX_CLOSES_PER_CHECK = 64;
+
+  private static final AttributeKey<Boolean> HAS_DISPATCHED_REQUEST =
+      AttributeKey.valueOf("hasDispatchedRequest");
 
   /** Set until the connection authenticates. */
   private static final AttributeKey<Runnable> REMOVAL = AttributeKey.valueOf("unauthenticated");
@@ -57,10 +61,14 @@ public final class UnauthenticatedConnections {
     }
   }
 
+  /** Notes that {@code connection} waits for the response to a request without a token. */
+  public static void markRequestDispatched(Channel connection) {
+    connection.attr(HAS_DISPATCHED_REQUEST).set(true);
+  }
+
   /** Counts {@code connection}, which is about to be registered with its I/O loop. */
   void addConnection(Channel connection) {
     acceptNanosByConnection.put(connection, System.nanoTime());
-    connection.pipeline().addLast(new SilenceMarker());
     connection
         .attr(REMOVAL)
         .set(
@@ -122,15 +130,13 @@ public final class UnauthenticatedConnections {
     Duration gracePeriod =
         connection.pipeline().get(SslHandler.class) == null ? plainGracePeriod : MAX_GRACE_PERIOD;
     boolean isExpired = System.nanoTime() - acceptNanos >= gracePeriod.toNanos();
-    // A silent connection has used its grace period in the backlog too.
-    if (connection.config().isAutoRead()
-        && (isExpired || LinuxSockets.readInputAge(connection).compareTo(gracePeriod) >= 0)) {
+    if (isExpired || hasStalled(connection, gracePeriod)) {
       connection
           .eventLoop()
           .schedule(
               () -> {
                 if (connection.attr(REMOVAL).get() != null
-                    && (isExpired || connection.pipeline().get(SilenceMarker.class) != null)) {
+                    && (isExpired || hasStalled(connection, gracePeriod))) {
                   connection.close();
                 }
               },
@@ -139,12 +145,9 @@ public final class UnauthenticatedConnections {
     }
   }
 
-  /** Is in a connection's pipeline until its first input. */
-  private static final class SilenceMarker extends ChannelInboundHandlerAdapter {
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-      context.fireChannelReadComplete();
-      context.pipeline().remove(this);
-    }
+  /** Returns whether the node has had nothing to answer for {@code gracePeriod}. */
+  private static boolean hasStalled(Channel connection, Duration gracePeriod) {
+    return !connection.hasAttr(HAS_DISPATCHED_REQUEST)
+        && LinuxSockets.readOutputAge(connection).compareTo(gracePeriod) >= 0;
   }
 }

@@ -306,6 +306,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     }
     Call call = handler.prepareCall(exchange.getBody());
     exchange.dispatched = true;
+    if (!isAuthenticated) {
+      UnauthenticatedConnections.markRequestDispatched(channel);
+    }
     new DispatchedCall(
             server,
             channel,

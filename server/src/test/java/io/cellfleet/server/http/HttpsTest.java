@@ -9,10 +9,19 @@ import io.cellfleet.server.testing.RawHttpClient;
 import io.cellfleet.server.testing.TestCertificates;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManager;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.junit.jupiter.api.AfterEach;
@@ -22,9 +31,13 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 final class HttpsTest extends HttpServerFixture {
+  /** Announces a handshake record of 4,096 bytes. */
+  private static final String TLS_RECORD_HEADER = "\026\003\001\020\000";
+
   private Path certificateFile;
   private Path keyFile;
   private X509Bundle original;
@@ -85,17 +98,60 @@ final class HttpsTest extends HttpServerFixture {
   @Test
   @EnabledOnOs(OS.LINUX)
   void silentConnectionsUseTheirGracePeriodInTheBacklog() throws Exception {
-    Duration timeout = Duration.ofMinutes(5);
-    var connections = new ConnectionLimits(() -> 4, () -> 4);
-    startServer(
-        new HttpLimits(1 << 20, 10, 1 << 20, timeout, timeout, timeout, timeout, connections),
-        BearerToken.NONE);
-    for (int index = 0; index < 120; index++) {
-      openConnection();
+    openStalledConnections();
+
+    try (RawHttpClient client = openTlsConnection(original)) {
+      assertServed(client);
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void connectionsWithOneByteUseTheirGracePeriodInTheBacklog() throws Exception {
+    for (RawHttpClient stalled : openStalledConnections()) {
+      stalled.sendText(TLS_RECORD_HEADER.substring(0, 1));
     }
 
     try (RawHttpClient client = openTlsConnection(original)) {
       assertServed(client);
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void furtherBytesOfIncompleteRecordDoNotRenewGracePeriod() throws Exception {
+    List<RawHttpClient> stalledClients = openStalledConnections();
+    for (RawHttpClient stalled : stalledClients) {
+      stalled.sendText(TLS_RECORD_HEADER);
+    }
+
+    try (var sender = Executors.newSingleThreadScheduledExecutor();
+        RawHttpClient client = openTlsConnection(original)) {
+      for (RawHttpClient stalled : stalledClients) {
+        var _ =
+            sender.scheduleWithFixedDelay(() -> sendByte(stalled), 0, 500, TimeUnit.MILLISECONDS);
+      }
+      assertServed(client);
+    }
+  }
+
+  /** Until its 3 s have passed, each of them equals a client that is short of CPU time. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void servesClientBehindConnectionsThatStallAfterClientHello() throws Exception {
+    SSLEngine engine = SSLContext.getDefault().createSSLEngine();
+    engine.setUseClientMode(true);
+    ByteBuffer output = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+    engine.wrap(ByteBuffer.allocate(0), output);
+    for (RawHttpClient stalled : openStalledConnections()) {
+      stalled.sendBytes(Arrays.copyOf(output.array(), output.position()));
+    }
+
+    try (RawHttpClient client = openTlsConnection(original)) {
+      client.setReadTimeout(Duration.ofSeconds(10));
+      client.sendRequest(COMMAND, "{}").readResponse();
+    } catch (SocketTimeoutException e) {
+      throw new AssertionError("Expected a response within 10 s", e);
     }
   }
 
@@ -142,6 +198,29 @@ final class HttpsTest extends HttpServerFixture {
     assertLoadFails(certificateFile + " has no PEM block");
     Files.delete(certificateFile);
     assertLoadFails("Cannot read --tls-certificate " + certificateFile);
+  }
+
+  /** Starts a server with a limit of 4 connections, and opens 120. */
+  private List<RawHttpClient> openStalledConnections() throws IOException {
+    Duration timeout = Duration.ofMinutes(5);
+    var connections = new ConnectionLimits(() -> 4, () -> 4);
+    startServer(
+        new HttpLimits(1 << 20, 10, 1 << 20, timeout, timeout, timeout, timeout, connections),
+        BearerToken.NONE);
+    List<RawHttpClient> clients = new ArrayList<>();
+    for (int index = 0; index < 120; index++) {
+      clients.add(openConnection());
+    }
+    return clients;
+  }
+
+  /** The exception for a connection that the server has closed cancels the repeating task. */
+  private static void sendByte(RawHttpClient client) {
+    try {
+      client.sendText("\001");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void assertLoadFails(String expectedMessage) {

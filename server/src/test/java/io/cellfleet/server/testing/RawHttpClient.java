@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import tools.jackson.databind.JsonNode;
@@ -61,8 +62,16 @@ public final class RawHttpClient implements AutoCloseable {
   }
 
   public RawHttpClient sendText(String text) throws IOException {
-    socket.getOutputStream().write(text.getBytes(UTF_8));
+    return sendBytes(text.getBytes(UTF_8));
+  }
+
+  public RawHttpClient sendBytes(byte[] bytes) throws IOException {
+    socket.getOutputStream().write(bytes);
     return this;
+  }
+
+  public void setReadTimeout(Duration timeout) throws IOException {
+    socket.setSoTimeout(Math.toIntExact(timeout.toMillis()));
   }
 
   public void shutdownOutput() throws IOException {
