@@ -16,4 +16,4 @@ which Linux reports. Without TLS the period is three times as long, up to 3 s, b
 **Test.** `HttpResourceLimitTest.closesNoConnectionWhoseRequestItHasNotRead` and `HttpsTest.silentConnectionsUseTheirGracePeriodInTheBacklog` fail without it.
 
 **Cost.** New clients wait up to 3 s behind a flood of silent connections. Connections that send one byte and then nothing still get the whole period after
-their accept: about 670 per second pass on a plain port, and the limit per 3 s with TLS.
+their accept: about 670 per second pass on a plain port, and the limit per 3 s with TLS. That was [fixed later](bug-stalled-handshakes.md).

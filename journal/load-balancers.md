@@ -3,6 +3,8 @@
 **Decision.** A stopping node serves until its traffic has ceased, judged by its own recent gaps between requests. It counts new
 connections only if something polls its readiness. A starting node binds its cell port early and holds connections until it can serve.
 
+**Since replaced in part.** A starting node now [refuses connections](bug-slow-start-refusals.md).
+
 ## Problem
 
 HAProxy's default checks need up to 6 s to notice a stop, and the node closed its port after 2 s: 5-8% of a deploy's requests failed.
