@@ -76,13 +76,16 @@ public final class CellRequest {
     return new CellRequest(target.toString(), new byte[0], null);
   }
 
-  /** {@code previousFleetId} is empty, or asks whether the node's fleet succeeds that one. */
+  /** Asks whether the node's fleet succeeds that of {@code previous}, if that table has an id. */
   static CellRequest createRoutesRequest(
-      String path, String previousFleetId, Duration attemptTimeout) {
+      String path, RouteTable previous, Duration attemptTimeout) {
     String query =
-        previousFleetId.isEmpty()
+        previous.fleetId().isEmpty()
             ? ""
-            : "?previousFleetId=" + encodeComponent("previousFleetId", previousFleetId);
+            : "?previousFleetId=%s&previousLeaseVersion=%s"
+                .formatted(
+                    encodeComponent("fleetId", previous.fleetId()),
+                    encodeComponent("leaseVersion", previous.leaseVersion()));
     return new CellRequest(
         path + query, new byte[0], null, /* mayBeRepeat= */ false, attemptTimeout);
   }

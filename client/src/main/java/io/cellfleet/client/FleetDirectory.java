@@ -184,7 +184,11 @@ final class FleetDirectory implements AutoCloseable {
     if (table.hasLiveLease()) {
       storeDate.recordDate(table.dateSeconds());
     }
-    routes = new Routes(table, endpoints, createHeaders(table.fleetId()));
+    routes =
+        new Routes(
+            table.withDefaultLeaseVersion(routes.table().leaseVersion()),
+            endpoints,
+            createHeaders(table.fleetId()));
   }
 
   private Endpoint createSeedEndpoint(InetSocketAddress address) {

@@ -38,10 +38,10 @@ final class FleetIdVerifier {
 
   /** Returns a table of the fleet of {@code routes} or of its successor, if there is one. */
   CompletableFuture<Optional<RouteTable>> findOwnTable(Routes routes) {
-    String pinnedId = routes.table().fleetId();
     return fetchTables(
             seeds,
-            seed -> fetcher.fetchSeedRoutes(seed.address, pinnedId, RouteFetcher.FETCH_TIMEOUT))
+            seed ->
+                fetcher.fetchSeedRoutes(seed.address, routes.table(), RouteFetcher.FETCH_TIMEOUT))
         .thenCompose(seedSources ->
             orElseFetch(
                 completedFuture(findPinnedTable(seedSources, routes)),

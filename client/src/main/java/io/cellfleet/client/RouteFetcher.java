@@ -37,7 +37,7 @@ final class RouteFetcher implements AutoCloseable {
       InetSocketAddress address, boolean isDiscovered, Map<String, String> headers) {
     return fetchTable(
         new FixedSelector(address, isDiscovered, headers),
-        /* previousFleetId= */ "",
+        /* previous= */ RouteTable.EMPTY,
         FETCH_TIMEOUT);
   }
 
@@ -46,21 +46,21 @@ final class RouteFetcher implements AutoCloseable {
    * the next one can reach another backend.
    */
   CompletableFuture<Outcome> fetchSeedRoutes(
-      InetSocketAddress address, String previousFleetId, Duration timeout) {
+      InetSocketAddress address, RouteTable previous, Duration timeout) {
     return fetchTable(
         new FixedSelector(
             address, /* isEndpointDiscovered= */ false, Map.of("Connection", "close")),
-        previousFleetId,
+        previous,
         timeout);
   }
 
   /** If a proxy answers in a node's place, it may still pass the path under the cells' prefix. */
   private CompletableFuture<Outcome> fetchTable(
-      FixedSelector selector, String previousFleetId, Duration timeout) {
+      FixedSelector selector, RouteTable previous, Duration timeout) {
     Function<String, CompletableFuture<Outcome>> fetchPath =
         path ->
             client.sendRequest(
-                CellRequest.createRoutesRequest(path, previousFleetId, timeout), selector, _ -> {});
+                CellRequest.createRoutesRequest(path, previous, timeout), selector, _ -> {});
     return fetchPath
         .apply(CellRequest.ROUTES_PATH)
         .thenCompose(outcome ->

@@ -21,6 +21,7 @@ import tools.jackson.databind.JsonNode;
  *
  * @param fleetId empty if the node is of the first release, or has not joined its fleet
  * @param hasLiveLease false if the node has lost the store, so that its id and date may be outdated
+ * @param leaseVersion a version of a lease that the bucket has had, or empty
  * @param hasOlderNodes whether the fleet may have a node of the first release
  * @param dateSeconds a store date that had passed, or 0 if the node is of an earlier release
  * @param shards by their lowest cell hash
@@ -29,12 +30,13 @@ record RouteTable(
     String fleetId,
     Succession succession,
     boolean hasLiveLease,
+    String leaseVersion,
     boolean hasOlderNodes,
     long dateSeconds,
     Set<Node> nodes,
     NavigableMap<Long, Shard> shards) {
   static final RouteTable EMPTY =
-      new RouteTable("", Succession.UNKNOWN, true, true, 0, Set.of(), new TreeMap<>());
+      new RouteTable("", Succession.UNKNOWN, true, "", true, 0, Set.of(), new TreeMap<>());
 
   private static final int HASH_BITS = 62;
   private static final System.Logger LOG = System.getLogger(RouteTable.class.getName());
@@ -77,6 +79,7 @@ record RouteTable(
             document.path("fleetId").asString(""),
             parseSuccession(document.path("isSuccessor")),
             document.path("hasLiveLease").asBoolean(true),
+            document.path("leaseVersion").asString(""),
             document.path("hasOlderNodes").asBoolean(true),
             document.path("dateSeconds").asLong(0),
             new HashSet<>(),
@@ -133,7 +136,29 @@ record RouteTable(
 
   RouteTable withFleetId(String newFleetId) {
     return new RouteTable(
-        newFleetId, succession, hasLiveLease, hasOlderNodes, dateSeconds, nodes, shards);
+        newFleetId,
+        succession,
+        hasLiveLease,
+        leaseVersion,
+        hasOlderNodes,
+        dateSeconds,
+        nodes,
+        shards);
+  }
+
+  /** A node that rejoins, or is of an earlier release, has no version of its own. */
+  RouteTable withDefaultLeaseVersion(String defaultVersion) {
+    return leaseVersion.isEmpty()
+        ? new RouteTable(
+            fleetId,
+            succession,
+            hasLiveLease,
+            defaultVersion,
+            hasOlderNodes,
+            dateSeconds,
+            nodes,
+            shards)
+        : this;
   }
 
   @Nullable Node findOwner(long cellHash) {

@@ -64,7 +64,7 @@ final class SeedSampler {
       Endpoint seed = shuffled.get(index % shuffled.size());
       var _ =
           fetcher
-              .fetchSeedRoutes(seed.address, /* previousFleetId= */ "", attemptTimeout)
+              .fetchSeedRoutes(seed.address, /* previous= */ RouteTable.EMPTY, attemptTimeout)
               .exceptionally(error -> new Failure(FailureKind.NOT_SENT, error.toString()))
               .thenAccept(outcome -> {
                 listener.accept(seed, outcome);
@@ -110,17 +110,20 @@ final class SeedSampler {
       return completedFuture(conflict);
     }
     Sample live = liveSamples.getFirst();
-    return ids.stream()
-        .filter(id -> !id.equals(live.table().fleetId()))
-        .map(id -> confirmSuccession(live, id))
+    return samples.stream()
+        .map(Sample::table)
+        .filter(
+            table -> !table.fleetId().isEmpty() && !table.fleetId().equals(live.table().fleetId()))
+        .distinct()
+        .map(table -> confirmSuccession(live, table))
         .reduce(
             completedFuture(true), (left, right) -> left.thenCombine(right, Boolean::logicalAnd))
         .thenApply(isConfirmed -> isConfirmed ? new Result.Answered(live.table()) : conflict);
   }
 
-  private CompletableFuture<Boolean> confirmSuccession(Sample successor, String previousFleetId) {
+  private CompletableFuture<Boolean> confirmSuccession(Sample successor, RouteTable previous) {
     return fetcher
-        .fetchSeedRoutes(successor.seed().address, previousFleetId, RouteFetcher.FETCH_TIMEOUT)
+        .fetchSeedRoutes(successor.seed().address, previous, RouteFetcher.FETCH_TIMEOUT)
         .thenApply(fetcher::parseTable)
         .thenApply(table ->
             table.succession() == Succession.CONFIRMED

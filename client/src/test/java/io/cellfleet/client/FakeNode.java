@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsServer;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -52,6 +53,10 @@ final class FakeNode implements AutoCloseable {
   volatile Function<HttpExchange, String> backendFleetId = _ -> fleetId;
 
   volatile boolean hasLiveLease = true;
+  volatile String leaseVersion = "";
+
+  /** The versions of leases that this node's bucket lacks, because it is an earlier copy. */
+  volatile Set<String> missingLeaseVersions = Set.of();
 
   /** Whether each ping's response closes its connection, as during a stop. */
   volatile boolean closesAfterPing;
@@ -92,12 +97,14 @@ final class FakeNode implements AutoCloseable {
             String identity =
                 id.isEmpty() ? "" : "\"fleetId\":\"%s\",\"hasOlderNodes\":false,".formatted(id);
             if (previousFleetIds != null) {
-              String query = String.valueOf(exchange.getRequestURI().getQuery());
               identity +=
-                  "\"isSuccessor\":%b,\"hasLiveLease\":%b,\"dateSeconds\":%d,"
+                  "\"isSuccessor\":%b,\"hasLiveLease\":%b,\"leaseVersion\":\"%s\",\"dateSeconds\":%d,"
                       .formatted(
-                          previousFleetIds.contains(query.replace("previousFleetId=", "")),
+                          previousFleetIds.contains(getParameter(exchange, "previousFleetId"))
+                              && !missingLeaseVersions.contains(
+                                  getParameter(exchange, "previousLeaseVersion")),
                           hasLiveLease,
+                          leaseVersion,
                           dateSeconds);
             }
             sendResponse(
@@ -213,6 +220,13 @@ final class FakeNode implements AutoCloseable {
     }
     sendResponse(exchange, Response.createProblem(421, "wrong_fleet"));
     return false;
+  }
+
+  private static String getParameter(HttpExchange exchange, String name) {
+    return new QueryStringDecoder(exchange.getRequestURI())
+        .parameters()
+        .getOrDefault(name, List.of(""))
+        .getFirst();
   }
 
   private static void refuseOrForward(HttpExchange exchange, Response refusal, HttpHandler handler)

@@ -51,6 +51,33 @@ class ForeignFleetTest {
     pinFleet();
     seed.fleetId = "foreign";
     seed.previousFleetIds = isEarlierRelease ? null : Set.of();
+
+    assertCommandWaitsForOwnFleet();
+  }
+
+  /** The last table is from a node without a version of its own. */
+  @Test
+  void sendsNoCommandToCopyThatLacksLatestRenewal() {
+    for (String version : List.of("before-copy", "after-copy", "")) {
+      seed.leaseVersion = version;
+      int requestCount = seed.routeRequestCount.get();
+      // A 503 causes a refresh, and a second one starts only after the first has been adopted.
+      seed.setResponses(FakeNode.Response.createProblem(503, "unavailable"));
+      var reply = sendCommand();
+      int expectedCount = Math.max(requestCount, SeedSampler.SAMPLE_COUNT) + 2;
+      await().atMost(TIMEOUT).until(() -> seed.routeRequestCount.get() >= expectedCount);
+      seed.setResponses(FakeNode.Response.OK);
+      reply.join();
+    }
+    seed.requests.clear();
+    seed.missingLeaseVersions = Set.of("after-copy");
+    seed.previousFleetIds = Set.of("own");
+    seed.fleetId = "copy";
+
+    assertCommandWaitsForOwnFleet();
+  }
+
+  private void assertCommandWaitsForOwnFleet() {
     int requestCount = seed.unpinnedRouteRequestCount.get();
 
     var reply = sendCommand();

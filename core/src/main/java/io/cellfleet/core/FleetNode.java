@@ -189,10 +189,15 @@ public final class FleetNode implements Node {
   }
 
   @Override
-  public CompletableFuture<Boolean> isSuccessorOf(String fleetId) {
+  public String getLeaseVersion() {
+    return incarnation == null ? "" : incarnation.state().getLeaseVersion();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isSuccessorOf(String fleetId, String leaseVersion) {
     return successionCheck == null
         ? completedFuture(false)
-        : successionCheck.isSuccessorOf(fleetId);
+        : successionCheck.isSuccessorOf(fleetId, leaseVersion);
   }
 
   @Override

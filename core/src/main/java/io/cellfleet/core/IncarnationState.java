@@ -70,6 +70,10 @@ final class IncarnationState {
     return joined && lease.isLive();
   }
 
+  String getLeaseVersion() {
+    return joined ? SuccessionCheck.formatLeaseVersion(lease.getPublishedLease()) : "";
+  }
+
   NodeState getState() {
     if (draining) {
       return shards.getShardCount() == 0 && !receiver.hasReservations() && !claimer.isClaiming()

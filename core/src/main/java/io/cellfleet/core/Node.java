@@ -79,8 +79,14 @@ public interface Node {
    */
   long getDateSeconds();
 
-  /** Completes with true only if this node has the bucket of the fleet that had {@code fleetId}. */
-  CompletableFuture<Boolean> isSuccessorOf(String fleetId);
+  /** Names the latest stored version of this node's lease. Empty while the node joins. */
+  String getLeaseVersion();
+
+  /**
+   * Completes with true only if this node has the bucket of the fleet that had {@code fleetId}, and
+   * not a copy from before {@code leaseVersion}, which is empty or from a node of that fleet.
+   */
+  CompletableFuture<Boolean> isSuccessorOf(String fleetId, String leaseVersion);
 
   /** Returns false only if this node knows that no peer has an older protocol revision. */
   boolean hasOlderRevision();

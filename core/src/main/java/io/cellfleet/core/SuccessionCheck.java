@@ -2,14 +2,20 @@ package io.cellfleet.core;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.cellfleet.core.bucket.CorruptObjectException;
 import io.cellfleet.core.lease.LeaseStore;
+import io.cellfleet.core.proto.Lease;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Decides whether another fleet id belongs to an earlier run of this fleet: the bucket then has the
- * lease of the incarnation that created it. Leases are never deleted, and a backup copies none.
+ * latest version of a lease that the client has seen, or else the lease of the id's creator. Leases
+ * are never deleted, a backup copies none, and a plain copy lacks the renewals after it was made.
  *
  * <p>Not thread-safe. The node's event loop owns the instance, which outlives incarnations.
  */
@@ -17,25 +23,57 @@ final class SuccessionCheck {
   /** A lookup is retried for as long as the store is unavailable. */
   private static final int MAX_PENDING_LOOKUPS = 16;
 
+  private static final Pattern LEASE_VERSION_FORMAT =
+      Pattern.compile("(?<incarnation>[0-9a-f]{16})-(?<renewalCount>[0-9]{1,18})");
+
+  private static final long NO_LEASE = -1;
+
   private final FleetIdentity identity;
   private final LeaseStore leases;
 
-  /** By incarnation. All clients of a restarted fleet ask for the same one. */
-  private final Map<String, CompletableFuture<Boolean>> pendingLookups = new HashMap<>();
+  /** By incarnation, because all clients of a restarted fleet ask at once. */
+  private final Map<String, CompletableFuture<Long>> pendingLookups = new HashMap<>();
 
   SuccessionCheck(FleetIdentity identity, LeaseStore leases) {
     this.identity = identity;
     this.leases = leases;
   }
 
-  CompletableFuture<Boolean> isSuccessorOf(String fleetId) {
-    return identity.findCreator(fleetId).map(this::lookUpLease).orElse(completedFuture(false));
+  static String formatLeaseVersion(Lease lease) {
+    return lease.getIncarnation() + "-" + lease.getRenewalCount();
   }
 
-  private CompletableFuture<Boolean> lookUpLease(String incarnation) {
+  /** {@code leaseVersion} is empty if the client has seen none. */
+  CompletableFuture<Boolean> isSuccessorOf(String fleetId, String leaseVersion) {
+    Optional<String> creator = identity.findCreator(fleetId);
+    if (creator.isEmpty()) {
+      return completedFuture(false);
+    }
+    if (leaseVersion.isEmpty()) {
+      return hasRenewal(creator.get(), 0);
+    }
+    Matcher version = LEASE_VERSION_FORMAT.matcher(leaseVersion);
+    return version.matches()
+        ? hasRenewal(version.group("incarnation"), Long.parseLong(version.group("renewalCount")))
+        : completedFuture(false);
+  }
+
+  private CompletableFuture<Boolean> hasRenewal(String incarnation, long renewalCount) {
     pendingLookups.values().removeIf(CompletableFuture::isDone);
-    return pendingLookups.size() < MAX_PENDING_LOOKUPS
-        ? pendingLookups.computeIfAbsent(incarnation, leases::containsLease)
-        : pendingLookups.getOrDefault(incarnation, completedFuture(false));
+    CompletableFuture<Long> lookup =
+        pendingLookups.size() < MAX_PENDING_LOOKUPS
+            ? pendingLookups.computeIfAbsent(incarnation, this::readRenewalCount)
+            : pendingLookups.getOrDefault(incarnation, completedFuture(NO_LEASE));
+    return lookup.thenApply(storedCount -> storedCount >= renewalCount);
+  }
+
+  /** A corrupt lease must not cut off the fleet's clients, so it has every renewal. */
+  private CompletableFuture<Long> readRenewalCount(String incarnation) {
+    return CorruptObjectException.recoverWith(
+        leases
+            .findLease(incarnation)
+            .thenApply(
+                found -> found.map(lease -> lease.value().getRenewalCount()).orElse(NO_LEASE)),
+        _ -> completedFuture(Long.MAX_VALUE));
   }
 }

@@ -129,12 +129,16 @@ final class FleetIntegrationTest {
 
     addStockToEveryCell(2);
     String fleetId = awaitCommonFleetId();
+    String leaseVersion = getLeaseVersion();
     servers.values().forEach(NodeServer::close);
     servers.clear();
     bindServer("n4", "v1").startNode().join();
     assertRecoveredStock(2);
     assertThat(awaitCommonFleetId()).isNotEqualTo(fleetId);
     assertThat(isSuccessorOf(fleetId)).isTrue();
+    assertThat(isSuccessorOf(fleetId + "&previousLeaseVersion=" + leaseVersion)).isTrue();
+    // A later renewal, which a copy of the bucket lacks.
+    assertThat(isSuccessorOf(fleetId + "&previousLeaseVersion=" + leaseVersion + "000")).isFalse();
     // The same bucket name and prefix, but an incarnation of another store.
     assertThat(isSuccessorOf(fleetId.substring(0, 10) + "0".repeat(16) + fleetId.substring(26)))
         .isFalse();
@@ -165,6 +169,11 @@ final class FleetIntegrationTest {
       assertThat(late.parseJson().get("code").asString()).isEqualTo("request_expired");
       assertStock(timely, ++version);
     }
+  }
+
+  private String getLeaseVersion() throws IOException {
+    var address = servers.firstEntry().getValue().getCellAddress();
+    return fetchResponse(address, "GET /v1/routes", "").parseJson().get("leaseVersion").asString();
   }
 
   private boolean isSuccessorOf(String fleetId) throws IOException {

@@ -83,8 +83,13 @@ class ForwardingNode implements Node {
   }
 
   @Override
-  public CompletableFuture<Boolean> isSuccessorOf(String fleetId) {
-    return delegate.isSuccessorOf(fleetId);
+  public String getLeaseVersion() {
+    return delegate.getLeaseVersion();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isSuccessorOf(String fleetId, String leaseVersion) {
+    return delegate.isSuccessorOf(fleetId, leaseVersion);
   }
 
   @Override

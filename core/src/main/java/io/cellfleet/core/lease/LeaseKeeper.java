@@ -139,6 +139,7 @@ public final class LeaseKeeper {
     nextWrite = new CompletableFuture<>();
     renewalTimer = null;
     urgent = false;
+    draft.setRenewalCount(draft.getRenewalCount() + 1);
     long startNanos = scope.readNanos();
     CompletableFuture<Void> write =
         leases

@@ -11,6 +11,7 @@ import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.VersionMark;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -107,9 +108,8 @@ public final class LeaseStore {
     return bucket.containsPrefix(LEASE_PREFIX, Priority.OWNERSHIP);
   }
 
-  /** Also finds a corrupt lease. */
-  public CompletableFuture<Boolean> containsLease(String incarnation) {
-    return bucket.containsPrefix(getKey(incarnation), Priority.OWNERSHIP);
+  public CompletableFuture<Optional<Versioned<Lease>>> findLease(String incarnation) {
+    return bucket.find(getKey(incarnation), Lease.parser(), Priority.OWNERSHIP);
   }
 
   public CompletableFuture<Void> createMarker(String incarnation) {

@@ -43,7 +43,7 @@ public final class CellApi implements HttpApi {
   /** The routes without nodes, for a client behind a proxy that passes only the cells' prefix. */
   private static final String FLEET_PATH = PATH_PREFIX + "fleet";
 
-  private static final String PREVIOUS_FLEET_PARAMETER = "previousFleetId=";
+  private static final Splitter PARAMETER_SPLITTER = Splitter.on('&');
   private static final Splitter SEGMENT_SPLITTER = Splitter.on('/');
 
   private static final int MAX_IDEMPOTENCY_KEY_BYTES = RequestLimits.MAX_IDEMPOTENCY_KEY_BYTES;
@@ -149,12 +149,20 @@ public final class CellApi implements HttpApi {
   }
 
   private CompletableFuture<FullHttpResponse> listRoutes(RequestTarget target) {
-    String query = target.query();
     boolean listsNodes = !target.path().equals(FLEET_PATH);
-    return query.startsWith(PREVIOUS_FLEET_PARAMETER)
-        ? node.isSuccessorOf(query.substring(PREVIOUS_FLEET_PARAMETER.length()))
-            .thenCompose(isSuccessor -> encodeRoutes(isSuccessor, listsNodes))
-        : encodeRoutes(/* isSuccessor= */ false, listsNodes);
+    return node.isSuccessorOf(
+            getParameter(target, "previousFleetId"), getParameter(target, "previousLeaseVersion"))
+        .thenCompose(isSuccessor -> encodeRoutes(isSuccessor, listsNodes));
+  }
+
+  /** Returns the value without percent-decoding, or an empty string if it is absent. */
+  private static String getParameter(RequestTarget target, String name) {
+    return PARAMETER_SPLITTER
+        .splitToStream(target.query())
+        .filter(parameter -> parameter.startsWith(name + "="))
+        .map(parameter -> parameter.substring(name.length() + 1))
+        .findFirst()
+        .orElse("");
   }
 
   private CompletableFuture<FullHttpResponse> encodeRoutes(
@@ -164,6 +172,7 @@ public final class CellApi implements HttpApi {
         String fleetId,
         boolean isSuccessor,
         boolean hasLiveLease,
+        String leaseVersion,
         boolean hasOlderNodes,
         long dateSeconds,
         List<NodeRoutes> nodes) {}
@@ -177,6 +186,7 @@ public final class CellApi implements HttpApi {
             node.getFleetId(),
             isSuccessor,
             node.hasLiveLease(),
+            node.getLeaseVersion(),
             node.hasOlderRevision(),
             node.getDateSeconds(),
             nodes);

@@ -237,7 +237,7 @@ final class CellApiTest extends HttpServerFixture {
   void listsRoutes() throws IOException {
     assertThat(fetchResponse("GET /v1/routes", "").body().replace('"', '\''))
         .isEqualTo(
-            "{'fleetId':'fleet1','isSuccessor':false,'hasLiveLease':true,"
+            "{'fleetId':'fleet1','isSuccessor':false,'hasLiveLease':true,'leaseVersion':'lease1',"
                 + "'hasOlderNodes':false,'dateSeconds':"
                 + FakeNode.DATE_SECONDS
                 + ","

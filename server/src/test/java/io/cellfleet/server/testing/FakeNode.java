@@ -162,7 +162,12 @@ public final class FakeNode implements Node {
   }
 
   @Override
-  public CompletableFuture<Boolean> isSuccessorOf(String previousFleetId) {
+  public String getLeaseVersion() {
+    return "lease1";
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isSuccessorOf(String previousFleetId, String leaseVersion) {
     return completedFuture(false);
   }
 
