@@ -21,8 +21,16 @@ client can send the header. An entry node of an earlier release ignores it.
 **A gap in the first fix.** An independent model tester of these fixes suspended a client for 215 s with both clocks stopped, after a lost
 response. The retry computed a new deadline from a new table, and the total was 2. A call's deadline now never increases, unless its key is
 new and each attempt was unsent or got `request_expired`. Without that exception, every first command after a suspension would fail.
-`CallDeadlineTest.extendsDeadlineAfterSuspensionOnlyIfNoAttemptCanHaveRun` shows both. A repeat that is suspended in that way before it has
-any date still starts late: the client cannot measure the delay.
+`CallDeadlineTest.extendsDeadlineAfterSuspensionOnlyIfNoAttemptCanHaveRun` shows both.
+
+**A repeat that has no date yet.** A new client repeated a key while its seed was down, and was suspended in that way. It computed the
+deadline from its first date, and the total was 2. Once a possible repeat has failed to get a date, the wall clock at its start now
+bounds its deadline (`CallDeadlineTest.limitsRepeatByWallClockIfItWaitedForFirstDate`). If that clock lags by over 15 s, this one call
+can fail with `request_expired`. Bounding every first call was rejected: with a lagging clock, no short-lived client could use its own keys.
+
+No fix is possible for the rest: a suspension of a repeat during its first fetch of a date, or with a wall clock that was ahead by as
+much. The client's clocks and the fleet's answers then equal those of a process that started later with a new use of the key, which
+must run. A suspension just before the call has the same effect, and no library can see it.
 
 **Test.** `CallDeadlineTest.sendsDeadlineInStoreDateThatPrecedesExpiryOfRecord` and
 `FleetIntegrationTest.refusesCommandAfterItsDeadlineOnEveryNode`. Each fails without its half of the fix.

@@ -18,5 +18,5 @@ delivered the attempt twice. `CallDeadline` is unchanged.
 **Test.** `FrozenDateTest`. Each of its three methods fails without the fix.
 
 **Cost.** While no seed has a live lease, a new client's failure has status 0 instead of 503 `node_unavailable`, and each retry fetches
-8 tables, one round at a time. The client has no date then, so it cannot see a suspension that stops both its clocks, as when all
-seeds are down. A silent seed beside a fenced one delays each round by 2.5 s.
+8 tables, one round at a time. The client has no date then, so [its wall clock](bug-client-delayed-request.md) bounds a repeat.
+A silent seed beside a fenced one delays each round by 2.5 s.

@@ -12,3 +12,7 @@ method with the non-retryable 404 `unknown_method`, in 550 of 584 requests, alth
 **Test.** `CellApiTest.unknownMethodIsRetryableWithoutLiveLease` fails without it.
 
 **Cost.** While a node has no lease, a client retries a misspelled method instead of failing at once.
+
+**No bug: the converse.** While the only node of the new version was paused for 10 s, an old node answered 404 from the fence until the
+rejoin, and 503 before and after. No member of the fleet has the method then, and the request has no effect. The bucket looks the same
+after a rollback that killed that node, where 404 is the only right answer, so a grace period would only move the boundary.

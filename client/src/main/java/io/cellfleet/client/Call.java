@@ -97,8 +97,12 @@ final class Call {
   }
 
   private void handlePreparation(Optional<Failure> failure) {
-    failure.ifPresentOrElse(
-        cause -> handleFailedAttempt(Attempt.createUnsent(null, cause)), this::startAttempt);
+    if (failure.isEmpty()) {
+      startAttempt();
+      return;
+    }
+    deadline.recordMissingDate();
+    handleFailedAttempt(Attempt.createUnsent(null, failure.get()));
   }
 
   private void startAttempt() {

@@ -57,6 +57,17 @@ final class CallDeadline {
     return deadlineDateSeconds;
   }
 
+  /**
+   * A suspension during the wait for a first date would leave no trace, so the wall clock stands in
+   * for that date. If it lags, this call's attempts are refused.
+   */
+  void recordMissingDate() {
+    if (mayHaveRun) {
+      long endEpochMs = startEpochMs + maxRetryTimeoutMs + DELIVERY_TIMEOUT.toMillis();
+      deadlineDateSeconds = Math.min(deadlineDateSeconds, Math.floorDiv(endEpochMs, 1_000));
+    }
+  }
+
   /** Discards a deadline from an outdated date, if no attempt has run or is still in flight. */
   void recordFailure(Outcome outcome, boolean hasPendingAttempts) {
     mayHaveRun |=

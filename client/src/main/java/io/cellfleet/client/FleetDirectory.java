@@ -38,6 +38,17 @@ final class FleetDirectory implements AutoCloseable {
   private static final Duration MAX_DATE_AGE = Duration.ofHours(1);
 
   /**
+   * Nodes of an earlier release supply no date, but may have been upgraded since. A client in use
+   * refreshes its table sooner, so that its requests do not wait.
+   */
+  static final Duration MAX_DATELESS_ANSWER_AGE = MAX_TABLE_AGE.multipliedBy(2);
+
+  private static final Failure NO_CURRENT_ANSWER =
+      new Failure(
+          FailureKind.NOT_SENT,
+          "GET /v1/routes: the client has no store date, and its refresh reached no node with a live lease");
+
+  /**
    * The latest table of the pinned fleet.
    *
    * @param endpoints empty if the client connects only to its seeds
@@ -59,6 +70,10 @@ final class FleetDirectory implements AutoCloseable {
   private volatile CompletableFuture<Optional<Failure>> refresh = completedFuture(Optional.empty());
 
   private volatile boolean seedAnswered;
+
+  /** When a seed or node last supplied a date, or showed that it never supplies one. */
+  private volatile long lastAnswerNanos;
+
   private volatile long lastRefreshNanos = System.nanoTime() - MAX_TABLE_AGE.toNanos();
   private volatile Routes routes = new Routes(RouteTable.EMPTY, Map.of(), createHeaders(""));
 
@@ -77,9 +92,17 @@ final class FleetDirectory implements AutoCloseable {
 
   /** Completes when a request can have the fleet id and a deadline, or with why it cannot. */
   CompletableFuture<Optional<Failure>> awaitRoutes() {
-    return seedAnswered && !isTableOlderThan(MAX_DATE_AGE)
+    return seedAnswered && !isTableOlderThan(MAX_DATE_AGE) && !mayLackAvailableDate()
         ? completedFuture(Optional.empty())
-        : startRefresh(Duration.ZERO);
+        : startRefresh(Duration.ZERO)
+            .thenApply(failure ->
+                failure.or(
+                    () -> Optional.of(NO_CURRENT_ANSWER).filter(_ -> mayLackAvailableDate())));
+  }
+
+  private boolean mayLackAvailableDate() {
+    return storeDate.estimateSeconds().isEmpty()
+        && System.nanoTime() - lastAnswerNanos >= MAX_DATELESS_ANSWER_AGE.toNanos();
   }
 
   /** Updates {@code endpoint} with the outcome of a request to it. */
@@ -132,6 +155,7 @@ final class FleetDirectory implements AutoCloseable {
             switch (result) {
               case SeedSampler.Result.Answered(RouteTable table) -> {
                 adoptTable(table);
+                lastAnswerNanos = System.nanoTime();
                 seedAnswered = true;
                 yield Optional.empty();
               }
@@ -166,6 +190,9 @@ final class FleetDirectory implements AutoCloseable {
             mismatchSeen.compareAndSet(false, !table.isEmpty());
             if (source.isDiscovered) {
               source.markUnreachable();
+            } else if (table.isEmpty() && table.hasLiveLease() && !outcome.isRetryable()) {
+              // A proxy hides the routes, or requests get this refusal too.
+              lastAnswerNanos = System.nanoTime();
             }
           }
         });
@@ -183,6 +210,7 @@ final class FleetDirectory implements AutoCloseable {
                 .collect(toUnmodifiableMap(node -> node, this::getOrCreateEndpoint));
     if (table.hasLiveLease()) {
       storeDate.recordDate(table.dateSeconds());
+      lastAnswerNanos = System.nanoTime();
     }
     routes =
         new Routes(

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * hedge.
  *
  * <p>Routes are hints: any node forwards to the owner, so requests wait for a route table only for
- * its fleet id and store date: the first ones, and those after a long idle time. Thread-safe.
+ * its fleet id and store date: the first ones, and those after an idle time, which is short while
+ * the client has no date. Thread-safe.
  */
 public final class OwnerRouter implements AutoCloseable {
   private final FleetDirectory directory;

@@ -67,7 +67,7 @@ final class RouteFetcher implements AutoCloseable {
             !selector.isEndpointDiscovered() && isProxyRefusal(outcome)
                 ? fetchPath
                     .apply(CellRequest.FLEET_PATH)
-                    .thenApply(fallback -> mayLeadToTable(fallback) ? fallback : outcome)
+                    .thenApply(fallback -> selectOutcome(outcome, fallback))
                 : completedFuture(outcome));
   }
 
@@ -77,8 +77,10 @@ final class RouteFetcher implements AutoCloseable {
   }
 
   /** A proxy whose backends are down must not be taken for one that passes neither path. */
-  private boolean mayLeadToTable(Outcome outcome) {
-    return outcome.isRetryable() || hasTable(outcome);
+  private Outcome selectOutcome(Outcome proxyRefusal, Outcome fallback) {
+    return proxyRefusal.isRetryable() && !fallback.isRetryable() && !hasTable(fallback)
+        ? proxyRefusal
+        : fallback;
   }
 
   private boolean hasTable(Outcome outcome) {

@@ -141,11 +141,12 @@ final class SeedSampler {
     if (tables.isEmpty()) {
       return new Result.Failed(describeFailure(samples.getFirst()));
     }
-    if (tables.stream().noneMatch(RouteTable::hasLiveLease)) {
+    if (!tables.stream().allMatch(RouteTable::hasLiveLease)
+        && samples.stream().noneMatch(SeedSampler::mayBeFromLiveNode)) {
       return new Result.Failed(
           new Failure(
               FailureKind.NOT_SENT,
-              "GET /v1/routes: hasLiveLease=false at every seed that answered, as in a store outage"));
+              "GET /v1/routes: hasLiveLease=false at every node that answered, as in a store outage"));
     }
     return new Result.Answered(
         Collections.max(
@@ -154,6 +155,14 @@ final class SeedSampler {
                 .thenComparing(table -> !table.isEmpty())
                 .thenComparing(RouteTable::hasLiveLease)
                 .thenComparingLong(RouteTable::dateSeconds)));
+  }
+
+  /** A node of an earlier release can refuse the path, and has no date to wait for. */
+  private static boolean mayBeFromLiveNode(Sample sample) {
+    return sample.table().hasLiveLease()
+        && sample.outcome() instanceof Response response
+        && !response.isRetryable()
+        && (!sample.table().isEmpty() || response.isFromNode());
   }
 
   private static Failure describeFailure(Sample sample) {

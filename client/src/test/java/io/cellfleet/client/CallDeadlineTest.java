@@ -100,6 +100,33 @@ class CallDeadlineTest {
     assertThat(getDeadline(requestIndex) > getDeadline(0)).isEqualTo(expectsExtension);
   }
 
+  /** The store's date is 1,000 s ahead of the wall clock after the suspension. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void limitsRepeatByWallClockIfItWaitedForFirstDate(boolean hasOwnKey) {
+    wallSeconds.set(1_000);
+    node.fleetId = "fleet";
+    node.previousFleetIds = Set.of();
+    node.hasLiveLease = false;
+    node.dateSeconds = 2_000;
+    var reply =
+        hasOwnKey
+            ? cell.sendCommandAsync("addItem", Map.of(), Void.class, "order-17")
+            : cell.sendCommandAsync("addItem", Map.of(), Void.class);
+    await().atMost(TIMEOUT).until(() -> node.routeRequestCount.get() > SeedSampler.SAMPLE_COUNT);
+
+    node.hasLiveLease = true;
+    reply.join();
+    cell.sendCommand("addItem", Map.of(), Void.class, "order-18");
+
+    if (hasOwnKey) {
+      assertThat(getDeadline(0)).isEqualTo(1_045);
+    } else {
+      assertThat(getDeadline(0)).isGreaterThan(2_000);
+    }
+    assertThat(getDeadline(1)).isGreaterThan(2_000);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void withdrawsAttemptThatWaitsForConnectionAfterPauseOrCancellation(boolean isCancelled) {
