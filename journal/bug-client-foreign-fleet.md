@@ -19,7 +19,11 @@ different stores in two namespaces, and one store can have several URLs.
 
 **Not fixed.** If all samples of a new client reach another fleet with the same token, it uses that fleet. Its URL and token are then
 exactly those of that fleet's own clients, so no rule can refuse it; different tokens prevent it. A plain copy with the same bucket name
-and prefix in another store looks like a moved fleet. Nodes of earlier releases cannot confirm anything.
+and prefix in another store is [refused only if it precedes the client's last table](bug-client-follows-copy.md).
+
+Nor can this release change what nodes of earlier ones answer. A restarted and a foreign fleet of the second release both show a new id
+with a date and a random incarnation, and a client that refused both could not follow a restart, as the released one does. A node of the
+first release has no id, and runs a command whatever fleet it names. Behind a load balancer, no earlier request can vouch for it.
 
 **Test.** `ForeignFleetTest`, and `FleetIntegrationTest` for the nodes' side. With separate processes, all 100 commands stayed in their
 fleet. One client also followed restarts, an upgrade and a rollback, and refused three other fleets at its seed's address.

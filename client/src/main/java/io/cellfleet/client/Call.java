@@ -173,7 +173,8 @@ final class Call {
         selector.recordSlowAttempt(pending.endpoint(), pending.startNanos());
       }
     }
-    if (permanentFailure != null || !canStartAttempt()) {
+    boolean isHedgingEnabled = options.hedgeDelay().compareTo(options.attemptTimeout()) < 0;
+    if (!isHedgingEnabled || permanentFailure != null || !canStartAttempt()) {
       return;
     }
     if (pendingAttempts.size() < MAX_CONCURRENT_ATTEMPTS

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A step of the wall clock stands for an outage, or for a pause of the client's process. */
 @Timeout(60)
@@ -125,6 +126,20 @@ class CallDeadlineTest {
       assertThat(getDeadline(0)).isGreaterThan(2_000);
     }
     assertThat(getDeadline(1)).isGreaterThan(2_000);
+  }
+
+  /** The call starts at the store's date 1,000, and the node answers its first fetch at 2,000. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void limitsRepeatThatIsSuspendedDuringFirstFetchOfDate() {
+    wallSeconds.set(1_000);
+    node.fleetId = "fleet";
+    node.previousFleetIds = Set.of();
+    node.dateSeconds = 2_000;
+
+    cell.sendCommand("addItem", Map.of(), Void.class, "order-17");
+
+    assertThat(getDeadline(0)).isLessThanOrEqualTo(1_045);
   }
 
   @ParameterizedTest

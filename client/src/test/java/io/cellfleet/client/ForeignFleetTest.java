@@ -175,6 +175,21 @@ class ForeignFleetTest {
     assertThat(seed.requests).isEmpty();
   }
 
+  /** Its nodes answer as those of the own fleet would after a crash. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void sendsNoCommandToAnotherFleetOnCopyMadeAfterLastTable() {
+    seed.leaseVersion = "before-copy";
+    pinFleet();
+    seed.missingLeaseVersions = Set.of("after-copy");
+    seed.previousFleetIds = Set.of("own");
+    seed.fleetId = "copy";
+
+    sendCommand().exceptionally(_ -> null).join();
+
+    assertThat(seed.requests).isEmpty();
+  }
+
   private void pinFleet() {
     FakeNode.sendQueriesUntil(
         client, () -> seed.requests.getLast().headers().containsKey("Cell-Fleet"));

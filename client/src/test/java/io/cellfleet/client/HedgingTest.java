@@ -9,9 +9,11 @@ import static org.awaitility.Awaitility.await;
 import com.sun.net.httpserver.Headers;
 import io.cellfleet.client.FakeNode.Response;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -87,6 +89,39 @@ class HedgingTest {
 
     await().during(Duration.ofMillis(500)).until(() -> countCommands(seed, "key") == 0);
     assertThat(reply).isNotDone();
+  }
+
+  /** The hedge's timer starts before the attempt's, which excludes the time to connect. */
+  @Test
+  void sendsNoHedgeIfDelayEqualsAttemptTimeout() {
+    Duration timeout = Duration.ofMillis(200);
+    var options = new ClientOptions("", 1, 8, timeout, Duration.ofSeconds(30), timeout, null);
+    var selectionCount = new AtomicInteger();
+    var selector =
+        new EndpointSelector() {
+          @Override
+          public InetSocketAddress selectEndpoint(int attemptIndex) {
+            selectionCount.incrementAndGet();
+            return BaseUrl.parse(owner.getUrl()).address();
+          }
+
+          @Override
+          public boolean shouldHedge(CellRequest request) {
+            return true;
+          }
+
+          @Override
+          public boolean shouldRetry(Attempt attempt) {
+            return false;
+          }
+        };
+    owner.pauseRequests();
+
+    try (var transport = new CellClient(options)) {
+      transport.sendRequest(CellRequest.PING, selector, _ -> {}).join();
+    }
+
+    assertThat(selectionCount).hasValue(1);
   }
 
   @Test
