@@ -28,9 +28,13 @@ deadline from its first date, and the total was 2. Once a possible repeat has fa
 bounds its deadline (`CallDeadlineTest.limitsRepeatByWallClockIfItWaitedForFirstDate`). If that clock lags by over 15 s, this one call
 can fail with `request_expired`. Bounding every first call was rejected: with a lagging clock, no short-lived client could use its own keys.
 
-No fix is possible for the rest: a suspension of a repeat during its first fetch of a date, or with a wall clock that was ahead by as
-much. The client's clocks and the fleet's answers then equal those of a process that started later with a new use of the key, which
-must run. A suspension just before the call has the same effect, and no library can see it.
+Three clients that were suspended after a failed fetch kept a total of 1. In an earlier run on a saturated machine, one of two clients
+that were suspended 4 s after the call had a total of 2; a first fetch took about that long there.
+
+That case remains: a suspension during the first fetch (`CallDeadlineTest.limitsRepeatThatIsSuspendedDuringFirstFetchOfDate`, expected
+to fail). The client's clocks and the fleet's answers then equal those of a process with a lagging clock that starts later with a new
+key, whose command must run. No rule serves both. If the wall clock was ahead by the suspension's length, or the suspension comes just
+before the call, even the rejected rule sees nothing.
 
 **Test.** `CallDeadlineTest.sendsDeadlineInStoreDateThatPrecedesExpiryOfRecord` and
 `FleetIntegrationTest.refusesCommandAfterItsDeadlineOnEveryNode`. Each fails without its half of the fix.
