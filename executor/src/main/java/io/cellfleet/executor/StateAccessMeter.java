@@ -1,8 +1,12 @@
 package io.cellfleet.executor;
 
+import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
+import io.cellfleet.executor.codec.RecordSources.StateView;
+import io.cellfleet.executor.codec.ValueCodec;
 import java.lang.management.ManagementFactory;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures what the runtime allocates to read and write one execution's state, which is mostly
@@ -28,6 +32,13 @@ final class StateAccessMeter {
 
   /** The thread's allocation that no decoded value accounts for, while one is being decoded. */
   private volatile long decodingOffsetBytes = Long.MAX_VALUE;
+
+  /** Decodes a value of the state {@code stateName} within an access. */
+  <T> T decodeState(
+      ValueCodec<T> codec, ByteString json, String stateName, @Nullable StateView sources) {
+    codec.prepareDecoding(json, sources);
+    return measureDecoding(json.size(), () -> codec.decodeState(json, stateName, sources));
+  }
 
   /** Runs {@code decoder} within an access, and counts the estimated size of its result. */
   <T> T measureDecoding(int jsonBytes, Supplier<T> decoder) {

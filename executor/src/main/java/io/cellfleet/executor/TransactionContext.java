@@ -69,9 +69,7 @@ final class TransactionContext implements CellContext {
         ByteString json = transaction.readKey(key);
         return json == null
             ? defaultValue
-            : accessMeter.measureAccess(() ->
-                accessMeter.measureDecoding(
-                    json.size(), () -> codec.decodeState(json, name, sources)));
+            : accessMeter.measureAccess(() -> accessMeter.decodeState(codec, json, name, sources));
       }
 
       @Override

@@ -142,7 +142,7 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
   }
 
   private V decodeValue(ByteString json) {
-    return accessMeter.measureDecoding(json.size(), () -> codec.decodeState(json, name, sources));
+    return accessMeter.decodeState(codec, json, name, sources);
   }
 
   private ByteString encodeKey(K key) {

@@ -2,7 +2,6 @@ package io.cellfleet.executor.codec;
 
 import static com.google.common.base.Preconditions.checkNotNull;
 
-import com.google.protobuf.ByteString;
 import io.cellfleet.executor.codec.RecordSources.StateView;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,22 +33,10 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
     }
     if (sources != null
         && sources.getUnknownMemberCount() > unknownMemberCount
-        && elementCodec instanceof RecordCodec recordCodec
-        && ElementIndexes.hasRepeatedKey(elements, recordCodec::getKey)) {
-      trackElements(elements, Json.sliceFrom(parser, startOffset), recordCodec, sources);
+        && elementCodec instanceof RecordCodec recordCodec) {
+      sources.addList(elements, recordCodec, Json.sliceFrom(parser, startOffset));
     }
     return Collections.unmodifiableList(elements);
-  }
-
-  private static void trackElements(
-      List<Object> elements, ByteString listJson, RecordCodec recordCodec, StateView sources) {
-    try (JsonParser parser = Json.openParser(listJson)) {
-      for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
-        ByteString json = Json.sliceValue(parser);
-        sources.addElementSource(elements.get(index), recordCodec, json);
-        sources.getElementIndexes().setPosition(elements.get(index), index, json);
-      }
-    }
   }
 
   @Override

@@ -7,8 +7,11 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
 /**
  * The stored JSON from which one transaction has decoded each record, so that an instance keeps its
@@ -47,6 +50,20 @@ public final class RecordSources {
    */
   private record LastWrite(Class<?> type, long offset, long otherTypeOffset) {}
 
+  /** A decoded list with unknown members. The components are as in {@link DecodedRecord}. */
+  private record DecodedList(
+      List<Object> elements,
+      ByteString stateKey,
+      RecordCodec codec,
+      ByteString json,
+      long offset) {}
+
+  /**
+   * Oldest first. The sources of a list's elements take several times its memory, so they are
+   * created only for a lookup, or when the list leaves the last {@link #MAX_TRACKED_BYTES}.
+   */
+  private final Deque<DecodedList> unindexedLists = new ArrayDeque<>(0);
+
   private final ElementIndexes elementIndexes = new ElementIndexes();
   private final Map<ByteString, LastWrite> lastWrites = new HashMap<>();
 
@@ -78,6 +95,32 @@ public final class RecordSources {
     }
   }
 
+  /** Adds sources that are not subject to {@link #MAX_TRACKED_BYTES}, if a key is repeated. */
+  private void indexOldestList() {
+    DecodedList list = unindexedLists.removeFirst();
+    if (!ElementIndexes.hasRepeatedKey(list.elements(), list.codec()::getKey)) {
+      return;
+    }
+    if (elementSources == null) {
+      elementSources = new MapMaker().concurrencyLevel(1).weakKeys().makeMap();
+    }
+    try (JsonParser parser = Json.openParser(list.json())) {
+      for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
+        Object element = list.elements().get(index);
+        ByteString json = Json.sliceValue(parser);
+        elementSources.put(
+            element, new DecodedRecord(null, list.stateKey(), list.codec(), json, list.offset()));
+        elementIndexes.setPosition(element, index, json);
+      }
+    }
+  }
+
+  private void indexLists() {
+    while (!unindexedLists.isEmpty()) {
+      indexOldestList();
+    }
+  }
+
   /** The sources of one state. */
   public final class StateView {
     private final ByteString stateKey;
@@ -104,6 +147,7 @@ public final class RecordSources {
     }
 
     ElementIndexes getElementIndexes() {
+      indexLists();
       return elementIndexes;
     }
 
@@ -123,6 +167,9 @@ public final class RecordSources {
       while (!sources.isEmpty() && !isTracked(sources.getFirst().offset())) {
         removeOldestSource();
       }
+      while (!unindexedLists.isEmpty() && !isTracked(unindexedLists.getFirst().offset())) {
+        indexOldestList();
+      }
     }
 
     /** Of a value that exceeds the limit, only the outermost record is tracked. */
@@ -139,16 +186,14 @@ public final class RecordSources {
       unindexedCount++;
     }
 
-    /** Adds a source that is not subject to {@link #MAX_TRACKED_BYTES}. */
-    void addElementSource(Object element, RecordCodec codec, ByteString json) {
-      if (elementSources == null) {
-        elementSources = new MapMaker().concurrencyLevel(1).weakKeys().makeMap();
-      }
-      elementSources.put(element, new DecodedRecord(null, stateKey, codec, json, valueOffset));
+    /** Adds a decoded list that has unknown members. */
+    void addList(List<Object> elements, RecordCodec elementCodec, ByteString json) {
+      unindexedLists.addLast(new DecodedList(elements, stateKey, elementCodec, json, valueOffset));
     }
 
     /** Returns null unless {@code codec} has decoded {@code record} from this state. */
     @Nullable DecodedRecord findSource(Object record, RecordCodec codec) {
+      indexLists();
       if (unindexedCount > 0) {
         Iterator<DecodedRecord> newest = sources.descendingIterator();
         for (; unindexedCount > 0; unindexedCount--) {

@@ -97,11 +97,17 @@ public final class ValueCodec<T> {
     return decodeState(json, stateName, null);
   }
 
-  /** Like {@link #decodeValue}, and adds the value's records to {@code sources}. */
-  public T decodeState(ByteString json, String stateName, @Nullable StateView sources) {
+  /**
+   * Must precede {@link #decodeState}. It can allocate much for the values that were read before.
+   */
+  public void prepareDecoding(ByteString json, @Nullable StateView sources) {
     if (sources != null && !(codec instanceof ScalarCodec)) {
       sources.startValue(json.size());
     }
+  }
+
+  /** Like {@link #decodeValue}, and adds the value's records to {@code sources}. */
+  public T decodeState(ByteString json, String stateName, @Nullable StateView sources) {
     try (JsonParser parser = Json.openParser(json, sources)) {
       return type.cast(codec.readValue(parser, TypeCodec.Source.STORAGE));
     } catch (DecodingException | JacksonException e) {

@@ -1,0 +1,49 @@
+package io.cellfleet.executor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
+import io.cellfleet.api.ElementKey;
+import io.cellfleet.executor.codec.RecordSources;
+import io.cellfleet.executor.codec.ValueCodec;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All that a read allocates while it decodes counts towards the call's allocation limit. */
+class UnknownMemberAllocationTest {
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+  private static final int SALE_COUNT = 40_000;
+
+  record Sale(@ElementKey String sku, long quantity) {}
+
+  record Sales(List<Sale> items) {}
+
+  record FullSale(@ElementKey String sku, long quantity, long buyer) {}
+
+  record FullSales(List<FullSale> items) {}
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, SALE_COUNT})
+  void removedFieldDoesNotRaiseTheAllocationOfARead(int keyCount) {
+    List<FullSale> items =
+        IntStream.range(0, SALE_COUNT)
+            .mapToObj(index -> new FullSale("s" + index % keyCount, 1, index))
+            .toList();
+    ByteString json = ValueCodec.forState(FullSales.class).encodeValue(new FullSales(items), null);
+    long fullBytes = measureRead(json, FullSales.class);
+
+    assertThat(measureRead(json, Sales.class)).isLessThan(fullBytes * 3 / 2);
+  }
+
+  private static long measureRead(ByteString json, Class<?> type) {
+    ValueCodec<?> codec = ValueCodec.forState(type);
+    RecordSources.StateView sources = new RecordSources().createView(ByteString.EMPTY, type);
+    long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+    var _ = new StateAccessMeter().decodeState(codec, json, "sales", sources);
+    return THREADS.getCurrentThreadAllocatedBytes() - startBytes;
+  }
+}
