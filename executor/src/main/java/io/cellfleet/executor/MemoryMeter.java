@@ -4,6 +4,7 @@ import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.state.Table;
+import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,9 @@ final class MemoryMeter implements StateSnapshot {
   /** An estimate of the decoded objects of a value, in addition to twice its bytes. */
   private static final int VALUE_OVERHEAD_BYTES = 128;
 
+  /** The same for each element of a list or map within a value. */
+  private static final int ELEMENT_OVERHEAD_BYTES = 64;
+
   /** A command's result is also copied into its change, and into its idempotency record. */
   static final int RECORDED_RESULT_COPY_COUNT = 3;
 
@@ -33,6 +37,7 @@ final class MemoryMeter implements StateSnapshot {
 
   private Runnable largeValueListener = () -> {};
   private long decodedBytes;
+  private long elementBytes;
   private long writtenBytes;
   private long resultBytes;
   private int resultCopyCount = 1;
@@ -178,17 +183,33 @@ final class MemoryMeter implements StateSnapshot {
       long bytes = (long) key.size() + value.size();
       unreadBytes -= bytes;
       decodedBytes += 2 * bytes + VALUE_OVERHEAD_BYTES;
+      if (hasLargeWorkingSet()) {
+        elementBytes += ELEMENT_OVERHEAD_BYTES * estimateElementCount(value);
+      }
       reserveMemory();
     }
   }
 
+  /** Counts the commas, of which a list has one per element, and a map one per entry. */
+  private static long estimateElementCount(ByteString json) {
+    long commaCount = 0;
+    for (ByteBuffer buffer : json.asReadOnlyByteBufferList()) {
+      for (int index = buffer.position(); index < buffer.limit(); index++) {
+        commaCount += buffer.get(index) == ',' ? 1 : 0;
+      }
+    }
+    return commaCount;
+  }
+
+  /** The number of workers bounds the memory of small reads and writes. */
+  private boolean hasLargeWorkingSet() {
+    return decodedBytes + writtenBytes > budget.getLimitBytes() / WorkerPool.MAX_WORKER_COUNT;
+  }
+
   private void reserveMemory() {
-    // The number of workers bounds the memory of small reads and writes.
-    long workingBytes = decodedBytes + writtenBytes;
-    if (budget.needsReservation(resultBytes)
-        || workingBytes > budget.getLimitBytes() / WorkerPool.MAX_WORKER_COUNT) {
+    if (budget.needsReservation(resultBytes) || hasLargeWorkingSet()) {
       // In the opposite order to release(), so that at least one of the two sees the other.
-      requestedBytes = workingBytes + resultCopyCount * resultBytes;
+      requestedBytes = decodedBytes + elementBytes + writtenBytes + resultCopyCount * resultBytes;
       if (released || !reservation.growOrRelease(requestedBytes)) {
         refused = true;
         throw new InvocationAbortedError();

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
@@ -131,6 +132,23 @@ public record HeapFillingCell(CellContext context) {
   @Query
   public Count allocateHugeArray() {
     return new Count(new byte[1 << 30].length);
+  }
+
+  public record Rows(List<List<String>> lists, List<Map<String, String>> maps) {}
+
+  /** The test supplies a value whose objects exceed the heap. */
+  @Query
+  public Count decodeLists() {
+    return new Count(readRows().lists().size());
+  }
+
+  @Query
+  public Count decodeMaps() {
+    return new Count(readRows().maps().size());
+  }
+
+  private Rows readRows() {
+    return context.openValue("rows", Rows.class, new Rows(List.of(), List.of())).get();
   }
 
   @Query

@@ -36,6 +36,12 @@ class HeapGuardTest {
     assertThat(runMethod(method)).contains("cell_memory_exceeded", GUARD_MESSAGE);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"decodeLists", "decodeMaps"})
+  void stopsDecodingBeforeTheHeapIsFull(String method) throws Exception {
+    assertThat(runMethod(method)).contains("cell_memory_exceeded", GUARD_MESSAGE);
+  }
+
   @Test
   void garbageFailsNoCall() throws Exception {
     assertThat(runMethod("discardArrays")).isEqualTo("{'count':10000}");
@@ -110,6 +116,11 @@ class HeapGuardTest {
         new StateSnapshot() {
           @Override
           public ByteString get(ByteString key) {
+            if (request.getMethod().startsWith("decode")) {
+              return request.getMethod().equals("decodeLists")
+                  ? createRows("lists", "[" + "'a',".repeat(12) + "'a']")
+                  : createRows("maps", "{'a':'a','b':'a','c':'a','d':'a','e':'a','f':'a'}");
+            }
             if (residentState.isEmpty()) {
               fillHeap(residentState);
             }
@@ -128,6 +139,14 @@ class HeapGuardTest {
     ExecutionResult result = call.get();
     residentState.clear();
     ChildJvm.writeResult(directory, TestHost.formatResult(result));
+  }
+
+  /** Returns a rope of 400,000 rows that shares its parts, with 20 MB of JSON. */
+  private static ByteString createRows(String member, String row) {
+    ByteString part = ByteString.copyFromUtf8((row + ",").replace('\'', '"').repeat(1000));
+    return ByteString.copyFromUtf8("{\"" + member + "\":[")
+        .concat(ByteString.copyFrom(Collections.nCopies(400, part)))
+        .concat(ByteString.copyFromUtf8(row.replace('\'', '"') + "]}"));
   }
 
   /** Retains seven eighths of the heap, which leaves less than the reserve. */

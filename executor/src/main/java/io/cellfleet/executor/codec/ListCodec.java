@@ -2,6 +2,7 @@ package io.cellfleet.executor.codec;
 
 import static com.google.common.base.Preconditions.checkNotNull;
 
+import io.cellfleet.executor.WorkerThread;
 import io.cellfleet.executor.codec.RecordSources.StateView;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,6 +26,8 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
     int startOffset = sources == null ? 0 : Json.getTokenOffset(parser);
     List<Object> elements = new ArrayList<>();
     while (parser.nextToken() != JsonToken.END_ARRAY) {
+      // Scalars run no application code, whose checks would let the heap guard stop the call.
+      WorkerThread.checkCancellation();
       try {
         elements.add(elementCodec.readValue(parser, source));
       } catch (DecodingException e) {

@@ -3,6 +3,7 @@ package io.cellfleet.executor.codec;
 import static com.google.common.base.Preconditions.checkNotNull;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.executor.WorkerThread;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ record MapCodec(TypeCodec valueCodec) implements TypeCodec {
     Json.forEachMember(
         parser,
         key -> {
+          WorkerThread.checkCancellation();
           if (entries.put(key, valueCodec.readValue(parser, source)) != null) {
             throw new DecodingException("given more than once");
           }
