@@ -6,7 +6,7 @@
 
 **Cause.** The OpenAPI document gave `BigDecimal` no format, and its problem schema lacked the `type` member of a rejection.
 
-**Fix.** The member is declared, and the format is `double`. These are the types that the generator chose:
+**First fix.** The member is declared, and the format became `double`. These are the types that the generator chose:
 
 | Schema | Go | Java | C# |
 | --- | --- | --- | --- |
@@ -18,12 +18,16 @@
 The third is false for results, which are JSON numbers, and quoting those would break existing clients. So no schema is exact everywhere, and the second has
 the smallest worst case.
 
-**What remains.** A generated client rounds beyond 15 digits. A second attempt generated Go, Java, C#, Python and TypeScript from twelve schemas. Every `number`
+A generated client then rounded beyond 15 digits. A second attempt generated Go, Java, C#, Python and TypeScript from twelve schemas. Every `number`
 became a binary floating-point type in Go, Python and TypeScript, also with the formats `decimal`, `decimal128` and `float64`, with `allOf`, and with
-`x-go-type`. A union with `string` became a wrapper class. Only a `string` is exact in TypeScript and Python, so the node would have to quote results. That needs
-a second form of each result: existing clients read numbers, and an idempotency record or an owner of an earlier release has only that form. It was not built.
+`x-go-type`. A union with `string` became a wrapper class. Only a `string` is exact in TypeScript and Python, so the node has to quote results.
 
-**Test.** `ValueCodecTest.describesDecimalWithAFormatThatNoGeneratorMapsToAFloat` and `CellApiTest.describesCommandsAndQueriesInOpenApi`. Neither runs the generator.
-`ValueCodecTest.describesDecimalWithATypeThatKeepsEveryDigit` is expected to fail.
+**Fix.** The document describes a `BigDecimal` as a `string` without a format, and requires the header `Cell-Decimals: string` of each method that returns one. The entry node then
+quotes the result's decimals (`DecimalQuoter`). Owners, idempotency records and clients without the header keep the form with numbers. Arguments could always be quoted.
 
-**Cost.** A Java or C# client that is generated anew keeps 15 digits instead of all, unless it maps the format to a decimal type.
+**Test.** `ValueCodecTest.describesDecimalWithATypeThatKeepsEveryDigit`, which failed before, `DecimalQuoterTest`, `DecimalResultTest` and `CellApiTest.describesCommandsAndQueriesInOpenApi`.
+None runs a generator. The test that required the format `double` is gone. On a real node, a generated Go client sent and received six amounts of up to 29 digits unchanged.
+The Java, C#, Python and TypeScript generators chose their string types; those clients were not run.
+
+**Cost.** A client that is generated anew has strings instead of numbers, and one more parameter. The entry node parses and copies such a result on its I/O thread, which was not timed.
+It quotes only what its own version declares, so a client from a newer document can get a number until the deploy is complete.

@@ -89,8 +89,8 @@ record ScalarCodec(
                   Syntax.NUMBER_OR_STRING,
                   "a decimal with an exponent within ±%d and a length of at most %d"
                       .formatted(ScalarParsers.MAX_DECIMAL_SCALE, ScalarParsers.MAX_DECIMAL_LENGTH),
-                  // Without a format, openapi-generator's Go client rounds to a float32.
-                  Map.of("type", "number", "format", "double"),
+                  // Generators map a number, and in Go the format decimal, to a binary float.
+                  Map.of("type", "string", "description", "A decimal number, such as 19.90."),
                   ScalarParsers::parseDecimal,
                   BigDecimal.ZERO,
                   List.of(new BigDecimal("9.95"))),

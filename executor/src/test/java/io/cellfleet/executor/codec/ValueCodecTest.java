@@ -25,7 +25,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ValueCodecTest {
   enum Color {
@@ -244,16 +243,11 @@ class ValueCodecTest {
     assertThat(actual.labels()).hasSize(keyCount);
   }
 
+  /** Generators choose a binary floating-point type for a number, and for the format decimal. */
   @Test
-  void describesDecimalWithAFormatThatNoGeneratorMapsToAFloat() {
-    assertThat(new SchemaRegistry().describeType(BigDecimal.class))
-        .isEqualTo(Map.of("type", "number", "format", "double"));
-  }
-
-  /** Generators choose a binary floating-point type for a number in at least one language. */
-  @Test
-  @ExpectedToFail(value = "Results have JSON numbers", withExceptions = AssertionError.class)
   void describesDecimalWithATypeThatKeepsEveryDigit() {
-    assertThat(new SchemaRegistry().describeType(BigDecimal.class)).containsEntry("type", "string");
+    assertThat(new SchemaRegistry().describeType(BigDecimal.class))
+        .containsEntry("type", "string")
+        .doesNotContainKey("format");
   }
 }

@@ -17,6 +17,7 @@ import io.cellfleet.executor.CellMethod;
 import io.cellfleet.executor.MethodKind;
 import io.cellfleet.executor.Names;
 import io.cellfleet.executor.RequestLimits;
+import io.cellfleet.executor.codec.DecimalQuoter;
 import io.cellfleet.executor.codec.PercentEncoding;
 import io.cellfleet.server.trace.RequestTracer;
 import io.cellfleet.server.trace.TraceParent;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -57,6 +59,7 @@ public final class CellApi implements HttpApi {
   private static final AsciiString CELL_HANDOFF = AsciiString.cached("Cell-Handoff");
   private static final AsciiString CELL_FLEET = AsciiString.cached("Cell-Fleet");
   private static final AsciiString CELL_DEADLINE = AsciiString.cached("Cell-Deadline");
+  private static final AsciiString CELL_DECIMALS = AsciiString.cached("Cell-Decimals");
   private static final AsciiString IDEMPOTENT_REPLAYED = AsciiString.cached("Idempotent-Replayed");
   private static final AsciiString REJECTION_RECORDED =
       AsciiString.cached("Cell-Rejection-Recorded");
@@ -76,6 +79,11 @@ public final class CellApi implements HttpApi {
           HttpResponseStatus.BAD_REQUEST,
           "invalid_deadline",
           "Expected one Cell-Deadline, a positive number of seconds since 1970");
+  private static final Problem INVALID_DECIMAL_FORMAT =
+      new Problem(
+          HttpResponseStatus.BAD_REQUEST,
+          "invalid_decimal_format",
+          "Expected the value 'string' in the header Cell-Decimals");
 
   private static final Problem STARTING =
       new Problem(HttpResponseStatus.SERVICE_UNAVAILABLE, "not_ready", "The node is starting");
@@ -235,7 +243,8 @@ public final class CellApi implements HttpApi {
   private Route routeMethod(HttpRequest request, CellRequest.Builder cellRequest, String query) {
     String type = cellRequest.getType();
     String method = cellRequest.getMethod();
-    Optional<MethodKind> kind = application.findMethod(type, method).map(CellMethod::getKind);
+    Optional<CellMethod> target = application.findMethod(type, method);
+    Optional<MethodKind> kind = target.map(CellMethod::getKind);
     if (kind.isEmpty() || kind.get() == MethodKind.HANDLER) {
       return refuseMethod(
           cellRequest,
@@ -247,8 +256,18 @@ public final class CellApi implements HttpApi {
       Problem problem = Problem.forWrongMethod(type + "." + method, request.method(), allowed);
       return refuseMethod(cellRequest, () -> problem);
     }
+    String decimalFormat = request.headers().get(CELL_DECIMALS);
+    if (decimalFormat != null && !decimalFormat.equals("string")) {
+      return INVALID_DECIMAL_FORMAT;
+    }
+    DecimalQuoter quoter =
+        decimalFormat == null
+            ? null
+            : DecimalQuoter.findQuoter(target.orElseThrow().getResultType()).orElse(null);
     if (isCommand) {
-      return query.isEmpty() ? routeCommand(request, cellRequest) : COMMAND_WITH_QUERY_STRING;
+      return query.isEmpty()
+          ? routeCommand(request, cellRequest, quoter)
+          : COMMAND_WITH_QUERY_STRING;
     }
     return new Route.MethodCall(
         type,
@@ -256,7 +275,7 @@ public final class CellApi implements HttpApi {
         body ->
             body.isEmpty()
                 ? prepareCellCall(
-                    cellRequest, ByteString.copyFrom(query, ISO_8859_1), Long.MAX_VALUE)
+                    cellRequest, ByteString.copyFrom(query, ISO_8859_1), Long.MAX_VALUE, quoter)
                 : new Call(
                     /* needsAdmission= */ false,
                     _ ->
@@ -286,7 +305,8 @@ public final class CellApi implements HttpApi {
         : new Problem(HttpResponseStatus.NOT_FOUND, "unknown_method", detail);
   }
 
-  private Route routeCommand(HttpRequest request, CellRequest.Builder cellRequest) {
+  private Route routeCommand(
+      HttpRequest request, CellRequest.Builder cellRequest, @Nullable DecimalQuoter quoter) {
     List<String> keys = request.headers().getAll(IDEMPOTENCY_KEY);
     if (!keys.isEmpty()) {
       String key = keys.getFirst();
@@ -308,11 +328,14 @@ public final class CellApi implements HttpApi {
     return new Route.MethodCall(
         cellRequest.getType(),
         cellRequest.getMethod(),
-        body -> prepareCellCall(cellRequest.setCommand(true), body, deadlineDateSeconds));
+        body -> prepareCellCall(cellRequest.setCommand(true), body, deadlineDateSeconds, quoter));
   }
 
   private Call prepareCellCall(
-      CellRequest.Builder cellRequest, ByteString argument, long maxDeadlineDateSeconds) {
+      CellRequest.Builder cellRequest,
+      ByteString argument,
+      long maxDeadlineDateSeconds,
+      @Nullable DecimalQuoter quoter) {
     var request =
         ClientRequest.of(cellRequest.setArgument(argument).build())
             .withMaxDeadline(maxDeadlineDateSeconds);
@@ -326,8 +349,21 @@ public final class CellApi implements HttpApi {
                       response.outcome().getReply().getBody().size(),
                       () ->
                           encodeTracedResponse(
-                              request.request(), response.toCellResponse(), startNanos)));
+                              request.request(),
+                              quoteDecimals(response.toCellResponse(), quoter),
+                              startNanos)));
         });
+  }
+
+  /** The owner and its idempotency records have only the form with numbers. */
+  private static CellResponse quoteDecimals(CellResponse response, @Nullable DecimalQuoter quoter) {
+    CellReply reply = response.getReply();
+    if (quoter == null || !response.hasReply() || reply.getRejected()) {
+      return response;
+    }
+    return response.toBuilder()
+        .setReply(reply.toBuilder().setBody(quoter.quoteDecimals(reply.getBody())))
+        .build();
   }
 
   private FullHttpResponse encodeTracedResponse(

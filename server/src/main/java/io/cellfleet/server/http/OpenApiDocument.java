@@ -5,6 +5,7 @@ import io.cellfleet.executor.Application;
 import io.cellfleet.executor.CellMethod;
 import io.cellfleet.executor.Empty;
 import io.cellfleet.executor.MethodKind;
+import io.cellfleet.executor.codec.DecimalQuoter;
 import io.cellfleet.executor.codec.SchemaRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -48,6 +49,9 @@ final class OpenApiDocument {
       ObjectNode operation, CellMethod method, SchemaRegistry schemas) {
     ArrayNode parameters =
         operation.putArray("parameters").addPOJO(createReference("parameters/id"));
+    if (DecimalQuoter.findQuoter(method.getResultType()).isPresent()) {
+      parameters.addPOJO(createReference("parameters/Cell-Decimals"));
+    }
     if (method.getKind() == MethodKind.QUERY) {
       schemas.describeParameters(method.getArgumentType()).forEach(parameters::addPOJO);
       return;

@@ -1,0 +1,97 @@
+package io.cellfleet.server.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.api.Cell;
+import io.cellfleet.api.CellContext;
+import io.cellfleet.api.Command;
+import io.cellfleet.api.Query;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.spi.JvmMonitor;
+import io.cellfleet.executor.Application;
+import io.cellfleet.server.testing.FakeNode;
+import io.cellfleet.server.trace.RequestTracer;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client that follows the OpenAPI document gets each decimal as a string. */
+final class DecimalResultTest extends HttpServerFixture {
+  private static final String HEADER = "Cell-Decimals: string";
+  private static final String RESULT = "{\"amount\":12345678901234567.89,\"count\":2}";
+  private static final String DEPOSIT = "POST /v1/cells/account/a/deposit";
+
+  @Cell("account")
+  record Account(CellContext context) {
+    record Balance(BigDecimal amount, long count) {}
+
+    @Command
+    public Balance deposit() {
+      return getBalance();
+    }
+
+    @Query
+    public Balance getBalance() {
+      return new Balance(BigDecimal.ZERO, 0);
+    }
+
+    @Command
+    public void setBalance(Balance balance) {}
+  }
+
+  private final CellResponse result = FakeNode.createReply(ByteString.copyFromUtf8(RESULT));
+
+  @BeforeEach
+  void startAccountServer() throws IOException {
+    node.clientHandler = _ -> completedFuture(result);
+    startServer(
+        HttpLimits.DEFAULT,
+        new CellApi(
+            node,
+            Application.fromClasses(List.of(Account.class)),
+            loop,
+            BearerToken.NONE,
+            new RequestTracer(loop, JvmMonitor.NONE, (_, _) -> {})));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DEPOSIT, "GET /v1/cells/account/a/getBalance"})
+  void quotesDecimalsOnlyOnRequest(String request) throws IOException {
+    assertThat(fetchResponse(request, "", HEADER).body())
+        .isEqualTo("{\"amount\":\"12345678901234567.89\",\"count\":2}");
+    assertThat(fetchResponse(request, "").body()).isEqualTo(RESULT);
+  }
+
+  @Test
+  void keepsBodyOfRejection() throws IOException {
+    CellResponse rejection =
+        result.toBuilder().setReply(result.getReply().toBuilder().setRejected(true)).build();
+    node.clientHandler = _ -> completedFuture(rejection);
+
+    assertThat(fetchResponse(DEPOSIT, "", HEADER).body()).isEqualTo(RESULT);
+  }
+
+  @Test
+  void refusesUnknownFormatWithoutCallingNode() throws IOException {
+    assertProblem(fetchResponse(DEPOSIT, "", "Cell-Decimals: text"), 400, "invalid_decimal_format");
+    assertThat(node.clientRequests).isEmpty();
+  }
+
+  @Test
+  void documentRequiresHeaderOfEachMethodThatReturnsADecimal() throws IOException {
+    var document = fetchResponse("GET /v1/openapi.json", "").parseJson();
+    String parameter = "/components/parameters/Cell-Decimals";
+
+    assertThat(document.at(parameter + "/required").asBoolean()).isTrue();
+    assertThat(document.get("paths").properties())
+        .filteredOn(path -> path.getValue().findValuesAsString("$ref").contains("#" + parameter))
+        .extracting(path -> path.getKey().replace("/v1/cells/account/{id}/", ""))
+        .containsExactly("deposit", "getBalance");
+  }
+}
