@@ -9,7 +9,11 @@ A version that added a `long` to the cart exited with "Stored values lack cart.s
 
 **Fix.** That rule is undone. The scan follows an initializer at a read of a static field, and for an enum's class literal.
 
-**What remains.** As on 83c3b02, the scan misses an object that an initializer registers in another class, if the cell reads no static field of the first.
-Telling it from an unused lambda takes an analysis of the data flow. `SchemaCheckTest.refusesRenameInStateThatAnInitializerRegisters` is expected to fail.
+**Registered objects.** That left a gap of 83c3b02: an initializer that adds its lambda to a list of another class, so that a rename in its state went unnoticed. The scan now
+also follows the initializer of a class whose code runs if, within four calls, it assigns a field of another class or adds to its collection, and the cell reads that field
+(`InitializerEffects`). A collection that reaches the insertion through a local variable, a parameter or a getter is still missed; the manual forbids mutable static state.
 
-**Test.** `SchemaCheckTest.ignoresUnusedLambdaInTheClassOfAStaticHelper`, which failed before.
+**Test.** `SchemaCheckTest`: `ignoresUnusedLambdaInTheClassOfAStaticHelper`, `refusesRenameInStateThatAnInitializerRegisters` and the three cases of
+`checksStateOfObjectInARegistry`, which failed before. `ignoresInitializerThatOnlyReadsASharedCollection` guards against the regression.
+
+**Cost.** The scan's additional time was not measured.

@@ -20,8 +20,10 @@ therefore not part of the fingerprint, and is recorded with the next new version
 
 - Two fields of one type that swap names: the schema is equal to that of the unchanged application, and JSON has no order of components.
   The class files are those of a version that only reorders the two, which is valid. Recording the order would refuse that version, and
-  a rollback to one that ran on 83c3b02 with another order, since no release has stored any.
-- State that is opened only through reflection: the name and class can be computed from a request.
+  a rollback to one that ran on 83c3b02 with another order, since no release has stored any. `checksRecordComponents` has that valid deploy, `long x, long y => long y, long x`,
+  which differs from `refusesSwappedNames` only in the choice of names, so no check passes both.
+- State that is opened only through reflection: the name and class can be computed from a request. An attempt treated each `Method.invoke` as opening any state with any
+  storable class literal. It refused the rename, but also a valid version that used reflection to format a value (`ignoresReflectionThatOpensNoState`), and it would still miss a computed class. It was undone.
 - A rename in the deploy that upgrades from 9fe86a9, or after `schema` was deleted: nothing is recorded. A stored value with one missing and one
   unknown member is also what a valid removal and a later addition leave. Refusing to start would block every upgrade from 9fe86a9.
 

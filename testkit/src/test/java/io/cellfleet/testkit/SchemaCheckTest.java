@@ -34,6 +34,7 @@ class SchemaCheckTest {
           long x => long x, String y, Optional<A> z |
           long x, long y => long x // @Replaces("c.s.y") |
           long x, A y => A y, Long x |
+          long x, long y => long y, long x |
           int x => long x => Optional<BigDecimal> x => int x |
           long x => long x, long y => long y // @Replaces("c.s.x") => long x |
           long x => @StoredAs("x") long y => long x |
@@ -212,7 +213,49 @@ class SchemaCheckTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The state is not in the schema", withExceptions = AssertionError.class)
+  void ignoresInitializerThatOnlyReadsASharedCollection() throws Exception {
+    checkDeploys(
+        """
+        interface Opener { void open(CellContext c); }
+        record Booking(UUID id) {}
+        static final List<String> COUNTRIES = List.of("de");
+        static class Shop {
+          static final Map<String, Opener> BOOKINGS = new HashMap<>();
+          static { for (String country : COUNTRIES) BOOKINGS.put(country, c -> c.openMap("x", Long.class, Booking.class)); }
+          static void addTax() {}
+        }
+        void run() { COUNTRIES.size(); context.openMap("x", Long.class, Cart.class); }
+        %s
+        """,
+        "record Cart(long a) {} => record Cart(long a, long b) {} void pay() { Shop.addTax(); }",
+        null);
+  }
+
+  /** A row gives the members of the registry, the registration, and the lookup. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          static Opener opener; | R.opener = opener | R.opener
+          static Map<String, Opener> all = new HashMap<>(); static void add(Opener o) { all.put("", o); } | R.add(opener) | R.all.get("")
+          static R r = new R(); List<Opener> all = new ArrayList<>(); void add(Opener o) { all.add(o); } | R.r.add(opener) | R.r.all.get(0)
+          """)
+  void checksStateOfObjectInARegistry(String members, String registration, String lookup)
+      throws Exception {
+    checkDeploys(
+        """
+        interface Opener { void open(CellContext c); }
+        static class R { %s }
+        static class Plugin { static { Opener opener = c -> c.openMap("x", Long.class, %%s.class); %s; } static void load() {} }
+        void run() { Plugin.load(); %s.open(context); }
+        """
+            .formatted(members, registration, lookup),
+        "A => A => B",
+        "[Long].a was removed");
+  }
+
+  @Test
   void refusesRenameInStateThatAnInitializerRegisters() throws Exception {
     checkDeploys(
         """
@@ -238,6 +281,13 @@ class SchemaCheckTest {
     checkDeploys(
         "void open(java.lang.reflect.Method m) throws Exception { m.invoke(context, \"s\", %s.class, null); }",
         "A => B", "c.s");
+  }
+
+  @Test
+  void ignoresReflectionThatOpensNoState() throws Exception {
+    checkDeploys(
+        "Object format(Object value) throws Exception { return %s.class.getMethod(\"toString\").invoke(value); }",
+        "A => B", null);
   }
 
   /** The text after {@code //} in a version is an annotation of its cell class. */

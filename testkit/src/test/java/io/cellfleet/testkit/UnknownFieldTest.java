@@ -42,6 +42,7 @@ class UnknownFieldTest {
     REBUILD_WITHOUT_FIRST,
     COPY_FROM_SOURCE,
     REBUILD_FROM_SOURCE,
+    INCREMENT_IF_SOURCE_EXISTS,
     MOVE_SOURCE,
     COPY_SCANNED_SOURCE,
     COPY_AFTER_MANY_READS,
@@ -97,6 +98,11 @@ class UnknownFieldTest {
         case REVERSE, REBUILD_REVERSED -> Collections.reverse(lines);
         case COPY_FROM_SOURCE, REBUILD_FROM_SOURCE ->
             lines = new ArrayList<>(lists.get("source").orElseThrow().lines());
+        case INCREMENT_IF_SOURCE_EXISTS -> {
+          if (lists.get("source").isPresent()) {
+            lines.replaceAll(line -> new Line("tea", line.quantity() + 1));
+          }
+        }
         case MOVE_SOURCE -> {
           Lines source = lists.get("source").orElseThrow();
           lists.remove("source");
@@ -258,6 +264,13 @@ class UnknownFieldTest {
       withExceptions = AssertionError.class)
   void rebuiltCopyUnderAnotherKeyHasTheFieldsOfItsSource() {
     assertThat(editWithOldVersion("1alice", "5", Edit.REBUILD_FROM_SOURCE)).isEqualTo("1alice");
+  }
+
+  /** The runtime gets the same reads and the same new line as from {@code REBUILD_FROM_SOURCE}. */
+  @Test
+  void updateThatEqualsAnotherEntryKeepsTheFieldsOfItsTarget() {
+    assertThat(editWithOldVersion("2alice", "1bob", Edit.INCREMENT_IF_SOURCE_EXISTS))
+        .isEqualTo("2bob");
   }
 
   private static String editWithOldVersion(String source, String target, Edit edit) {

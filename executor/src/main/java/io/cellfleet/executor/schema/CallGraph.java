@@ -4,10 +4,13 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.cellfleet.api.CellContext;
 import io.cellfleet.api.MethodReference;
+import io.cellfleet.executor.schema.InitializerEffects.FieldKey;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -38,6 +41,8 @@ final class CallGraph {
 
   private final ClassLoader loader;
   private final ClassFiles classFiles;
+  private final InitializerEffects initializerEffects;
+  private final Map<String, List<FieldKey>> modifiedFieldsByClass = new HashMap<>();
   private final Set<MethodCode> methods = new LinkedHashSet<>();
   private final Set<String> lambdaTargetNames = new HashSet<>();
   private final Set<String> referencedContextMethods = new HashSet<>();
@@ -48,6 +53,7 @@ final class CallGraph {
   CallGraph(Class<?> cellClass, ClassFiles classFiles) {
     loader = cellClass.getClassLoader();
     this.classFiles = classFiles;
+    initializerEffects = new InitializerEffects(loader, classFiles);
     addMethods(Type.getInternalName(cellClass), _ -> true);
     visitMethods();
   }
@@ -64,7 +70,7 @@ final class CallGraph {
   /**
    * Adds the static initializer of each enum whose constants the JDK can look up by its class
    * literal, as in {@code valueOf}. That of another class counts only once a static field of it is
-   * read, since its lambdas may belong to other cell types.
+   * read, or if it modifies a field that is read, since its lambdas may belong to other cell types.
    */
   void addInitializers() {
     for (MethodCode method : List.copyOf(methods)) {
@@ -78,7 +84,26 @@ final class CallGraph {
         }
       }
     }
+    addRegisteringInitializers();
     visitMethods();
+  }
+
+  private void addRegisteringInitializers() {
+    Set<FieldKey> readFields = new HashSet<>();
+    for (AbstractInsnNode instruction : InitializerEffects.listInstructions(methods)) {
+      if (instruction instanceof FieldInsnNode field
+          && (field.getOpcode() == Opcodes.GETSTATIC || field.getOpcode() == Opcodes.GETFIELD)) {
+        readFields.add(FieldKey.of(field));
+      }
+    }
+    for (String owner : methods.stream().map(MethodCode::owner).distinct().toList()) {
+      if (modifiedFieldsByClass
+          .computeIfAbsent(owner, initializerEffects::listModifiedFields)
+          .stream()
+          .anyMatch(readFields::contains)) {
+        addMethod(owner, "<clinit>", "()V");
+      }
+    }
   }
 
   /** Returns whether the code has a method reference such as {@code context::openValue}. */
