@@ -14,7 +14,10 @@ import io.cellfleet.core.ownership.Shard;
 import io.cellfleet.core.proto.Layer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -30,6 +33,9 @@ import java.util.concurrent.CompletableFuture;
 public final class LayerSweeper {
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(20);
 
+  /** Applies while a shard has not been swept since its arrival, because it may soon move again. */
+  private static final Duration FIRST_SWEEP_INTERVAL = Duration.ofSeconds(4);
+
   /** Above this many shards the interval shrinks, so that a round takes no longer. */
   private static final int SHARDS_PER_ROUND = 16;
 
@@ -37,6 +43,7 @@ public final class LayerSweeper {
   private final OwnedShards shards;
   private final DeletionQueue deletions;
   private final BucketBarrier barrier;
+  private final Set<Shard> sweptShards = new HashSet<>();
   private int sweepCount;
 
   public LayerSweeper(
@@ -45,13 +52,16 @@ public final class LayerSweeper {
     this.shards = shards;
     this.deletions = deletions;
     this.barrier = barrier;
+    // A shard that has left must not keep its cells in memory.
+    shards.addListener(_ -> sweptShards.removeIf(shard -> !shards.contains(shard)));
   }
 
   public void startTimers(TaskScope scope, Membership membership) {
     scope.repeatSequentially(
         () ->
             membership
-                .scaleInterval(SWEEP_INTERVAL)
+                .scaleInterval(
+                    findUnsweptShard().isPresent() ? FIRST_SWEEP_INTERVAL : SWEEP_INTERVAL)
                 .dividedBy(1 + shards.getShardCount() / SHARDS_PER_ROUND),
         this::sweepNextShard);
   }
@@ -61,7 +71,9 @@ public final class LayerSweeper {
     if (owned.isEmpty()) {
       return completedFuture(null);
     }
-    Shard shard = owned.get(Math.floorMod(sweepCount++, owned.size()));
+    Shard shard =
+        findUnsweptShard().orElseGet(() -> owned.get(Math.floorMod(sweepCount++, owned.size())));
+    sweptShards.add(shard);
     return bucket
         .listKeys(LayerKeys.getPrefix(shard.getId()), "", Priority.SWEEP)
         .thenCompose(keys -> {
@@ -74,6 +86,10 @@ public final class LayerSweeper {
               ? completedFuture(null)
               : barrier.confirmOwnership().thenRun(() -> deleteIfIdle(shard, currentKeys));
         });
+  }
+
+  private Optional<Shard> findUnsweptShard() {
+    return shards.listShards().stream().filter(shard -> !sweptShards.contains(shard)).findFirst();
   }
 
   private void deleteIfIdle(Shard shard, List<String> keys) {

@@ -8,6 +8,7 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.bucket.RequestSender;
 import io.cellfleet.core.lease.LeaseStore;
+import io.cellfleet.core.ownership.ShardId;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.state.Transaction;
@@ -15,6 +16,8 @@ import io.cellfleet.core.testing.InMemoryStore;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import org.junit.jupiter.api.Test;
@@ -69,6 +72,29 @@ class LayerSweeperTest {
     fleet.runSeconds(32 * 60);
 
     assertThat(objects.values()).noneMatch(object -> object.toStringUtf8().contains("secret"));
+  }
+
+  @Test
+  void erasesUnpublishedLayersWhileNodesRestartInTurn() {
+    List<TestNode> nodes = new ArrayList<>(List.of(owner, fleet.startNode("peer")));
+    fleet.runSeconds(120);
+    for (TestNode node : nodes) {
+      for (String name : node.node.getReport().ownedShards()) {
+        objects.put(
+            LayerKeys.formatKey(
+                new ShardId(Long.parseLong(name.replace('s', '1'), 2)), 1, "0".repeat(16)),
+            ByteString.EMPTY);
+      }
+    }
+    assertThat(objects.subMap("layers/", "layers0")).hasSizeGreaterThan(16);
+
+    for (int index = 0; index < 6; index++) {
+      nodes.removeFirst().stop();
+      nodes.add(fleet.startNode("node" + index));
+      fleet.runSeconds(55);
+    }
+
+    assertThat(objects.subMap("layers/", "layers0")).isEmpty();
   }
 
   @Test
