@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.cellfleet.client.FleetDirectory.Routes;
 import io.cellfleet.client.RouteTable.Succession;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -60,9 +61,14 @@ final class FleetIdVerifier {
       logForeignIds(tables, routes);
       return completedFuture(Optional.empty());
     }
-    List<Endpoint> endpoints = seedSources.stream().map(Source::endpoint).toList();
+    // The probes of a round are concurrent, because each can wait for a silent backend.
+    List<Endpoint> endpoints =
+        seedSources.stream()
+            .flatMap(
+                source -> Collections.nCopies(SeedSampler.SAMPLE_COUNT, source.endpoint()).stream())
+            .toList();
     CompletableFuture<Optional<RouteTable>> pinned = completedFuture(Optional.empty());
-    for (int index = 0; index < SEED_PROBE_COUNT; index++) {
+    for (int index = 0; index < SEED_PROBE_COUNT; index += SeedSampler.SAMPLE_COUNT) {
       pinned =
           orElseFetch(pinned, () -> probeEndpoints(endpoints, /* isDiscovered= */ false, routes));
     }

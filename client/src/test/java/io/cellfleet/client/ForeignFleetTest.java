@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -98,6 +99,33 @@ class ForeignFleetTest {
 
     assertThat(sendCommand()).succeedsWithin(TIMEOUT);
     assertThat(listCommandFleetIds()).containsExactly("restarted");
+  }
+
+  /** In sequence, the timeouts of the probes would exceed the command's retry timeout. */
+  @Test
+  void followsRestartedFleetAlthoughProbesReachSilentBackend() throws IOException {
+    HttpServer server = HttpServer.create();
+    server.setExecutor(Thread::startVirtualThread);
+    var testEnd = new CompletableFuture<Void>();
+    try (var balancer = new FakeNode(server);
+        FleetClient sender = FleetClient.builder(balancer.getUrl()).hedgeDelay(TIMEOUT).build()) {
+      CellReference cell = sender.getCell("cart", "alice");
+      balancer.fleetId = "own";
+      balancer.previousFleetIds = Set.of("own");
+      cell.sendCommand("addItem", Map.of(), Void.class);
+      balancer.backendFleetId =
+          exchange -> {
+            if (exchange.getRequestMethod().equals("GET")
+                && exchange.getRequestHeaders().containsKey("Cell-Fleet")) {
+              testEnd.join();
+            }
+            return "restarted";
+          };
+
+      assertThat(cell.sendCommandAsync("addItem", Map.of(), Void.class)).succeedsWithin(TIMEOUT);
+    } finally {
+      testEnd.complete(null);
+    }
   }
 
   @ParameterizedTest
