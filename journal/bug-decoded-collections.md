@@ -15,6 +15,13 @@ so its decoding passed no check of the [heap guard](bug-heap-filling-cell.md).
 | Maps, 256 MiB | Exit after 7 s | No exit; 235 answers and 185 refusals with 429; a small cell got 80 of 80 |
 | Lists, 1 GiB | Exit after 46 s, in the tester's run | No exit; 220 answers and 104 refusals; a small cell got 93 of 93 |
 
+**One value, one client.** The tester also ended both owners in turn with one list of 20 MB: the watchdog answered, but the decoding went on. The same check cancels it. With 1.6 million pairs on 256 MiB, where one
+node had exited, none did in one run. The variant of 20 MB reached no verdict twice, because storing it took over 3 s on the busy machine. The tester saw one 500 `cell_exception` of a healthy cell, without its detail.
+A heap error in the runtime's own handling of a call had that code, and is now the retryable 429 (`InvocationTest`, which failed before).
+
+**What remains.** Such a value is acknowledged, but its reads fail until the heap is larger: that run's 11 reads got 429. A write does not know what its reads allocate, and no fix was tried.
+`StateAccessMeterTest.acceptsOnlyValueThatOneCallCanRead` is expected to fail.
+
 **Test.** `MemoryMeterTest.reservesTheObjectsOfAList` and `HeapGuardTest.stopsDecodingBeforeTheHeapIsFull`, which failed before.
 
 **Cost.** One more pass over each large value. Fewer such reads run at once, and the estimate is too high for records of numbers and for text with many commas.

@@ -125,6 +125,9 @@ final class Invocation {
       methodResult = result;
       work.runContinuation(result);
       return result;
+    } catch (OutOfMemoryError _) {
+      // The runner classifies the method's own errors, so this allocation was the runtime's.
+      return getMethodResult().orElse(Failure.RESULTS_OVERLOADED);
     } catch (Throwable thrown) {
       // Describing an application's exception runs application code, which can throw again.
       return getMethodResult()

@@ -11,12 +11,14 @@ import io.cellfleet.api.StoredValue;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StateAccessMeterTest {
   private static final int ACCESS_COUNT = 200;
@@ -69,6 +71,24 @@ class StateAccessMeterTest {
     public void scanEntries() throws InterruptedException {
       StoredMap<Long, String> map = openMap(TEXT);
       repeatAccess(1, () -> map.scanFirst(1));
+    }
+
+    record Rows(List<List<Integer>> rows) {}
+
+    @Command
+    public void storeRows() {
+      openRows().set(new Rows(Collections.nCopies(400_000, List.of(1, 2))));
+    }
+
+    /** Waits for the watchdog. */
+    @Command
+    public void readRows() throws InterruptedException {
+      var _ = openRows().get();
+      Thread.sleep(Duration.ofSeconds(10));
+    }
+
+    private StoredValue<Rows> openRows() {
+      return context.openValue("rows", Rows.class, new Rows(List.of()));
     }
 
     @Command
@@ -158,11 +178,29 @@ class StateAccessMeterTest {
     assertThat(secondBytes).isBetween(2L << 20, 5L << 19);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A write does not know what reading its value allocates",
+      withExceptions = AssertionError.class)
+  void acceptsOnlyValueThatOneCallCanRead() {
+    try (TestHost host = createHost(LIMIT_BYTES)) {
+      boolean isStored = host.callMethod("text/1/storeRows", "").equals("{}");
+
+      assertThat(isStored ? host.callMethod("text/1/readRows", "") : "refused")
+          .doesNotContain("cell_memory_exceeded");
+    }
+  }
+
   private static String callMethod(String method, long limitBytes) {
-    Duration timeout = Duration.ofMinutes(1);
-    var limits = new ExecutionLimits(timeout, timeout, timeout, limitBytes, 1);
-    try (var host = new TestHost(Application.fromClasses(List.of(TextCell.class)), limits)) {
+    try (TestHost host = createHost(limitBytes)) {
       return host.callMethod("text/1/" + method, "");
     }
+  }
+
+  private static TestHost createHost(long limitBytes) {
+    Duration timeout = Duration.ofMinutes(1);
+    return new TestHost(
+        Application.fromClasses(List.of(TextCell.class)),
+        new ExecutionLimits(timeout, timeout, timeout, limitBytes, 1));
   }
 }

@@ -1,15 +1,18 @@
 package io.cellfleet.executor;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import io.cellfleet.api.ElementKey;
+import io.cellfleet.api.StoredAs;
 import io.cellfleet.executor.codec.RecordSources;
 import io.cellfleet.executor.codec.ValueCodec;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,6 +40,29 @@ class UnknownMemberAllocationTest {
     long fullBytes = measureRead(json, FullSales.class);
 
     assertThat(measureRead(json, Sales.class)).isLessThan(fullBytes * 3 / 2);
+  }
+
+  private static final String NAME_PART = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWX";
+  private static final String NAME_HALF =
+      NAME_PART + NAME_PART + NAME_PART + NAME_PART + NAME_PART + NAME_PART + NAME_PART + NAME_PART;
+  private static final String LONG_NAME = NAME_HALF + NAME_HALF;
+
+  /** A copy of the name would be several times larger than all else that a read allocates. */
+  record Flag(@ElementKey @StoredAs(LONG_NAME) boolean value) {}
+
+  record Flags(List<Flag> items) {}
+
+  @Test
+  void readCopiesNoDeclaredMemberName() {
+    int flagCount = 10_000;
+    ByteString json =
+        ValueCodec.forState(Flags.class)
+            .encodeValue(new Flags(nCopies(flagCount, new Flag(true))), null);
+
+    // The parser has one copy of the document.
+    long objectBytes = measureRead(json, Flags.class) - json.size();
+
+    assertThat(objectBytes / flagCount).isLessThan(LONG_NAME.length());
   }
 
   private static long measureRead(ByteString json, Class<?> type) {

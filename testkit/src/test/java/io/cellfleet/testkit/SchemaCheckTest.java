@@ -213,6 +213,23 @@ class SchemaCheckTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Every lambda of a decoded enum counts as called",
+      withExceptions = AssertionError.class)
+  void ignoresUnusedLambdaOfAnEnumInAnArgument() throws Exception {
+    checkDeploys(
+        """
+        interface Opener { void open(CellContext c); }
+        record Booking(UUID id) {}
+        record Cart(long a) {}
+        enum Kind { DAY(c -> c.openMap("x", Long.class, Booking.class)); final Opener opener; Kind(Opener o) { opener = o; } }
+        record U(%s) {}
+        @Command public void run(U u) { context.openMap("x", Long.class, Cart.class); }
+        """,
+        "long a => long a, Optional<Kind> kind", null);
+  }
+
+  @Test
   void ignoresInitializerThatOnlyReadsASharedCollection() throws Exception {
     checkDeploys(
         """

@@ -4,14 +4,17 @@ import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import io.cellfleet.executor.codec.RecordSources.StateView;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.SerializableString;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
@@ -146,10 +149,25 @@ public final class Json {
    * value.
    */
   static void forEachMember(JsonParser parser, Consumer<String> reader) {
+    forEachMember(parser, List.of(), reader);
+  }
+
+  /** The parser allocates no string for a name that is at its index in {@code expectedNames}. */
+  static void forEachMember(
+      JsonParser parser, List<SerializableString> expectedNames, Consumer<String> reader) {
     if (!parser.isExpectedStartObjectToken()) {
       throw DecodingException.forToken("an object", parser);
     }
-    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+    for (int index = 0; ; index++) {
+      if (index < expectedNames.size()) {
+        parser.nextName(expectedNames.get(index));
+      } else {
+        parser.nextName();
+      }
+      if (parser.currentToken() != JsonToken.PROPERTY_NAME) {
+        return;
+      }
+      String name = parser.currentName();
       parser.nextToken();
       try {
         reader.accept(name);

@@ -18,11 +18,16 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.SerializableString;
+import tools.jackson.core.io.SerializedString;
 
 /** A record, as a JSON object with one member per component. */
 final class RecordCodec implements TypeCodec {
   private final Class<?> type;
   private final Map<String, RecordMember> members = new LinkedHashMap<>();
+
+  private final List<SerializableString> memberNames;
+  private final List<RecordMember> keyMembers;
 
   /** The canonical constructor, taking an array of the components. */
   private final MethodHandle constructor;
@@ -43,6 +48,8 @@ final class RecordCodec implements TypeCodec {
           member.getName());
       parameterTypes[index] = components[index].getType();
     }
+    memberNames = members.keySet().stream().<SerializableString>map(SerializedString::new).toList();
+    keyMembers = members.values().stream().filter(RecordMember::isKey).toList();
     try {
       constructor =
           Handles.createHandle(type.getDeclaredConstructor(parameterTypes))
@@ -79,6 +86,8 @@ final class RecordCodec implements TypeCodec {
     Object[] values = new Object[members.size()];
     Json.forEachMember(
         parser,
+        // A request's syntax errors keep the messages of the general parser.
+        source == Source.STORAGE ? memberNames : List.of(),
         name -> {
           if (source != Source.STORAGE || members.containsKey(name)) {
             RecordMember member = getUnsetMember(name, values);
@@ -277,9 +286,8 @@ final class RecordCodec implements TypeCodec {
 
   /** Returns the values of the {@code @ElementKey} components of {@code record}. */
   List<Object> getKey(Object record) {
-    return members.values().stream()
-        .filter(RecordMember::isKey)
-        .map(member -> member.getComponent(record))
-        .toList();
+    List<Object> key = new ArrayList<>(keyMembers.size());
+    keyMembers.forEach(member -> key.add(member.getComponent(record)));
+    return key;
   }
 }
