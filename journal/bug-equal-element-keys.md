@@ -32,6 +32,14 @@ analysis of the data flow could relate the two, and it could not tell whether th
 the old version know what a member means in another state. And a record that has left the queue counts as a new one: without that bound, a command that
 reads a large cell page by page would retain all of it.
 
+**Two further attempts, both undone.**
+
+- *Refuse a doubtful copy.* A write failed if its record had no source, but equalled one that the command had read with other unknown members. That stopped the rebuilt copy, and 11 cases of `UnknownFieldTest`
+  that store the expected values today. One is `updateThatEqualsAnotherEntryKeepsTheFieldsOfItsTarget`, which increments a line and gives the runtime the same reads and the same object as a rebuilt copy, with the opposite
+  correct result. So no rule serves both. After a field's removal or a rollback the refusal would never end, because the unknown members stay.
+- *Keep every source once a command has met an unknown member.* On a node of 256 MiB, three clients each read a list of 12,000 records 40 times in a command. In two runs of 12 s, 0 of 12 and 0 of 9 commands succeeded, and the others got 429.
+  With the limit of 1 MiB, 6 of 12 and 17 of 18 succeeded. The machine's load average was about 70.
+
 **Test.** `UnknownFieldTest`. `elementsWithEqualKeysKeepTheirOwnFields` and `copyUnderAnotherKeyHasTheFieldsOfItsSource` failed before.
 `rebuiltCopyUnderAnotherKey…` and `copyAfterManyFurtherReads…` are expected to fail.
 

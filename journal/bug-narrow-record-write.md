@@ -10,7 +10,10 @@ the narrow instance again. It got 200, and `points` was 0.
 **Fix.** A write of a state invalidates the sources that other classes have decoded from it (`RecordSources.recordWrite`). Such an instance gets the
 members of the value that it replaces, as on 83c3b02.
 
-**Test.** `NarrowRecordTest`, whose three cases failed before.
+**Deletions.** Another independent model tester found that `clear`, `remove` and `deleteCell` invalidated nothing, so the narrow instance restored the deleted fields. The first two now count as
+a write of their class, and the third invalidates every source. The tester's case passes.
+
+**Test.** `NarrowRecordTest`, whose six cases failed before.
 
 **Cost.** One map entry for each state that a command writes after it has decoded a record. The rule ignores map keys, so a copy under another key also
-loses its source after another class has written any entry of that map.
+loses its source after another class has written any entry of that map. An old version that stores a record again after `deleteCell` drops its newer fields, as on 83c3b02.

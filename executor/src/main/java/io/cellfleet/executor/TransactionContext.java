@@ -81,6 +81,9 @@ final class TransactionContext implements CellContext {
       @Override
       public void clear() {
         transaction.deleteKey(key);
+        if (sources != null) {
+          sources.recordWrite();
+        }
       }
     };
   }
@@ -174,5 +177,8 @@ final class TransactionContext implements CellContext {
   @Override
   public void deleteCell() {
     transaction.deleteCell();
+    if (recordSources != null) {
+      recordSources.recordCellDeletion();
+    }
   }
 }

@@ -85,6 +85,9 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
       return false;
     }
     transaction.deleteKey(entryKey);
+    if (sources != null) {
+      sources.recordWrite();
+    }
     writeSize(size() - 1);
     return true;
   }

@@ -79,11 +79,17 @@ public final class RecordSources {
   private int unindexedCount;
   private long decodedBytes;
   private long valueOffset;
+  private long cellDeletionOffset;
   private long unknownMemberCount;
 
   /** Returns the view of the value or map that {@code stateKey} identifies, as {@code type}. */
   public StateView createView(ByteString stateKey, Class<?> type) {
     return new StateView(stateKey, type);
+  }
+
+  /** Invalidates every source, since the cell's later writes start from empty state. */
+  public void recordCellDeletion() {
+    cellDeletionOffset = decodedBytes;
   }
 
   private void removeOldestSource() {
@@ -131,8 +137,8 @@ public final class RecordSources {
       this.type = type;
     }
 
-    /** Invalidates the sources that other classes have decoded from this state. */
-    void recordWrite() {
+    /** Invalidates the sources that other classes have decoded from this state. Deletions count. */
+    public void recordWrite() {
       if (unknownMemberCount > 0 || !sources.isEmpty()) {
         lastWrites.put(stateKey, new LastWrite(type, decodedBytes, getMinValidOffset()));
       }
@@ -208,7 +214,7 @@ public final class RecordSources {
       return source != null
               && source.codec().equals(codec)
               && source.stateKey().equals(stateKey)
-              && source.offset() >= getMinValidOffset()
+              && source.offset() >= Math.max(cellDeletionOffset, getMinValidOffset())
           ? source
           : null;
     }
