@@ -38,6 +38,7 @@ events {}
 http {
   access_log off;
   client_max_body_size 2m;
+  large_client_header_buffers 4 32k;
   $(printf '%s_temp_path nginx-temp; ' client_body proxy fastcgi scgi uwsgi)
   upstream cellfleet {
     $(printf 'server 127.0.0.1:%s max_fails=0; ' "${@:2}")

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpServer;
+import io.cellfleet.executor.RequestLimits;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.http.BearerToken;
 import io.cellfleet.server.testing.FakeNode;
@@ -49,6 +50,13 @@ final class LoadBalancerConfigTest {
   void passesLargestRequestBody(@TempDir Path directory) throws Exception {
     assertThat(fetchResponse(startNginx(directory), "POST /", "x".repeat(2 << 20)).status())
         .isEqualTo(200);
+  }
+
+  @Test
+  void passesLongestRequestLine(@TempDir Path directory) throws Exception {
+    String query = "x".repeat(RequestLimits.MAX_LINE_BYTES - "GET /? HTTP/1.1".length());
+
+    assertThat(fetchResponse(startNginx(directory), "GET /?" + query, "").status()).isEqualTo(200);
   }
 
   @Test
