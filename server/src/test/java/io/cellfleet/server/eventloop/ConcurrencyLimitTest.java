@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ConcurrencyLimitTest {
   private static final int BURST_SIZE = 10_000;
@@ -36,6 +37,15 @@ final class ConcurrencyLimitTest {
       assertThat(offerBurst()).hasSize(BURST_SIZE);
       runTimers(1, 1);
     }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void admitsBurstAfterTwoConsecutiveStalls() {
+    runTimers(2, 120);
+    runTimers(1, 0);
+
+    assertThat(offerBurst()).hasSize(BURST_SIZE);
   }
 
   @Test
