@@ -81,9 +81,18 @@ class KnownFleetIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void answersWithinTenSecondsWithSlowClock() {
-    List<TestNode> nodes = startThreeNodes(0.6);
+    assertAnswerWithinTenSeconds(startThreeNodes(0.6));
+  }
+
+  /** The node cannot yet tell its slow clock from a jump of the store's date. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void answersWithinTenSecondsInFirstMinuteOfSlowClock() {
+    assertAnswerWithinTenSeconds(startThreeNodes(0.6, /* runSeconds= */ 30));
+  }
+
+  private void assertAnswerWithinTenSeconds(List<TestNode> nodes) {
     TestNode entry = nodes.getFirst();
     String id = fleet.findCellOwnedBy("owner", entry);
     dropCalls(entry, nodes.get(1));
@@ -165,11 +174,15 @@ class KnownFleetIssuesTest {
 
   /** Returns the nodes {@code entry}, {@code owner} and {@code other}, each with shards. */
   private List<TestNode> startThreeNodes(double entryClockRate) {
+    return startThreeNodes(entryClockRate, /* runSeconds= */ 120);
+  }
+
+  private List<TestNode> startThreeNodes(double entryClockRate, int runSeconds) {
     TestNode entry = fleet.createNode("entry", 1L << 30);
     entry.clockRate = entryClockRate;
     List<TestNode> nodes =
         List.of(entry.start(), fleet.startNode("owner"), fleet.startNode("other"));
-    fleet.runSeconds(120);
+    fleet.runSeconds(runSeconds);
     return nodes;
   }
 

@@ -227,7 +227,7 @@ public final class Router {
 
   private void sweepRequests() {
     long nowNanos = scope.readNanos();
-    Duration timeout = RequestDeadline.ROUTING_TIMEOUT;
+    Duration timeout = clock.scaleToMonotonicClock(RequestDeadline.ROUTING_TIMEOUT);
     for (PendingRequest pending : pendingRequests.listElements()) {
       long ageNanos = nowNanos - pending.arrivalNanos;
       Route attemptRoute = pending.getAttemptRoute();

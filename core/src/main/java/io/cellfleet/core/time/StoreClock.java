@@ -2,6 +2,7 @@ package io.cellfleet.core.time;
 
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.proto.CellRequest;
+import java.time.Duration;
 
 /**
  * Estimates the store's time from its {@code Date} headers, as an earliest and a latest time.
@@ -22,7 +23,7 @@ import io.cellfleet.core.proto.CellRequest;
  */
 public final class StoreClock {
   /** Clocks that differ by at most this agree. The servers of one store can differ too. */
-  private static final long TOLERANCE_SECONDS = 5;
+  static final long TOLERANCE_SECONDS = 5;
 
   /** Ticks are headers with a new second. Unlike a duration, their count ignores a pause. */
   private static final int JUMP_CONFIRMATION_TICKS = 90;
@@ -31,6 +32,7 @@ public final class StoreClock {
   private static final int DATE_DECREASE_TICKS = 8;
 
   private final TaskScope scope;
+  private final ClockRateEstimator rateEstimator = new ClockRateEstimator();
 
   /** The instant that the intervals describe. */
   private ClockReading responseReading;
@@ -66,6 +68,11 @@ public final class StoreClock {
    */
   public long getDateSeconds() {
     return dateSeconds;
+  }
+
+  /** Shortens {@code timeout} by as much as the monotonic clock is known to run slow. */
+  public Duration scaleToMonotonicClock(Duration timeout) {
+    return Duration.ofNanos((long) (timeout.toNanos() * rateEstimator.getRate()));
   }
 
   /** Returns a time that has passed. */
@@ -119,6 +126,7 @@ public final class StoreClock {
     latestRequestNumber = requestReading.number();
 
     ClockReading now = readLocalClocks();
+    rateEstimator.observeHeader(seconds, requestReading, now);
     TimeInterval elapsed = now.measureSince(responseReading);
     responseReading = now;
     reported = reported.plus(elapsed);

@@ -1,0 +1,56 @@
+package io.cellfleet.core.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.IntToLongFunction;
+import java.util.stream.DoubleStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClockRateEstimatorTest {
+  private final ClockRateEstimator estimator = new ClockRateEstimator();
+  private double trueSeconds = 1_800_000_000;
+  private long monotonicMicros;
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.3, 0.6, 0.79})
+  void followsSlowClockAndItsRecovery(double rate) {
+    observeHeaders(rate, _ -> 0);
+    assertThat(estimator.getRate()).isBetween(rate, rate * 1.1);
+
+    observeHeaders(1, _ -> 0);
+    assertThat(estimator.getRate()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3, 10, 3_600, -10, -3_600})
+  void ignoresJumpOfDateAndStoreServersThatDisagree(long offsetSeconds) {
+    assertThat(observeHeaders(1, index -> index < 150 ? 0 : offsetSeconds)).containsOnly(1);
+    assertThat(observeHeaders(1, index -> index % 2 * offsetSeconds)).containsOnly(1);
+  }
+
+  @Test
+  void limitsEffectOfDateThatRunsFastAndEndsItWithTheCorrection() {
+    observeHeaders(1, index -> 100L * index);
+    assertThat(estimator.getRate()).isEqualTo(0.25);
+
+    assertThat(observeHeaders(1, _ -> 0)).containsOnly(1);
+  }
+
+  /** Returns the estimate after each of 300 consecutive store requests of 0.3 s. */
+  private double[] observeHeaders(double rate, IntToLongFunction offsetSecondsByIndex) {
+    DoubleStream.Builder estimates = DoubleStream.builder();
+    for (int index = 0; index < 300; index++) {
+      var requestReading = new ClockReading(0, monotonicMicros, 0);
+      trueSeconds += 0.3;
+      monotonicMicros += Math.round(300_000 * rate);
+      estimator.observeHeader(
+          (long) trueSeconds + offsetSecondsByIndex.applyAsLong(index),
+          requestReading,
+          new ClockReading(0, monotonicMicros, 0));
+      estimates.add(estimator.getRate());
+    }
+    return estimates.build().toArray();
+  }
+}
