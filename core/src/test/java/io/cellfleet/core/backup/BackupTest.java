@@ -88,6 +88,31 @@ class BackupTest {
     assertThat(backup.exceptionNow()).hasMessageContaining("members/");
   }
 
+  /** The missing mark may have been the only evidence of segments that were deleted with it. */
+  @Test
+  void failsForDeletedMarkOfIdleLogUntilItsNodeHasStopped() {
+    source.cellMethod =
+        _ ->
+            new ExecutionResult.Returned(
+                ByteString.EMPTY,
+                Map.of(
+                    ByteString.copyFromUtf8("key"),
+                    Optional.of(ByteString.copyFromUtf8("acknowledged value"))));
+    writeCell("bob");
+    source.loop.runFor(Duration.ofSeconds(1));
+    String markKey = source.store.objects.ceilingKey("marks/");
+    source.store.objects.remove(markKey);
+
+    var backup = startBackup(source.scope);
+    source.loop.runFor(Duration.ofMinutes(1));
+
+    assertThat(backup.exceptionNow()).hasMessageContaining("key=" + markKey + " is missing");
+    target.store.objects.clear();
+    source.scope.spawn(node.stop());
+    source.loop.runFor(Duration.ofSeconds(10));
+    assertThat(backUpAndReadCopy()).contains("acknowledged value");
+  }
+
   @Test
   void nodeRevokesPauseOfCrashedBackup() {
     var scope = new TaskScope(source.services, source.invariantViolations::add);
