@@ -2,6 +2,7 @@ package io.cellfleet.faults;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Stopwatch;
 import io.cellfleet.bench.history.Json;
 import io.cellfleet.faults.AccountCell.Account;
 import io.cellfleet.faults.AccountCell.Transfer;
@@ -27,8 +28,8 @@ final class AccountClients implements CheckedClients {
   private final FleetScenario scenario;
   private final AtomicLongArray acknowledgedCounts = new AtomicLongArray(ACCOUNT_COUNT);
 
-  /** The last time at which the scenario kept all nodes stopped. */
-  private volatile long outageEndUs = Long.MIN_VALUE;
+  /** Runs except within {@link #suspendTimeoutDuring}. Guarded by itself. */
+  private final Stopwatch retryClock = Stopwatch.createStarted();
 
   AccountClients(FleetScenario scenario) {
     this.scenario = scenario;
@@ -53,43 +54,50 @@ final class AccountClients implements CheckedClients {
     acknowledgedCounts.accumulateAndGet(index, commandCount, Math::max);
   }
 
-  /** Commands keep their retries while {@code outage} runs, during which no node may run. */
+  /** The retry timeout of a command excludes the duration of {@code outage}, and nothing else. */
   void suspendTimeoutDuring(FleetScenario.Fault outage) throws Exception {
-    outageEndUs = Long.MAX_VALUE;
+    synchronized (retryClock) {
+      retryClock.stop();
+    }
     try {
       outage.injectFault();
     } finally {
-      outageEndUs = scenario.history.getTimeUs();
+      synchronized (retryClock) {
+        retryClock.start();
+      }
     }
   }
 
-  /** Returns the account's command count. The retry timeout starts after any outage. */
+  private Duration readRetryClock() {
+    synchronized (retryClock) {
+      return retryClock.elapsed();
+    }
+  }
+
+  /** Returns the account's command count. */
   private long sendTransfer(String path, String body) throws InterruptedException {
     String idempotencyKey = UUID.randomUUID().toString();
-    long firstStartUs = scenario.history.getTimeUs();
+    Duration deadline = readRetryClock().plus(ProbeClient.RETRY_TIMEOUT);
     while (true) {
-      long startUs = scenario.history.getTimeUs();
       Response response;
       try {
         response = scenario.sendRequest(path, body, idempotencyKey);
       } catch (IllegalStateException failure) {
-        if (startUs > outageEndUs || !failure.getMessage().startsWith("Timed out")) {
+        if (readRetryClock().compareTo(deadline) >= 0
+            || !failure.getMessage().startsWith("Timed out")) {
           throw failure;
         }
         continue;
       }
       checkState(
           response.status() == 200, "Request to path=%s got %s, expected 200", path, response);
-      long endUs = outageEndUs;
-      if (firstStartUs <= endUs && endUs != Long.MAX_VALUE) {
-        long delayMs = scenario.getElapsedMs(endUs);
-        checkState(
-            delayMs <= ProbeClient.RETRY_TIMEOUT.toMillis(),
-            "Request to path=%s succeeded %s ms after the outage, expected at most %s",
-            path,
-            delayMs,
-            ProbeClient.RETRY_TIMEOUT);
-      }
+      Duration excess = readRetryClock().minus(deadline);
+      checkState(
+          !excess.isPositive(),
+          "Request to path=%s succeeded %s after its retry timeout of %s",
+          path,
+          excess,
+          ProbeClient.RETRY_TIMEOUT);
       return response.body().required("commandCount").asLong();
     }
   }

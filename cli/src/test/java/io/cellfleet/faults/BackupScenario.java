@@ -16,10 +16,12 @@ import tools.jackson.databind.JsonNode;
 abstract class BackupScenario extends LedgerScenario {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
 
+  /** With fast reads of one shared log, even a backup that pauses nothing is usually consistent. */
+  int maxBackupLatencyMs = 1_000;
+
   /** Starts a backup of the fleet to {@code prefix} in its own bucket, by default. */
   Process startBackup(String prefix, String... arguments) throws IOException, InterruptedException {
-    // With fast reads of one shared log, even a backup that pauses nothing is usually consistent.
-    fleet.getStore().setFaults(Map.of("accessKeyId", "backup", "maxLatencyMs", 1_000));
+    fleet.getStore().setFaults(Map.of("accessKeyId", "backup", "maxLatencyMs", maxBackupLatencyMs));
     ProcessBuilder builder = createCommand("backup", "cellfleet", "--to=s3://cellfleet/" + prefix);
     builder.command().addAll(List.of(arguments));
     Process backup =

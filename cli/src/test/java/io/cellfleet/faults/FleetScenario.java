@@ -255,11 +255,16 @@ abstract class FleetScenario {
 
   /** Kills and restarts {@code nodes}, and returns the milliseconds that their failover took. */
   long crashNodes(List<NodeMonitor> nodes) throws Exception {
-    long startUs = history.getTimeUs();
-    fleet.getProcesses().killNodes(nodes);
-    long failoverMs = expectService("SIGKILL", startUs, listOtherNodes(nodes));
+    long failoverMs = killNodesAndAwaitFailover(nodes);
     ScenarioRunner.restartNodes(fleet, nodes);
     return failoverMs;
+  }
+
+  /** Returns the milliseconds until the other nodes serve every probe cell. */
+  long killNodesAndAwaitFailover(List<NodeMonitor> nodes) throws Exception {
+    long startUs = history.getTimeUs();
+    fleet.getProcesses().killNodes(nodes);
+    return expectService("SIGKILL", startUs, listOtherNodes(nodes));
   }
 
   /** After a deploy, a node chosen by index or by role may own nothing. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellfleet.bench.fleet.NodeMonitor;
 import io.cellfleet.bench.fleet.Polling;
+import io.cellfleet.bench.scenario.ScenarioRunner;
 import io.cellfleet.client.FleetClient;
 import io.cellfleet.client.FleetUnavailableException;
 import io.cellfleet.faults.AccountCell.Account;
@@ -62,7 +63,10 @@ class StagingScenarios extends BackupScenario {
                 pauseNode(owner, 3_000);
               });
           fleet.getProcesses().killNodes(fleet.getNodes());
-          accounts.suspendTimeoutDuring(() -> copyFleet("crashed"));
+          // The clients' retry timeout must cover a backup at S3's latency, and the restart.
+          accounts.suspendTimeoutDuring(() -> copyFleet("crashed-slow"));
+          maxBackupLatencyMs = 150;
+          copyFleet("crashed");
           restartFleet();
         });
     checkCopies();
@@ -159,8 +163,9 @@ class StagingScenarios extends BackupScenario {
                             : owner;
                     clients.expectRestoreDuring(() -> {
                       pauseNode(target, 2_000);
-                      crashNodes(List.of(target));
+                      killNodesAndAwaitFailover(List.of(target));
                     });
+                    ScenarioRunner.restartNodes(fleet, List.of(target));
                     runSteps("steady:3s");
                   }
                 }));
