@@ -40,6 +40,8 @@ final class TestHost implements AutoCloseable {
     return switch (result) {
       case ExecutionResult.Returned returned -> returned.body().toStringUtf8().replace('"', '\'');
       case ExecutionResult.Rejected rejected -> rejected.body().toStringUtf8().replace('"', '\'');
+      case ExecutionResult.HandlerRejected _ ->
+          throw new AssertionError("The executor returned " + result);
       case ExecutionResult.Failed(CellError error) ->
           error.getKind() + " " + error.getCode() + " " + error.getDetail();
     };

@@ -263,8 +263,9 @@ public final class TestFleet {
           });
       states.put(cell, newState);
     }
-    if (result instanceof ExecutionResult.Returned returned) {
-      return returned.body();
+    if (result instanceof ExecutionResult.Answered answered
+        && !(result instanceof ExecutionResult.Rejected)) {
+      return answered.body();
     }
     if (hasClientKey && result instanceof ExecutionResult.Rejected(ByteString body)) {
       rejectionsByBody.put(body, (RejectionException) thrown.getFirst());

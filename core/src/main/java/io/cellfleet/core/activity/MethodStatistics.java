@@ -42,6 +42,7 @@ public final class MethodStatistics {
   private enum Outcome {
     SUCCESS,
     REJECTION,
+    HANDLER_REJECTION,
     FAILURE,
     OVERLOAD
   }
@@ -75,7 +76,8 @@ public final class MethodStatistics {
   /** Ignores a response that the application did not cause. Allocates only for a new method. */
   public void recordResponse(
       CellRequest request, long cellHash, CellResponse response, long durationNanos) {
-    Outcome outcome = classifyResponse(response);
+    boolean fromClient = request.getTriggerCase() == CellRequest.TriggerCase.TRIGGER_NOT_SET;
+    Outcome outcome = classifyResponse(response, fromClient);
     if (outcome == null
         || request.getRestore()
         || request.hasAcknowledgement()
@@ -89,9 +91,7 @@ public final class MethodStatistics {
     MethodRecord record = findOrCreateRecord(request);
     if (record != null) {
       record.countsByOutcome[outcome.ordinal()]++;
-      record.servedClient |=
-          outcome == Outcome.SUCCESS
-              && request.getTriggerCase() == CellRequest.TriggerCase.TRIGGER_NOT_SET;
+      record.servedClient |= outcome == Outcome.SUCCESS && fromClient;
       long servingMillis = NANOSECONDS.toMillis(nowNanos - firstResponseNanos);
       if (outcome != Outcome.OVERLOAD) {
         record.durationNanos += durationNanos;
@@ -116,7 +116,8 @@ public final class MethodStatistics {
                 record.type,
                 record.method,
                 record.countsByOutcome[Outcome.SUCCESS.ordinal()],
-                record.countsByOutcome[Outcome.REJECTION.ordinal()],
+                record.countsByOutcome[Outcome.REJECTION.ordinal()]
+                    + record.countsByOutcome[Outcome.HANDLER_REJECTION.ordinal()],
                 record.countsByOutcome[Outcome.FAILURE.ordinal()],
                 record.durationNanos))
         .toList();
@@ -135,7 +136,12 @@ public final class MethodStatistics {
     refusals
         .countCellsSince(nanoClock.getAsLong() - window.toNanos())
         .forEach((name, count) ->
-            samples.addRefusalsBuilder().setName(name).setOverloadCount(0).setRefusalCount(count));
+            samples
+                .addRefusalsBuilder()
+                .setName(name)
+                .setOverloadCount(0)
+                .setHandlerRejectionCount(0)
+                .setRefusalCount(count));
     return samples.build();
   }
 
@@ -147,7 +153,9 @@ public final class MethodStatistics {
       long servingMillis = (slot >>> 16) - 1;
       if (servingMillis >= startMillis) {
         outcomeCounts[(byte) slot]++;
+        // A version that lacks a method fails it at once, which is no baseline for its latency.
         if (servingMillis >= WARM_UP_PERIOD.toMillis()
+            && (byte) slot != Outcome.FAILURE.ordinal()
             && (byte) slot != Outcome.OVERLOAD.ordinal()) {
           int bucket = (byte) (slot >>> 8);
           latencyCounts[bucket]++;
@@ -163,18 +171,20 @@ public final class MethodStatistics {
         .setRefusalCount(0)
         .setServedClient(record.servedClient)
         .setRejectionCount(outcomeCounts[Outcome.REJECTION.ordinal()])
+        .setHandlerRejectionCount(outcomeCounts[Outcome.HANDLER_REJECTION.ordinal()])
         .setFailureCount(outcomeCounts[Outcome.FAILURE.ordinal()])
         .addAllLatencyCounts(Arrays.stream(latencyCounts, 0, bucketCount).boxed().toList())
         .build();
   }
 
-  private static @Nullable Outcome classifyResponse(CellResponse response) {
+  private static @Nullable Outcome classifyResponse(CellResponse response, boolean fromClient) {
     if (response.hasReply()) {
       // Another version may have produced a replayed reply.
       if (response.getReply().getReplayed()) {
         return null;
       }
-      return response.getReply().getRejected() ? Outcome.REJECTION : Outcome.SUCCESS;
+      Outcome rejection = fromClient ? Outcome.REJECTION : Outcome.HANDLER_REJECTION;
+      return response.getReply().getRejected() ? rejection : Outcome.SUCCESS;
     }
     return switch (response.getError().getKind()) {
       case CELL_FAILED -> Outcome.FAILURE;

@@ -78,7 +78,7 @@ record Invocation(
 
   CellReply.Builder buildReply(String ownerNodeId, ExecutionResult.Answered result, long version) {
     return buildReply(
-        ownerNodeId, result instanceof ExecutionResult.Rejected, result.body(), version);
+        ownerNodeId, !(result instanceof ExecutionResult.Returned), result.body(), version);
   }
 
   private CellReply.Builder buildReply(

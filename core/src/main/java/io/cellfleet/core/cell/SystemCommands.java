@@ -101,9 +101,9 @@ public final class SystemCommands {
                         request.getType(),
                         request.getMethod(),
                         problem.toStringUtf8());
-                yield consumption;
+                yield new ExecutionResult.HandlerRejected(consumption.mutations());
               }
-              case ExecutionResult.Failed _ -> result;
+              case ExecutionResult.Failed _, ExecutionResult.HandlerRejected _ -> result;
             });
   }
 

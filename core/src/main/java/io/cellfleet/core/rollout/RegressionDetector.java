@@ -41,12 +41,11 @@ final class RegressionDetector {
     List<String> regressions = new ArrayList<>();
     for (String name : candidates.keySet()) {
       var comparison = new MethodComparison(name, candidates.get(name), baselines.get(name));
+      comparison.compareFailures().ifPresent(regressions::add);
       comparison
-          .compareOutcome("fails", MethodSample::getFailureCount, FAILURE_ODDS_RATIO)
+          .compareRejections("is rejected", MethodSample::getRejectionCount)
           .ifPresent(regressions::add);
-      comparison
-          .compareOutcome("is rejected", MethodSample::getRejectionCount, LOAD_DEPENDENT_ODDS_RATIO)
-          .ifPresent(regressions::add);
+      comparison.compareHandlerRejections().ifPresent(regressions::add);
       comparison.compareLatency().ifPresent(regressions::add);
       comparison.compareOverload().ifPresent(regressions::add);
       comparison.compareRefusals().ifPresent(regressions::add);
@@ -56,15 +55,29 @@ final class RegressionDetector {
 
   private record MethodComparison(
       String name, List<MethodSample> candidate, List<MethodSample> baseline) {
-    Optional<String> compareOutcome(
-        String symptom, ToIntFunction<MethodSample> eventCounter, double oddsRatio) {
+    Optional<String> compareFailures() {
       return compareProportions(
+          "fails",
+          samples -> countCells(samples, MethodSample::getFailureCount),
+          FAILURE_ODDS_RATIO);
+    }
+
+    /**
+     * A rejection is no worse than a failure, so the baseline's count includes those. A baseline
+     * that lacks the method has nothing else.
+     */
+    Optional<String> compareRejections(String symptom, ToIntFunction<MethodSample> counter) {
+      return describeRegression(
           symptom,
-          samples ->
-              new Proportion(
-                  samples.stream().mapToInt(eventCounter).sum(),
-                  samples.stream().mapToInt(MethodSample::getCellCount).sum()),
-          oddsRatio);
+          countCells(candidate, counter),
+          countCells(baseline, sample -> counter.applyAsInt(sample) + sample.getFailureCount()),
+          LOAD_DEPENDENT_ODDS_RATIO);
+    }
+
+    Optional<String> compareHandlerRejections() {
+      return baseline.stream().allMatch(MethodSample::hasHandlerRejectionCount)
+          ? compareRejections("rejects an alarm or message", MethodSample::getHandlerRejectionCount)
+          : Optional.empty();
     }
 
     /**
@@ -106,8 +119,12 @@ final class RegressionDetector {
 
     private Optional<String> compareProportions(
         String symptom, Function<List<MethodSample>, Proportion> counter, double oddsRatio) {
-      Proportion actual = counter.apply(candidate);
-      Proportion expected = counter.apply(baseline);
+      return describeRegression(
+          symptom, counter.apply(candidate), counter.apply(baseline), oddsRatio);
+    }
+
+    private Optional<String> describeRegression(
+        String symptom, Proportion actual, Proportion expected, double oddsRatio) {
       return actual.computePValue(expected, oddsRatio) < SIGNIFICANCE_LEVEL
           ? Optional.of(
               "%s %s for %s sampled cells, against %s".formatted(name, symptom, actual, expected))
@@ -115,11 +132,18 @@ final class RegressionDetector {
     }
   }
 
+  private static Proportion countCells(
+      List<MethodSample> samples, ToIntFunction<MethodSample> counter) {
+    return new Proportion(
+        samples.stream().mapToInt(counter).sum(),
+        samples.stream().mapToInt(MethodSample::getCellCount).sum());
+  }
+
   private static boolean isMajority(Proportion proportion) {
     return 2 * proportion.eventCount() > proportion.sampleSize();
   }
 
-  /** The latencies cover the other responses of the same period. */
+  /** The latencies cover the successes and rejections of the same period. */
   private static Proportion countOverloads(List<MethodSample> samples) {
     int overloadCount = samples.stream().mapToInt(MethodSample::getOverloadCount).sum();
     return new Proportion(overloadCount, overloadCount + countFromBucket(samples, 0).sampleSize());

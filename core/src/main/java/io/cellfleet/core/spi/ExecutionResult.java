@@ -43,6 +43,18 @@ public sealed interface ExecutionResult {
   /** The method rejected the request. {@code body} is the complete problem document. */
   record Rejected(ByteString body) implements Answered {}
 
+  /**
+   * A handler rejected its alarm or message. No executor returns this.
+   *
+   * @param mutations only the writes that consume the alarm or message
+   */
+  record HandlerRejected(Map<ByteString, Optional<ByteString>> mutations) implements Answered {
+    @Override
+    public ByteString body() {
+      return ByteString.EMPTY;
+    }
+  }
+
   /** The argument is invalid, or the method is unknown, threw or timed out. */
   record Failed(CellError error) implements ExecutionResult {}
 }

@@ -35,6 +35,7 @@ class MethodStatisticsTest {
                 .setCellCount(3)
                 .setFailureCount(1)
                 .setRejectionCount(1)
+                .setHandlerRejectionCount(0)
                 .setOverloadCount(0)
                 .setRefusalCount(0)
                 .setServedClient(true)

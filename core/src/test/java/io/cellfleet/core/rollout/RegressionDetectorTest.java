@@ -8,12 +8,14 @@ import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.Delivery;
+import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.MethodSample;
 import io.cellfleet.core.proto.MethodSamples;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,16 +68,59 @@ class RegressionDetectorTest {
       int baselineSize,
       boolean failuresRegress,
       boolean rejectionsRegress) {
-    List<String> regressions =
-        RegressionDetector.findRegressions(
-            List.of(buildSample(count, size)), List.of(buildSample(baselineCount, baselineSize)));
+    assertThat(
+            RegressionDetector.findRegressions(
+                List.of(buildFailures(count, size)),
+                List.of(buildFailures(baselineCount, baselineSize))))
+        .hasSize(failuresRegress ? 1 : 0)
+        .allMatch(text -> text.startsWith("cart.addItem fails"));
+    assertThat(
+            RegressionDetector.findRegressions(
+                List.of(buildRejections(count, size)),
+                List.of(buildRejections(baselineCount, baselineSize))))
+        .hasSize(rejectionsRegress ? 1 : 0)
+        .allMatch(text -> text.startsWith("cart.addItem is rejected"));
+  }
 
-    assertThat(regressions)
-        .filteredOn(text -> text.startsWith("cart.addItem fails"))
-        .hasSize(failuresRegress ? 1 : 0);
-    assertThat(regressions)
-        .filteredOn(text -> text.startsWith("cart.addItem is rejected"))
-        .hasSize(rejectionsRegress ? 1 : 0);
+  @ParameterizedTest(name = "baseline has the method: {0}, rejects: {1}, {2} ms")
+  @CsvSource({"false, true, 1", "false, false, 600", "true, true, 1", "true, false, 600"})
+  void comparesRejectionsAndLatencyOnlyIfBaselineHasMethod(
+      boolean baselineHasMethod, boolean rejects, long durationMillis) {
+    CellResponse.Builder baselineResponse = CellResponse.newBuilder();
+    if (baselineHasMethod) {
+      baselineResponse.getReplyBuilder();
+    } else {
+      baselineResponse
+          .getErrorBuilder()
+          .setKind(ErrorKind.UNAVAILABLE)
+          .setCode("method_unavailable");
+    }
+
+    assertThat(
+            RegressionDetector.findRegressions(
+                List.of(
+                    sampleWarmNode(CellRequest.newBuilder(), buildReply(rejects), durationMillis)),
+                List.of(sampleWarmNode(CellRequest.newBuilder(), baselineResponse.build(), 1))))
+        .hasSize(baselineHasMethod ? 1 : 0);
+  }
+
+  @Test
+  void reportsRejectedAlarmsUnlessBaselineRejectsFailsOrDoesNotCountThem() {
+    CellRequest.Builder alarm = CellRequest.newBuilder().setAlarmName("expiry");
+    List<MethodSample> rejections = List.of(sampleWarmNode(alarm, buildReply(true), 1));
+    MethodSample successes = sampleWarmNode(alarm, buildReply(false), 1);
+
+    assertThat(RegressionDetector.findRegressions(rejections, List.of(successes)))
+        .singleElement()
+        .asString()
+        .startsWith("cart.addItem rejects an alarm or message for 200 of 200");
+    for (MethodSample baseline :
+        List.of(
+            rejections.getFirst(),
+            successes.toBuilder().setFailureCount(200).build(),
+            successes.toBuilder().clearHandlerRejectionCount().build())) {
+      assertThat(RegressionDetector.findRegressions(rejections, List.of(baseline))).isEmpty();
+    }
   }
 
   @ParameterizedTest(name = "{0}")
@@ -109,15 +154,18 @@ class RegressionDetectorTest {
     for (int trial = 0; trial < 5_000; trial++) {
       double rate = Math.pow(10, -3 * random.nextDouble());
       int size = 1 << random.nextInt(11);
-      List<MethodSample> nodes =
+      List<Integer> counts =
           IntStream.range(0, 6)
-              .mapToObj(_ ->
-                  buildSample(
-                      (int) random.doubles(size).filter(value -> value < rate).count(), size))
+              .mapToObj(_ -> (int) random.doubles(size).filter(value -> value < rate).count())
               .toList();
 
-      assertThat(RegressionDetector.findRegressions(nodes.subList(0, 1), nodes.subList(1, 6)))
-          .isEmpty();
+      for (List<MethodSample> nodes :
+          List.of(
+              counts.stream().map(count -> buildFailures(count, size)).toList(),
+              counts.stream().map(count -> buildRejections(count, size)).toList())) {
+        assertThat(RegressionDetector.findRegressions(nodes.subList(0, 1), nodes.subList(1, 6)))
+            .isEmpty();
+      }
     }
   }
 
@@ -149,17 +197,38 @@ class RegressionDetectorTest {
         .hasSize(expectedCount);
   }
 
-  private static MethodSample buildSample(int eventCount, int cellCount) {
+  /** Returns the sample of 200 cells that each gave {@code response} after the node's warm-up. */
+  private static MethodSample sampleWarmNode(
+      CellRequest.Builder request, CellResponse response, long durationMillis) {
+    var nowNanos = new AtomicLong();
+    var statistics = new MethodStatistics(nowNanos::get);
+    request.setType("cart").setMethod("addItem");
+    for (int index = 0; index <= 200; index++) {
+      statistics.recordResponse(
+          request.build(), index % 200, response, Duration.ofMillis(durationMillis).toNanos());
+      nowNanos.set(Duration.ofSeconds(30).toNanos());
+    }
+    return statistics.buildSamples(Duration.ofMinutes(1)).getMethods(0);
+  }
+
+  private static CellResponse buildReply(boolean rejected) {
+    return CellResponse.newBuilder().setReply(CellReply.newBuilder().setRejected(rejected)).build();
+  }
+
+  private static MethodSample buildFailures(int failureCount, int cellCount) {
     return MethodSample.newBuilder()
         .setName("cart.addItem")
         .setCellCount(cellCount)
-        .setFailureCount(eventCount)
-        .setRejectionCount(eventCount)
+        .setFailureCount(failureCount)
         .build();
   }
 
+  private static MethodSample buildRejections(int rejectionCount, int cellCount) {
+    return buildFailures(0, cellCount).toBuilder().setRejectionCount(rejectionCount).build();
+  }
+
   private static MethodSample buildLatencies(int bucket, int cellCount) {
-    return buildSample(0, cellCount).toBuilder()
+    return buildFailures(0, cellCount).toBuilder()
         .addAllLatencyCounts(Collections.nCopies(bucket, 0))
         .addLatencyCounts(cellCount)
         .build();

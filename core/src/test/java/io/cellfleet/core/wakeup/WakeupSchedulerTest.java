@@ -56,6 +56,17 @@ class WakeupSchedulerTest {
   }
 
   @Test
+  void consumesRejectedAlarmAndMessageAndCountsThemAsRejections() {
+    sendCommand("triggerRejections", Duration.ofSeconds(20));
+
+    assertThat(calledMethods.count("reject")).isEqualTo(2);
+    assertThat(node.getReport().methods())
+        .filteredOn(totals -> totals.method().equals("reject"))
+        .extracting(totals -> List.of(totals.successCount(), totals.rejectionCount()))
+        .containsExactly(List.of(0L, 2L));
+  }
+
+  @Test
   void firesAlarmBehindFullPageOfFailingAlarmsWhileMessagesFlow() {
     sendCommand("repeatMessage", Duration.ZERO);
     sendCommand("setManyAlarms", Duration.ofSeconds(20));
@@ -204,6 +215,13 @@ class WakeupSchedulerTest {
       case "fail", "loop" -> {
         return new ExecutionResult.Failed(
             CellError.newBuilder().setKind(ErrorKind.CELL_FAILED).build());
+      }
+      case "reject" -> {
+        return new ExecutionResult.Rejected(ByteString.EMPTY);
+      }
+      case "triggerRejections" -> {
+        setAlarm(transaction, "rejected", "reject", 0);
+        addMessage(transaction, "receiver", "reject");
       }
       case "setManyAlarms" -> {
         for (int index = 0; index < 1_100; index++) {
