@@ -879,6 +879,21 @@ class RolloutCommandTest {
   }
 
   @Test
+  void surgeReportsDeadSuccessorThatLastReadyNodeSawAsUnreachable() {
+    nodes.keySet().retainAll(Set.of("n0"));
+    List<String> command =
+        createCommand(
+            "stop n0 v2",
+            () -> {
+              nodes.compute("n0-v2", (_, node) -> node.deepCopy().put("state", "unreachable"));
+              awaitCurrentView();
+              nodes.clear();
+            });
+
+    assertOutcome(runRollout(command, "--surge=1", "--ready-timeout=60s"), "no longer runs v2");
+  }
+
+  @Test
   void surgeAcceptsSuccessorWithoutReachablePortIfViewReturns() {
     nodes.keySet().retainAll(Set.of("n0"));
     var viewCount = new AtomicInteger();

@@ -249,7 +249,7 @@ final class Rollout {
   private void waitUntilFleetIsUpgraded() {
     Stopwatch waitTime = Stopwatch.createStarted();
     while (stopReasons.isEmpty()
-        && !(listOutdatedNodes().isEmpty() && areUpgradedNodesReady() && verifyUpgradedNodes())) {
+        && !(listOutdatedNodes().isEmpty() && verifyUpgradedNodes() && areUpgradedNodesReady())) {
       boolean timedOut = waitTime.elapsed().compareTo(settings.readyTimeout()) >= 0;
       for (FleetView.Node node : listOutdatedNodes()) {
         if (node.isReady() || timedOut) {
