@@ -26,3 +26,7 @@ and `surgeRollbackKeepsNodeThatIsItsOwnReplacement`.
 that timed out. In both cases the fleet shows the same ready node, for any length of time. A rollback that removed the replacement
 would leave the fleet one node short in the one case, and would report success. So it keeps the capacity, fails, and names the
 extra node. `surgeRollbackLeavesNoExtraNodeAfterStopThatFailedTwice` is expected to fail.
+
+**A failed attempt.** After the second failure, the rollback stopped `n1-v1` instead. The stub fleet then had five nodes, and the
+command reported "Rolled back to v1". But nothing distinguishes this run from one in which either `stop` of `n1` takes effect
+later, which leaves four nodes after a reported success. A named extra node is the safer result, so the change was dropped.

@@ -40,7 +40,4 @@ while no ready node gives a view. The last probe also asks `/readyz`, because `/
 shutdown as for a load balancer. Tests: `surgeWaitsForReadinessOfSuccessorAfterLastView` and
 `surgeAcceptsSuccessorThatReturnsInViewOfLeavingNode`.
 
-**Still open** if the command cannot reach the cell ports, or the old nodes are of a release that omits `cellUrl`: nothing can then
-report the crash. Failing every such surge would break those that work today.
-`surgeFailsIfSuccessorWithoutReachablePortCrashesAfterLastView` is expected to fail. A successor that a supervisor restarts between
-the last view and the probe passes, since it runs the new version.
+A surge that could not reach the cell ports still exited with 0, until [it had to verify each successor](bug-surge-unverified-successor.md).

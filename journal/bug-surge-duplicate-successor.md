@@ -20,6 +20,9 @@ process, and `rollout` has no other shared state. Running `stop` before every `s
 existing script a stop of an id that never ran. A node cannot refuse a duplicate id either, since fleets with shared ids run today.
 The rollout exits with 1 if both join before its end. `surgeResumedElsewhereStopsSuccessorThatHasNoLeaseYet` is expected to fail.
 
+**A failed attempt.** That `stop` before every `start` was then built. With a script that derives the host from the id and stops
+whatever runs there, `--surge 3` stopped three of the stub's five nodes at once, before their successors had started.
+
 **Test.** `RolloutCommandTest.resumedSurgeWaitsForSuccessorThatIsStarting`, `surgeStopsIfSecondSuccessorWithSameIdJoins` and
 `resumedSurgeStopsSuccessorThatHasNoLeaseYetBeforeStartingItAgain`, which failed before.
 

@@ -31,3 +31,10 @@ the two that cut all traffic still miss the 10 s. In the run of 12.0 s no peer f
 
 **A wrong check.** Without the permission for all nodes, `conservesMoneyInBackupsDuringCrashes` counted the node that it pauses for 3 s as
 healthy, and failed once for that node's fence. Its other checks passed in that run. That node, and no other, may now lose its lease.
+
+**Still too loose.** A later model review found three more. The clients' 60 s began anew after the outage: they now exclude only the slow
+backup, and again cover one at 150 ms and the restart, as in 83c3b02. The range of a required restore now ends with the failover,
+before the restart. And two rows of `surgeWaitsForReadinessOfSuccessorAfterLastView` looked for an empty string. Both scenarios ran once,
+on six shared cores at a load average of 60 to 100, and **missed their deadlines**: failovers took 13 to 60 s in the restore scenario,
+and in the other the restart alone took 62 s, so its clients timed out. The restore ranges had 2, 1 and 2 restores, and neither history
+broke promises 1 to 3. They have not been run on idle cores since.
