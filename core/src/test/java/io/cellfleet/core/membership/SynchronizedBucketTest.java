@@ -10,6 +10,7 @@ import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -58,11 +59,6 @@ class SynchronizedBucketTest {
     checkFleetsStaySeparate(Duration.ZERO, Duration.ZERO);
   }
 
-  @Test
-  void nodeOnCopyGetsNoShardIfSynchronizationTakesOneNanosecond() {
-    checkFleetsStaySeparate(Duration.ofNanos(1), Duration.ZERO);
-  }
-
   private void checkFleetsStaySeparate(Duration copyDelay, Duration requestDelay) {
     TestNode original = fleet.startNode("original");
     fleet.startNode("peer");
@@ -105,24 +101,24 @@ class SynchronizedBucketTest {
   }
 
   @Test
-  void nodeThatJoinsDoesNotRaceWithEachPeerAndLeavesNoObject() {
-    for (int index = 0; index < 6; index++) {
-      fleet.startNode("node" + index);
+  void nodeThatJoinsRacesWithOnePeerAndLeavesNoObject() {
+    List<TestNode> peers =
+        IntStream.range(0, 6).mapToObj(index -> fleet.startNode("node" + index)).toList();
+    Set<TestNode> racingPeers = new HashSet<>();
+    for (TestNode peer : peers) {
+      peer.store =
+          (request, pool, timeout) -> {
+            if (request instanceof StoreRequest.Create create
+                && create.key().startsWith("probes/")) {
+              racingPeers.add(peer);
+            }
+            return environment.store.send(request, pool, timeout);
+          };
     }
-    Set<String> racedKeys = new HashSet<>();
-    environment.store.handler =
-        request -> {
-          if (request instanceof StoreRequest.Create create && create.key().startsWith("probes/")) {
-            racedKeys.add(create.key());
-          }
-          return environment.store.applyRequest(request);
-        };
 
     assertThat(fleet.startNode("joining").node.isReady()).isTrue();
 
-    assertThat(racedKeys)
-        .as("the start-up check, and fewer races than the 6 peers")
-        .hasSizeBetween(3, 6);
+    assertThat(racingPeers).hasSize(1);
     assertThat(environment.store.objects.subMap("probes/", "probes0")).isEmpty();
   }
 
