@@ -16,10 +16,10 @@ so its decoding passed no check of the [heap guard](bug-heap-filling-cell.md).
 | Lists, 1 GiB | Exit after 46 s, in the tester's run | No exit; 220 answers and 104 refusals; a small cell got 93 of 93 |
 
 **One value, one client.** The tester also ended both owners in turn with one list of 20 MB: the watchdog answered, but the decoding went on. The same check cancels it. With 1.6 million pairs on 256 MiB, where one
-node had exited, none did in one run. The variant of 20 MB reached no verdict twice, because storing it took over 3 s on the busy machine. The tester saw one 500 `cell_exception` of a healthy cell, without its detail.
+node had exited, none did in one run. With 20 MB, no node exited either and the cell was quarantined; two earlier tries reached no verdict, because storing it took over 3 s on the busy machine. The tester saw one 500 `cell_exception` of a healthy cell, without its detail.
 A heap error in the runtime's own handling of a call had that code, and is now the retryable 429 (`InvocationTest`, which failed before).
 
-**What remains.** Such a value is acknowledged, but its reads fail until the heap is larger: that run's 11 reads got 429. A write does not know what its reads allocate, and no fix was tried.
+**What remains.** Such a value is acknowledged, but its reads fail until the heap is larger: they got 429 in the first run, and `cell_memory_exceeded` in the second. A write does not know what its reads allocate, and no fix was tried.
 `StateAccessMeterTest.acceptsOnlyValueThatOneCallCanRead` is expected to fail.
 
 **Test.** `MemoryMeterTest.reservesTheObjectsOfAList` and `HeapGuardTest.stopsDecodingBeforeTheHeapIsFull`, which failed before.
