@@ -101,9 +101,9 @@ class SynchronizedBucketTest {
   }
 
   @Test
-  void nodeThatJoinsRacesWithOnePeerAndLeavesNoObject() {
+  void nodeThatJoinsRacesWithFewPeersAndLeavesNoObject() {
     List<TestNode> peers =
-        IntStream.range(0, 6).mapToObj(index -> fleet.startNode("node" + index)).toList();
+        IntStream.range(0, 20).mapToObj(index -> fleet.startNode("node" + index)).toList();
     Set<TestNode> racingPeers = new HashSet<>();
     for (TestNode peer : peers) {
       peer.store =
@@ -118,7 +118,9 @@ class SynchronizedBucketTest {
 
     assertThat(fleet.startNode("joining").node.isReady()).isTrue();
 
-    assertThat(racingPeers).hasSize(1);
+    // The node races with one peer. Any other that calls it meanwhile, at 4 calls a second from the
+    // whole fleet, does so too.
+    assertThat(racingPeers).hasSizeBetween(1, 6);
     assertThat(environment.store.objects.subMap("probes/", "probes0")).isEmpty();
   }
 
