@@ -11,6 +11,6 @@ or "takes 512 ms or more". The old version had no such command.
 baseline's rejections and failures together, so a fix that rejects what used to fail passes too.
 
 **Test.** `RegressionDetectorTest.comparesRejectionsAndLatencyOnlyIfBaselineHasMethod`, which failed before. The tester's script with
-the slow command passes (1 run).
+the slow command passes (1 run), and so does the one with rejections (1 run; an earlier one timed out on overloaded cores).
 
 **Cost.** New rejections are noticed later in a method that already fails often.
