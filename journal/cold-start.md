@@ -96,5 +96,5 @@ On eight cores of a busy machine, the scenario took 15.3 and 10.0 s, and at 83c3
 The log of the first run showed a cause beside the backlog: the first node joined without peers, and had claimed 54 of 64 shards when they joined 2 s later.
 Their [races](bug-synchronized-bucket.md) and heap growth had outlasted its 1.2 s per rank.
 
-A node that finds over 32 orphans and no peer now waits 1 s. In the 4 s after its join, it claims nothing in place of a joining peer. A node grows no heap while a peer restores.
+A node that finds over 32 orphans and no peer that has joined now waits 1 s. Waiting only for the first peer to appear still gave it 27 of 64 shards. In the 4 s after its join, it claims nothing in place of a joining peer. A node grows no heap while a peer restores.
 `ColdStartTest` had 64 of 64 claims on the first node without these rules. They delay the restart of a single node with that many shards by 1 s.

@@ -60,7 +60,7 @@ public final class OrphanScanner implements RouteRepair {
   /** More orphans than this come from a fleet of several nodes, which may be starting too. */
   private static final int MAX_SINGLE_NODE_ORPHANS = 32;
 
-  /** After its join, a node without peers waits this long for the others of such a fleet. */
+  /** The first node of such a fleet to join waits this long for the others to appear. */
   private static final Duration PEER_DISCOVERY_TIMEOUT = Duration.ofSeconds(1);
 
   /** After its join, a node waits this long for joining peers before it claims in their place. */
@@ -251,8 +251,8 @@ public final class OrphanScanner implements RouteRepair {
     // The first node of a cold start would otherwise claim everything, and then be overloaded.
     boolean expectsPeers =
         orphanCount > MAX_SINGLE_NODE_ORPHANS
-            && membership.getMembers().isEmpty()
-            && !scope.hasElapsed(startNanos, PEER_DISCOVERY_TIMEOUT);
+            && !scope.hasElapsed(startNanos, PEER_DISCOVERY_TIMEOUT)
+            && membership.getMembers().stream().noneMatch(Member::isAcceptingShards);
     return !expectsPeers
         && hasDueRank(
             route,
