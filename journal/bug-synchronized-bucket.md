@@ -27,7 +27,7 @@ races instead of one: 1.45 s instead of 1.2 s at the median of 60 joins in virtu
 give, and replication can stall afterwards. Comparing endpoints would split valid fleets that use sidecars.
 `nodeOnCopyGetsNoShardIfSynchronizationIsInstantaneous` is expected to fail. With a replication delay between 0 and 50 ms, the result depends on the
 store's random latencies: a case with 1 ns passed in one trace and failed in another, so there is no such test. The number of races depends on them too, so
-`nodeThatJoinsRacesWithFewPeersAndLeavesNoObject` counts the peers that race instead: at most 6 of 20. Exactly one does not hold, since peers that call during the races start their own.
+`nodeThatJoinsRacesWithFewPeersAndLeavesNoObject` allows the joining node 2-10 races with one peer, and at most 6 of 20 peers to race at all. Exactly one does not hold, since peers that call during the races start their own.
 
 **Measured** for the first fix. The reproducing script kept 100 of 100 writes (1 run). In the simulator, 200 nodes that start together were ready after 7.1 s
 instead of 7.0 s (1 seed each), with about 280 races in all.

@@ -62,11 +62,12 @@ class TakeoverTest {
     writer.getLoop().pause();
     Set<CellName> pending = run.clients.probeCells(Operation.Kind.WRITE, () -> healthy);
     int cellCount = pending.size();
-    // The hedge and its segment have 400 ms, and the mark has the store's longest round trip.
-    // No takeover has finished by then, so the writer's own cells remain.
-    run.queue.runFor((400 + 150) * Nanos.MILLISECOND);
-    assertThat(pending.size()).isBetween(1, cellCount / 4);
+    run.queue.runFor(400 * Nanos.MILLISECOND);
     assertThat(run.countSegments(standby + "-1/")).isGreaterThan(standbyCount);
+    // The mark has the store's longest round trip. No takeover has finished by then, so the
+    // writer's own cells remain.
+    run.queue.runFor(150 * Nanos.MILLISECOND);
+    assertThat(pending.size()).isBetween(1, cellCount / 4);
   }
 
   @Test

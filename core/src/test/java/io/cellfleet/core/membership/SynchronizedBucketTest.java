@@ -9,6 +9,7 @@ import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -35,7 +36,7 @@ class SynchronizedBucketTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {300, 500, 700})
+  @ValueSource(ints = {0, 300, 500, 700})
   void slowNodeOnCopyGetsNoShardIfSynchronizationIsFasterThanItsWrites(int requestDelayMillis) {
     checkFleetsStaySeparate(Duration.ofMillis(100), Duration.ofMillis(requestDelayMillis));
   }
@@ -116,7 +117,19 @@ class SynchronizedBucketTest {
           };
     }
 
-    assertThat(fleet.startNode("joining").node.isReady()).isTrue();
+    TestNode joining = fleet.createNode("joining", 1L << 30);
+    List<String> raceTargets = new ArrayList<>();
+    joining.transport =
+        (target, request) -> {
+          if (request.getBucketChallenge().hasRaceId()) {
+            raceTargets.add(target.incarnation());
+          }
+          return fleet.deliverCall(target, request);
+        };
+
+    assertThat(joining.start().node.isReady()).isTrue();
+
+    assertThat(raceTargets).hasSizeBetween(2, 10).containsOnly(raceTargets.getFirst());
 
     // The node races with one peer. Any other that calls it meanwhile, at 4 calls a second from the
     // whole fleet, does so too.
