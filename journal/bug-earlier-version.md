@@ -13,6 +13,11 @@ An owner whose write conflicts with such a record ends its incarnation, so that 
 
 **Test.** `VersionMarksTest`. Without the fix, two cases got the cell's earlier state, and the running owner's case got another error.
 
+**Two gaps** that an independent model tester of the fix found, each with a further case in that test:
+
+- A lease from before a change of its logs had the same version, so a recovery read only the old logs, and 30 of 30 cells lost a write. The lease now counts those changes.
+- A writer's lease from before its shared log made every new node throw and rejoin without end. It now counts as a damaged lease, with which the log's other clients are recovered.
+
 **What remains.**
 
 - An object that is put back together with its mark, or whose mark is deleted, equals a valid earlier state. A further mark would only move that limit.
@@ -29,3 +34,4 @@ an ownership record and per recovery. A stopping node waits up to 2 s for its ma
 - `commitsInStandbyLogWhileWriterIsPaused` allowed 400 ms, from when a commit took one round trip. Since the [log marks](bug-deleted-log-tail.md), 8 of 16 seeds
   missed that without this change. It now allows one more round trip of 150 ms, and runs several seeds instead of one.
 - The faulty node that must trip `HealthyNodeNeverFenced` did so in none of 300 seeds. Its replacement fences a healthy peer without needing a coincidence of faults.
+  A second reader noted that it shows only that the invariant can fail: random faults seldom expose a node that takes every unreachable peer for gone.

@@ -140,6 +140,11 @@ public final class LeaseKeeper {
     renewalTimer = null;
     urgent = false;
     draft.setRenewalCount(draft.getRenewalCount() + 1);
+    if (etag != null
+        && !(draft.getLogsList().equals(published.getLogsList())
+            && draft.getWrittenLogsCount() == published.getWrittenLogsCount())) {
+      draft.setLogChangeCount(published.getLogChangeCount() + 1);
+    }
     long startNanos = scope.readNanos();
     CompletableFuture<Void> write =
         leases

@@ -101,7 +101,10 @@ public final class LeaseStore {
 
   /** Fencing is no version of its own, because a lease that loses it is fenced again. */
   private static VersionMark getVersion(Lease lease) {
-    return VersionMark.newBuilder().setSequence(getReleasedSequence(lease)).build();
+    return VersionMark.newBuilder()
+        .setGeneration(lease.getLogChangeCount())
+        .setSequence(getReleasedSequence(lease))
+        .build();
   }
 
   public CompletableFuture<Boolean> containsAnyLease() {

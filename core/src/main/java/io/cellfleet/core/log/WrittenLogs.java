@@ -1,5 +1,7 @@
 package io.cellfleet.core.log;
 
+import io.cellfleet.core.bucket.CorruptObjectException;
+import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.WrittenLog;
@@ -12,7 +14,15 @@ final class WrittenLogs {
     return writerLease.getWrittenLogsBuilder(log.getNumber());
   }
 
+  /**
+   * A writer publishes a log before any lease names it, so a lease without {@code log} is damaged.
+   */
   static WrittenLog get(Lease writerLease, LogDescriptor log) {
+    if (log.getNumber() >= writerLease.getWrittenLogsCount()) {
+      throw new CorruptObjectException(
+          LeaseStore.getKey(log.getWriter()),
+          "is an earlier version, which lacks log number=" + log.getNumber());
+    }
     return writerLease.getWrittenLogs(log.getNumber());
   }
 }

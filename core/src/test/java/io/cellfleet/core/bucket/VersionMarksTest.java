@@ -8,12 +8,17 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +87,53 @@ class VersionMarksTest {
     assertEarlierVersion(entry.sendRequest(buildQuery(id)), key);
   }
 
+  @Test
+  void reportsLeaseFromBeforeChangeOfLogs() {
+    TestNode owner = startNode("owner");
+    String key = LeaseStore.getKey(owner.getIncarnation());
+    ByteString earlierLease = objects.get(key);
+    startNode("first");
+    startNode("second");
+    fleet.runSeconds(120);
+    assertThat(decodeLease(key).getLogsList())
+        .isNotEqualTo(Frames.decode(key, earlierLease, Lease.parser()).getLogsList());
+    String id = fleet.findCellOwnedBy("owner", owner);
+    assertThat(owner.sendRequest(buildCommand(id)).hasReply()).isTrue();
+    owner.kill();
+
+    environment.store.putObject(key, earlierLease);
+
+    assertEarlierVersion(startNode("reader").sendRequest(buildQuery(id)), key);
+  }
+
+  @Test
+  void recoversClientsOfWriterWhoseLeaseLacksItsSharedLog() {
+    List<TestNode> nodes = Stream.of("first", "second", "third").map(this::startNode).toList();
+    fleet.runSeconds(120);
+    TestNode client =
+        nodes.stream()
+            .filter(node -> findSharedLogOfPeer(node).isPresent())
+            .findFirst()
+            .orElseThrow();
+    String writerKey = LeaseStore.getKey(findSharedLogOfPeer(client).orElseThrow().getWriter());
+    String id =
+        fleet.findCellOwnedBy(
+            decodeLease(LeaseStore.getKey(client.getIncarnation())).getNodeId(), client);
+    assertThat(client.sendRequest(buildCommand(id)).hasReply()).isTrue();
+    nodes.forEach(TestNode::kill);
+    fleet.runSeconds(1);
+
+    Lease lease = decodeLease(writerKey);
+    environment.store.putObject(
+        writerKey,
+        Frames.encode(
+            writerKey,
+            lease.toBuilder().clearWrittenLogs().addWrittenLogs(lease.getWrittenLogs(0)).build()));
+
+    assertThat(startNode("reader").sendRequest(buildQuery(id)).getReply().getVersion())
+        .isEqualTo(1);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void servesWithoutIntactMarksAndWritesThemAgain(boolean isDeleted) {
@@ -108,6 +160,16 @@ class VersionMarksTest {
     TestNode node = fleet.startNode(nodeId);
     fleet.runSeconds(15);
     return node;
+  }
+
+  private Lease decodeLease(String key) {
+    return Frames.decode(key, objects.get(key), Lease.parser());
+  }
+
+  private Optional<LogDescriptor> findSharedLogOfPeer(TestNode node) {
+    return decodeLease(LeaseStore.getKey(node.getIncarnation())).getLogsList().stream()
+        .filter(log -> !log.getWriter().equals(node.getIncarnation()))
+        .findFirst();
   }
 
   private void putObjects(Map<String, ByteString> bodies) {
