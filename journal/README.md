@@ -9,6 +9,8 @@ failures follow, as they were written at the time; a note at the top says what a
 - [The commit path](commit-path.md)
 - [One log, a standby, and a paced interval](one-log.md)
 - [What the fixes since 83c3b02 cost](fix-cost.md)
+- [Large runs on one machine](one-machine-runs.md)
+- [Two suspicions about backups and restores](leads-backup-restore.md)
 - [Reads without a clock](read-barrier.md)
 - [Confirming reads without the bucket](witness-reads.md), replaced by [read-barrier.md](read-barrier.md)
 - [Replies without a write](replies-without-writes.md)
@@ -112,11 +114,15 @@ that was known at that release.
 - [Messages for one receiver stopped all alarms and messages of their node](bug-blocked-messages.md)
 - [Cells in use grew a node beyond its heap](bug-busy-cells-memory.md)
 - [Cell code stored its fallback after the JVM refused an allocation](bug-caught-heap-error.md)
+- [Two short pauses make a half-loaded node refuse requests](bug-consecutive-pauses.md)
+- [The cells of a node that was cut off from its peers were unavailable for over 10 s](bug-cut-off-node.md)
 - [A node without its peers took shards back after its fence](bug-cut-off-rejoin.md)
 - [A dead peer's damaged lease isolated the survivor](bug-damaged-peer-lease.md)
+- [Concurrent reads of stored maps and lists ended the node](bug-decoded-collections.md)
 - [Deleted or rolled-back objects gave older state](bug-deleted-log-tail.md)
 - [A drain waited for compactions and splits](bug-drain-behind-merges.md)
 - [The only serving node gave up its shards in favor of drained nodes](bug-drained-majority-isolation.md)
+- [An earlier version of a lease or ownership record lost writes without an error](bug-earlier-version.md)
 - [The schema check missed state that an enum constant from `valueOf` opens](bug-enum-lookup-state.md)
 - [A new owner expired no idempotency record for 3 minutes](bug-expiry-after-restart.md)
 - [Failed handoffs added layers until no node could load a cell](bug-failed-handoff-layers.md)
@@ -130,19 +136,25 @@ that was known at that release.
 - [A lagging store `Date` at one node voided its idempotency records](bug-lagging-date-repeat.md)
 - [One large change ended a node with a small heap and a full cache](bug-large-change-memory.md)
 - [A layer that arrived again kept deleted bytes](bug-late-layer.md)
+- [The same cells could fail to load each time](bug-load-loses-turn.md)
 - [Compactions of large cells starved loads](bug-loads-behind-merges.md)
 - [A recovery read a log of unbounded size](bug-log-recovery-memory.md)
 - [Ordinary map keys made stored values unreadable](bug-map-key-collisions.md)
+- [Repeated reads reached the allocation limit sooner than on 83c3b02](bug-member-name-allocation.md)
 - [A write through a narrow record reverted the command's earlier write](bug-narrow-record-write.md)
 - [Refusals took seconds under overload](bug-overload-refusals.md)
 - [A fenced node reported ready](bug-ready-after-fence.md)
+- [After a field's removal, one read of a large list quarantined its cell](bug-removed-field-read.md)
 - [A repaired layer stayed damaged, and its alarms did not fire](bug-repaired-layer-alarms.md)
 - [A command took effect twice within 2 minutes of a replay](bug-replay-window.md)
 - [A call that retained its reads was never quarantined](bug-retained-reads.md)
 - [Elements that were stored in a second list got each other's newer fields](bug-shared-list-elements.md)
 - [The simulator took a fenced node for a voter](bug-simulator-minority-check.md)
+- [A slow clock extended the 10 s deadline](bug-slow-clock-deadline.md)
 - [A cell that loaded slowly was evicted before its use](bug-slow-load-eviction.md)
 - [A shard with a large cell never moved over a slow peer link](bug-slow-peer-link-balance.md)
+- [A slow start failed requests behind nginx](bug-slow-start-refusals.md)
+- [Connections that sent one byte blocked a TLS port](bug-stalled-handshakes.md)
 - [The runtime's own garbage quarantined cells with large values](bug-state-access-allocation.md)
 - [`--read-check witness` served stale reads](bug-suspended-witness.md)
 - [A node on a synchronized copy joined the original fleet](bug-synchronized-bucket.md)
@@ -153,6 +165,7 @@ that was known at that release.
 - [Queries of new ids grew a full node's heap without a bound](bug-unindexed-ranges.md)
 - [A fenced node answered 404 for a method of the new version](bug-unknown-method-without-lease.md)
 - [One unready node stopped the cleanup of ended incarnations](bug-unready-node-erasure.md)
+- [An unpublished layer kept deleted bytes while nodes restarted in turn](bug-unswept-shards.md)
 - [Checks that were weaker than the promises](bug-weakened-checks.md)
 
 ### Cell code and its schema
@@ -182,9 +195,12 @@ that was known at that release.
 - [The client could not decode a map whose keys collide](bug-client-colliding-map-keys.md)
 - [A request that a proxy delayed applied its command twice](bug-client-delayed-request.md)
 - [A rejection with an empty code was reported as an outage](bug-client-empty-rejection-code.md)
+- [A running Java client followed its seed to a plain copy of the bucket](bug-client-follows-copy.md)
 - [The Java client wrote to another fleet](bug-client-foreign-fleet.md)
 - [A node without the store gave the client an old date, and commands failed on a healthy fleet](bug-client-frozen-date.md)
+- [A hedge delay that equals the attempt timeout did not disable hedges](bug-client-hedge-at-timeout.md)
 - [The Java client returned another request's result after a 1xx response](bug-client-interim-response.md)
+- [The Java client sent commands without a deadline to upgraded nodes](bug-client-missing-date.md)
 - [A paused client sent an expired hedge](bug-client-paused-hedge.md)
 - [Behind a proxy whose default page has status 200, a command reached another fleet](bug-client-proxy-default-page.md)
 - [Behind a proxy that repeats a POST, an applied command was reported as not applied](bug-client-proxy-retry.md)
@@ -192,6 +208,7 @@ that was known at that release.
 - [The documented repeat applied a command twice](bug-client-repeat-window.md)
 - [The Java client read 19.90 as 19](bug-client-result-coercion.md)
 - [A web server at a former node's address got the token](bug-client-reused-address.md)
+- [A silent backend delayed the client's switch to its restarted fleet](bug-client-slow-probes.md)
 - [The client kept retrying on a node without the store, while others were ready](bug-client-stays-with-fenced-node.md)
 - [One host name with an underscore disabled a client's routing](bug-client-underscore-host.md)
 - [The Java client mapped different ids to one cell](bug-client-unpaired-surrogate.md)
@@ -206,8 +223,10 @@ that was known at that release.
 - [A node that had rejoined and then stopped was shown as failed](bug-dashboard-rejoined-failure.md)
 - [Running nodes were shown as unreachable in a store outage](bug-dashboard-unreachable-in-outage.md)
 - [A drained node of an earlier version disabled the comparison](bug-gate-drained-baseline.md)
+- [The gate passed a version whose handler rejected every message](bug-gate-handler-rejection.md)
 - [The gate's memory check blocked the rollback that it had caused](bug-gate-memory-rollback.md)
 - [The gate passed a version that lacked a heavily used method](bug-gate-missing-method.md)
+- [The gate stopped a correct version that added a method](bug-gate-new-method.md)
 - [The gate passed a version that answered 429](bug-gate-overload.md)
 - [The gate opened for a bad version once the old nodes had rejoined](bug-gate-rejoined-baseline.md)
 - [A canary that needed 10 s to join was not observed](bug-gate-slow-join.md)
@@ -222,6 +241,8 @@ that was known at that release.
 - [A resumed surge started extra nodes](bug-surge-resume-node-ids.md)
 - [A successor joined after "Rolled back"](bug-surge-rollback-late-successor.md)
 - [A surge took an unrelated node for a successor](bug-surge-successor-ids.md)
+- [A surge exited with 0 for a successor that it could not see](bug-surge-unverified-successor.md)
+- [A surge could not deploy the version `1.1+b`](bug-surge-version-label.md)
 
 ### Backups and other commands
 
@@ -250,6 +271,7 @@ that was known at that release.
 - [On versioned MinIO, the versions of a lease make its node unready (open)](bug-minio-lease-versions.md)
 - [On MinIO, an interrupted upload delays a recovery by 30 s (open)](bug-minio-partial-upload.md)
 - [The documented nginx configuration refused bodies above 1 MiB](bug-nginx-body-limit.md)
+- [nginx refused queries that the API accepts](bug-nginx-request-line.md)
 - [A rolling restart of two nodes failed requests behind nginx](bug-nginx-two-node-restart.md)
 - [Refused requests and incomplete headers exhausted the heap](bug-pipelined-refusal-memory.md)
 - [A slow or endless listing stopped a recovery](bug-slow-listing-recovery.md)

@@ -15,7 +15,7 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 | K7 | A node of 9fe86a9 keeps its bugs | **Impossible**: a released binary cannot change, and it cannot replay a recorded rejection. It ends with the upgrade. `KnownFleetIssuesTest.appliesNoCommandAfterItsRejectionBesideNodeOfFirstRelease` gives a current node that release's lease |
 | K8 | Objects that are put back, and other undetected damage | **Fixed** for a [lease or ownership record](bug-earlier-version.md): `VersionMarksTest`. **Impossible** for an object with its mark, or a whole bucket, which then equals an earlier valid state: `KnownIssuesTest.detectsEarlierVersionOfOwnershipRecordWithoutItsMark`. The seal, checksum and memory cases have no test |
 | K9 | A wrong `Date` fires alarms early | **Impossible** without trusting another clock: a store that stays ahead gives the nodes the same input as clocks of theirs that are behind. `KnownIssuesTest.firesNoAlarmEarlyIfStoreDateStaysAhead` |
-| K10 | The Java client writes to another fleet | **Fixed** once it has reached its fleet, or if its first samples disagree: `ForeignFleetTest`. **Impossible** if its URL and token are [those of the other fleet's clients](bug-client-foreign-fleet.md) |
+| K10 | The Java client writes to another fleet | **Fixed** once it has reached its fleet, if its first samples disagree, and for a [copy made before its last table](bug-client-follows-copy.md): `ForeignFleetTest`. **Impossible** for a later copy, for nodes of earlier releases, or if its URL and token are [those of the other fleet's clients](bug-client-foreign-fleet.md) |
 | K11 | A handoff notice's date is ignored | **Fixed**: `ForwardedRepeatTest.adoptsDateOfHandoffNoticeThatArrivesAfterShardWasReadFromBucket` |
 | K12 | External effects of cell code repeat | **No broken promise**: every promise assumes that cell code has none |
 | K13 | `restore` fires alarms again; `export` is no consistent cut | **No broken promise**, by reasoning. Alarms are part of the restored state, senders have dropped the delivered messages, and only `backup` promises a cut |
@@ -30,9 +30,9 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 | K22 | Peer authentication and deployment files were not audited | **Open**, as a gap in testing. A model tester has since checked tokens, peer proofs and TLS without a find. The IAM policy has not run on AWS |
 | K23 | One damaged shared segment fails all cells of its users | **Open.** Nothing else records which cells it changed, and no command accepts the loss. `KnownFleetIssuesTest.servesCellWithoutWriteInDamagedSegment` |
 | K24 | Cell code that fills the heap ends its node | **Fixed** for the application's code: `HeapGuardTest`. **Impossible** within one JVM for a call into the JDK, which has [no heap limit per thread](bug-heap-filling-cell.md) |
-| K25 | A load of reads collapsed at 600 nodes | **Open, not yet reproduced** since its fix, which needs many machines |
-| K26 | A deploy of `dense` collapsed on a starved machine | **Open, not yet reproduced** |
-| K27 | Healthy nodes were fenced in large fleets | **Open, not yet reproduced**; the cause is unknown |
+| K25 | A load of reads collapsed at 600 nodes | **Open.** 600 processes do not fit on one machine. With 60, the [read-back of 400,000 cells](one-machine-runs.md) finished in 149 s |
+| K26 | A deploy of `dense` collapsed on a starved machine | **Open** at its full rate. At a tenth of it, [a deploy had no refusal](one-machine-runs.md) |
+| K27 | Healthy nodes were fenced in large fleets | **No broken promise**: a fence is safe. [Reproduced twice](one-machine-runs.md) among 60 nodes on saturated cores, by votes, without a violation |
 | K28 | Code that cannot be stopped keeps its thread | **No broken promise**: the caller gets its error, and the manual states the limit. The JVM cannot stop a thread |
 | K29 | Handlers that multiply messages deadlock; a failing one blocks its pair | **Impossible** without [dropping a message or unbounded growth](message-limits.md): `WakeupSchedulerTest.keepsDeliveringInCycleThatMultipliesMessages`. Passing a failing message would break the promised order |
 | K30 | Queries of absent cells split shards | **Fixed**: `PeakMemoryTest.queriesOfAbsentCellsSplitNoShard` |
@@ -42,25 +42,25 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 | K34 | Fenced clients and sealed logs stay in memory | **No broken promise**: each is one small entry that ends with the incarnation. The first is needed to refuse that client, the second because the lease indexes logs by number |
 | K35 | A damaged lease stops the deletion of logs; a stopped `Date` keeps repeats | **Open**: `KnownIssuesTest.deletesLogsOfRetiredWriterWhileAnotherLeaseIsDamaged`. The second half is not yet reproduced |
 | K36 | Leases and split records are never deleted | **No broken promise**: they hold no cell data, and a delayed create would revive a deleted one |
-| K37 | Service returns late after a cold start under load | **Open.** 6 of 7 runs of `DrainScenarios.drainsAllNodesAtOnceAndStartsColdUnderLoad` failed on a busy machine. `RetryBacklogTest` models it |
+| K37 | Service returns late after a cold start under load | **Open** on a busy machine, [as at 83c3b02](cold-start.md). `RetryBacklogTest` models it. The first node no longer claims nearly all shards: `ColdStartTest` |
 | K38 | Refusals take seconds under overload | **Fixed** by a [concurrency limit](bug-overload-refusals.md): `HttpOverloadTest`. `OverloadScenarios` passed 5 of 5 runs on a busy machine, at a third of its earlier capacity |
 | K39 | A node without CPU time answers after over 10 s | **Open, not yet reproduced** |
-| K40 | Slow recovery at a load average of 80 | **Open, not yet reproduced** |
+| K40 | Slow recovery at a load average of 80 | **Open**, with retryable errors: failovers of `StagingScenarios` took [13-60 s](bug-weakened-checks.md) on shared cores. Among 60 nodes at such a load, the slowest write after a kill took 5.6 s |
 | K41 | Heap growth delays a recovery and a stop | **Fixed**: `HeapGrowthTest`. The scenario is still slow; see K68 |
-| K42 | Slow recovery of hundreds of simulated nodes | **Open, not yet reproduced** |
+| K42 | Slow recovery of hundreds of simulated nodes | **Open** for a crash of all 200: [38 s of retryable errors](one-machine-runs.md). A crash of a third caused no error. 600 nodes were not run |
 | K43 | Writes of 12-17 s after faults on 60 machines | **Open, not yet reproduced** |
-| K44 | A slow clock extends the deadlines | **Open.** 12.6 s at a rate of 0.6: `KnownFleetIssuesTest.answersWithinTenSecondsWithSlowClock` |
+| K44 | A slow clock extends the deadlines | **Fixed** for a request's wait for an owner, after the clock's [first slow minute](bug-slow-clock-deadline.md): `KnownFleetIssuesTest.answersWithinTenSecondsWithSlowClock`, in virtual time. **Open** for that minute, and for the 40 s of a stop |
 | K45 | Slow return to normal after an overload | **Open, not yet reproduced**; see `OverloadScenarios` |
 | K46 | 503 for minutes after a jump of the `Date` | **Open**: `KnownFleetIssuesTest.servesCommandSoonAfterStoreDateHasMovedBack` and `givesCellTheTimeSoonAfterJumpOfStoreDate` |
 | K47 | Lasting 503 while two nodes see different dates | **Fixed** before 83c3b02. In virtual time the errors end after 80-90 s: `KnownFleetIssuesTest.givesCellsTheTimeWhileStoreDatesOfNodesStayApart`. Not run on real processes |
 | K48 | A broken link fails the requests that need it | **Open**, with retryable errors: `KnownFleetIssuesTest.servesRequestThatNeedsBrokenLink`. The takeovers of 7-8.5 s break no promise |
 | K49 | Clients that ignore idle connections lose requests at a stop | **Fixed** before 83c3b02 for pauses of up to 0.5 s, with 0 of 4,604 lost: `NodeServerTest`. A connection that stays idle throughout the stop has to close, and its request has not run |
-| K50 | Deploys fail requests behind some load balancers | **No broken promise** with the documented settings. Behind HAProxy, 40 of 40 commands succeeded with each kind of check. ALB and Docker were not run |
+| K50 | Deploys fail requests behind some load balancers | **Fixed** for [slow starts](bug-slow-start-refusals.md): `LoadBalancerConfigTest`. The example's deploy failed no request behind nginx, or behind HAProxy with either kind of check. ALB and Docker were not run |
 | K51 | A very late PUT keeps deleted bytes | **Fixed** for layers, which a [sweep](bug-late-layer.md) removes: `LayerSweeperTest`. **Open** for segments and roll-ups: `KnownIssuesTest.erasesSegmentThatArrivesAgainAfterItsDeletion` |
 | K52 | A repeated PUT, or a `Date` that was ahead, delays erasure | **Fixed** for a layer's PUT, with the same test. The `Date` is K9 |
-| K53 | Healthy log writers are flagged as slow | **Open, not yet reproduced** |
+| K53 | Healthy log writers are flagged as slow | **No broken promise**: on a saturated machine [many nodes are flagged](one-machine-runs.md), which costs moves, but no shard returned |
 | K54 | A drain can return a shard to a recent owner | **No broken promise**: the shard has to leave in any case, so the return adds no move, and a hot shard stops after three owners. `PlacementPolicyTest` has both rules |
-| K55 | Late answers in the full `memory` workload | **Open, not yet reproduced** |
+| K55 | Late answers in the full `memory` workload | **Not reproduced** at [a fifth of its rate](one-machine-runs.md), with a deploy, a kill and a pause |
 | K56 | The rollout gate passes some bad versions | **Fixed** for 429s and the 60 s rule: `RolloutGateTest.reportsMethodThatOverloadsCanary`. **Impossible** for wrong results with 200 and rare methods, which [give no evidence](bug-gate-overload.md) |
 | K57 | Looping handlers and blocked messages delay others | **Open** within one cell: `WakeupSchedulerTest.answersCommandWhileHandlerOfItsCellLoops`. **Fixed** for [unreachable receivers](bug-blocked-messages.md): `BlockedAlarmTest`. The delay behind 1,024 failing alarms is not yet reproduced |
 | K58 | A node without `--app` keeps cells unavailable | **Fixed**: `ApplicationCheckTest.nodeWithoutApplicationDrainsWhenNodeWithOneJoins` |

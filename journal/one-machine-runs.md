@@ -1,0 +1,20 @@
+# Large runs on one machine
+
+These runs check the promises, not speed. Each ran once, beside other tests on a machine of 32 cores with a load average of 60-130.
+
+| Workload | Commit, cores | Steps | Result |
+| --- | --- | --- | --- |
+| `rumbold`: 60 nodes, 400,000 cells, 2,000 requests/s, nodes with the first-tier compiler only | 454ea96, 17 | Deploy, kill, pause | No violation in 2,518,930 operations. The deploy took 558 s with no refusal, and its longest drain 5.6 s |
+| `memory`: 12 nodes filled to 95%, 1,200 requests/s | ab7449d, 8 | Deploy, kill, pause | No violation in 511,760 operations, so no late answer. No refusal in the deploy; longest drain 3.7 s |
+| `dense`: 3 nodes, 400,000 cells, 3,000 requests/s | 9af619e, 8 | Deploy | No violation in 1,594,843 operations. No refusal; longest drain 9.8 s |
+| Simulator: 200 nodes, 1,000 requests/s | ab7449d | Crash of all, then of a third | No wrong reply or false fence. After the crash of all, service returned after 38 s, with 17,946 retryable errors. That of a third had no error, and its slowest write took 1.9 s |
+
+The rates are 7-20% of those of the workloads, so these runs say nothing about the full rates.
+
+**Healthy nodes were fenced** twice among the 60: during the preload, and 1 s after the kill, each time by a vote that found the node unresponsive. The cores were saturated, so it may have been.
+
+**Nodes were flagged as slow** 246 times among the 60 and 35 times among the 12, often 20 s after a start. In the lines that I read, their round trips were 2.5-5 times those of their peers.
+The deploys moved each cell 1.36 and 1.33 times. No shard returned to a recent owner in any step, so this is no ping-pong.
+
+**The reproducing scripts** of the bugs known at 83c3b02 all ran once more, 103 of them at 72829a4 and four up to 454ea96. Two failed, both on MinIO without its documented settings:
+[lease versions](bug-minio-lease-versions.md) and a partial upload. The README lists them.
