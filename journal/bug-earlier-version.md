@@ -13,10 +13,11 @@ An owner whose write conflicts with such a record ends its incarnation, so that 
 
 **Test.** `VersionMarksTest`. Without the fix, two cases got the cell's earlier state, and the running owner's case got another error.
 
-**Two gaps** that an independent model tester of the fix found, each with a further case in that test:
+**Three gaps** that an independent model tester of the fix found, each with a further case in that test:
 
 - A lease from before a change of its logs had the same version, so a recovery read only the old logs, and 30 of 30 cells lost a write. The lease now counts those changes.
 - A writer's lease from before its shared log made every new node throw and rejoin without end. It now counts as a damaged lease, with which the log's other clients are recovered.
+- Nodes ignored a repaired lease, because it was live and they had seen it fenced. Its cells stayed unavailable until they restarted. They now fence it again.
 
 **What remains.**
 
@@ -32,6 +33,7 @@ an ownership record and per recovery. A stopping node waits up to 2 s for its ma
 **Two simulator tests were replaced,** because the marks' random numbers changed every trace, and each had passed only for its particular trace.
 
 - `commitsInStandbyLogWhileWriterIsPaused` allowed 400 ms, from when a commit took one round trip. Since the [log marks](bug-deleted-log-tail.md), 8 of 16 seeds
-  missed that without this change. It now allows one more round trip of 150 ms, and runs several seeds instead of one.
+  missed that without this change. It now allows 100 ms more for the mark, and runs four seeds instead of one. All of 32 traces met 500 ms, and four missed 450 ms.
+  Its checker found a first replacement with 550 ms less strict.
 - The faulty node that must trip `HealthyNodeNeverFenced` did so in none of 300 seeds. Its replacement fences a healthy peer without needing a coincidence of faults.
   A second reader noted that it shows only that the invariant can fail: random faults seldom expose a node that takes every unreachable peer for gone.

@@ -64,9 +64,9 @@ class TakeoverTest {
     int cellCount = pending.size();
     run.queue.runFor(400 * Nanos.MILLISECOND);
     assertThat(run.countSegments(standby + "-1/")).isGreaterThan(standbyCount);
-    // The mark has the store's longest round trip. No takeover has finished by then, so the
-    // writer's own cells remain.
-    run.queue.runFor(150 * Nanos.MILLISECOND);
+    // The first of several marks suffices. No takeover has finished by then, so the writer's own
+    // cells remain.
+    run.queue.runFor(100 * Nanos.MILLISECOND);
     assertThat(pending.size()).isBetween(1, cellCount / 4);
   }
 

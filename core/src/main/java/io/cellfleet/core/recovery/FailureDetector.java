@@ -265,9 +265,16 @@ public final class FailureDetector {
 
   /** Returns the reason to fence the suspect now, if there is one. */
   private CompletableFuture<Optional<String>> confirmFailure(Watch watch) {
-    Member suspect = membership.findMember(watch.incarnation);
-    if (suspect == null || recovery.isSaturated()) {
+    if (recovery.isSaturated()) {
       return completedFuture(Optional.empty());
+    }
+    Member suspect = membership.findMember(watch.incarnation);
+    if (suspect == null) {
+      // An operator has repaired the lease with the latest version that its node wrote.
+      return completedFuture(
+          membership
+              .findEndedLease(watch.incarnation)
+              .map(_ -> "its lease is live again after a fence"));
     }
     if (watch.knownDead) {
       return completedFuture(Optional.of("this node has succeeded it"));

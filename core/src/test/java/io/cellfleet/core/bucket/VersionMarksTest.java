@@ -68,7 +68,7 @@ class VersionMarksTest {
   }
 
   @Test
-  void reportsLeaseFromBeforeRollUp() {
+  void reportsLeaseFromBeforeRollUpUntilLatestIsRestored() {
     TestNode entry = startNode("entry");
     TestNode owner = startNode("owner");
     fleet.runSeconds(120);
@@ -80,11 +80,15 @@ class VersionMarksTest {
     assertThat(entry.sendRequest(buildCommand(id)).hasReply()).isTrue();
     fleet.runSeconds(8);
     owner.kill();
+    ByteString latestLease = objects.get(key);
 
     environment.store.putObject(key, earlierLease);
     fleet.runSeconds(15);
 
     assertEarlierVersion(entry.sendRequest(buildQuery(id)), key);
+    environment.store.putObject(key, latestLease);
+    fleet.runSeconds(30);
+    assertThat(entry.sendRequest(buildQuery(id)).getReply().getVersion()).isEqualTo(1);
   }
 
   @Test
