@@ -146,9 +146,12 @@ record RouteTable(
         shards);
   }
 
-  /** A node that rejoins, or is of an earlier release, has no version of its own. */
+  /**
+   * A node that rejoins, or is of an earlier release, has no version of its own. Without a live
+   * lease, its version can be much older than {@code defaultVersion}.
+   */
   RouteTable withDefaultLeaseVersion(String defaultVersion) {
-    return leaseVersion.isEmpty()
+    return leaseVersion.isEmpty() || (!hasLiveLease && !defaultVersion.isEmpty())
         ? new RouteTable(
             fleetId,
             succession,

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -56,26 +57,34 @@ class ForeignFleetTest {
     assertCommandWaitsForOwnFleet();
   }
 
-  /** The last table is from a node without a version of its own. */
-  @Test
-  void sendsNoCommandToCopyThatLacksLatestRenewal() {
-    for (String version : List.of("before-copy", "after-copy", "")) {
-      seed.leaseVersion = version;
-      int requestCount = seed.routeRequestCount.get();
-      // A 503 causes a refresh, and a second one starts only after the first has been adopted.
-      seed.setResponses(FakeNode.Response.createProblem(503, "unavailable"));
-      var reply = sendCommand();
-      int expectedCount = Math.max(requestCount, SeedSampler.SAMPLE_COUNT) + 2;
-      await().atMost(TIMEOUT).until(() -> seed.routeRequestCount.get() >= expectedCount);
-      seed.setResponses(FakeNode.Response.OK);
-      reply.join();
-    }
+  /** The last table is from a node without a version of its own, or one that was paused. */
+  @ParameterizedTest
+  @CsvSource({"'', true", "before-copy, false"})
+  void sendsNoCommandToCopyThatLacksLatestRenewal(String lastVersion, boolean hasLiveLease) {
+    refreshTableWithLeaseVersion("before-copy");
+    refreshTableWithLeaseVersion("after-copy");
+    seed.hasLiveLease = hasLiveLease;
+    refreshTableWithLeaseVersion(lastVersion);
     seed.requests.clear();
     seed.missingLeaseVersions = Set.of("after-copy");
     seed.previousFleetIds = Set.of("own");
     seed.fleetId = "copy";
+    seed.leaseVersion = "";
+    seed.hasLiveLease = true;
 
     assertCommandWaitsForOwnFleet();
+  }
+
+  private void refreshTableWithLeaseVersion(String version) {
+    seed.leaseVersion = version;
+    int requestCount = seed.routeRequestCount.get();
+    // A 503 causes a refresh, and a second one starts only after the first has been adopted.
+    seed.setResponses(FakeNode.Response.createProblem(503, "unavailable"));
+    var reply = sendCommand();
+    int expectedCount = Math.max(requestCount, SeedSampler.SAMPLE_COUNT) + 2;
+    await().atMost(TIMEOUT).until(() -> seed.routeRequestCount.get() >= expectedCount);
+    seed.setResponses(FakeNode.Response.OK);
+    reply.join();
   }
 
   private void assertCommandWaitsForOwnFleet() {
@@ -215,7 +224,7 @@ class ForeignFleetTest {
 
     sendCommand().exceptionally(_ -> null).join();
 
-    assertThat(seed.requests).isEmpty();
+    assertThat(listCommandFleetIds()).doesNotContain("copy");
   }
 
   private void pinFleet() {
