@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 
 /**
  * Knows which fleet a client belongs to, and where its nodes are.
@@ -175,27 +176,65 @@ final class FleetDirectory implements AutoCloseable {
         Endpoint.selectReachable(prefersSeed ? seeds : nodes, _ -> true)
             .or(() -> Endpoint.selectReachable(prefersSeed ? nodes : seeds, _ -> true))
             .orElseGet(() -> Endpoint.selectRandom(seeds));
+    return fetchRoutes(source)
+        .thenCompose(outcome -> {
+          handleRoutesOutcome(source, outcome);
+          return outcome instanceof Failure && mayLackAvailableDate()
+              ? refreshFromReachableEndpoints()
+              : completedFuture(null);
+        });
+  }
+
+  /**
+   * Requests wait for this refresh, so it asks all endpoints concurrently: in sequence, each silent
+   * one would add a timeout. Later outcomes are ignored, because another refresh may have started.
+   */
+  private CompletableFuture<Void> refreshFromReachableEndpoints() {
+    var finished = new CompletableFuture<Void>();
+    CompletableFuture<?>[] fetches =
+        Stream.concat(seeds.stream(), routes.endpoints().values().stream())
+            .filter(Endpoint::checkReachable)
+            .map(source ->
+                fetchRoutes(source)
+                    .thenAccept(outcome -> {
+                      if (!finished.isDone()) {
+                        handleRoutesOutcome(source, outcome);
+                        if (!mayLackAvailableDate()) {
+                          finished.complete(null);
+                        }
+                      }
+                    }))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ = CompletableFuture.allOf(fetches).whenComplete((_, _) -> finished.complete(null));
+    return finished;
+  }
+
+  private CompletableFuture<Outcome> fetchRoutes(Endpoint source) {
     return fetcher
         .fetchRoutes(source.address, source.isDiscovered, routes.headers())
-        .thenAccept(outcome -> {
+        .thenApply(outcome -> {
           recordOutcome(source, outcome);
-          RouteTable table = fetcher.parseTable(outcome);
-          fencedNodeSeen.set(source.isDiscovered && !table.hasLiveLease());
-          if (!pinned && !source.isDiscovered && !table.isEmpty()) {
-            adoptTable(table);
-          } else if (!table.isEmpty() && mayDescribePinnedFleet(table)) {
-            adoptTable(table.withFleetId(routes.table().fleetId()));
-          } else {
-            // A node of the first release refuses no id, so only its table reveals a mismatch.
-            mismatchSeen.compareAndSet(false, !table.isEmpty());
-            if (source.isDiscovered) {
-              source.markUnreachable();
-            } else if (table.isEmpty() && table.hasLiveLease() && !outcome.isRetryable()) {
-              // A proxy hides the routes, or requests get this refusal too.
-              lastAnswerNanos = System.nanoTime();
-            }
-          }
+          return outcome;
         });
+  }
+
+  private synchronized void handleRoutesOutcome(Endpoint source, Outcome outcome) {
+    RouteTable table = fetcher.parseTable(outcome);
+    fencedNodeSeen.set(source.isDiscovered && !table.hasLiveLease());
+    if (routes.table().fleetId().isEmpty() && !source.isDiscovered && !table.isEmpty()) {
+      adoptTable(table);
+    } else if (!table.isEmpty() && mayDescribePinnedFleet(table)) {
+      adoptTable(table.withFleetId(routes.table().fleetId()));
+    } else {
+      // A node of the first release refuses no id, so only its table reveals a mismatch.
+      mismatchSeen.compareAndSet(false, !table.isEmpty());
+      if (source.isDiscovered) {
+        source.markUnreachable();
+      } else if (table.isEmpty() && table.hasLiveLease() && !outcome.isRetryable()) {
+        // A proxy hides the routes, or requests get this refusal too.
+        lastAnswerNanos = System.nanoTime();
+      }
+    }
   }
 
   private CompletableFuture<Void> verifyFleetId() {

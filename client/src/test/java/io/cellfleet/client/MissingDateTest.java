@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
@@ -65,6 +66,41 @@ class MissingDateTest {
         .singleElement()
         .matches(request -> request.headers().containsKey("Cell-Deadline"));
     assertThat(other.requests).hasSize(2);
+  }
+
+  /** Without retries, the command fails if its refresh asks only one of the silent nodes. */
+  @Test
+  void reachesSeedAfterIdleTimeAlthoughKnownNodesAreSilent() throws Exception {
+    try (var third = new FakeNode();
+        FleetClient client = createClient(node.getUrl())) {
+      for (FakeNode member : List.of(node, other, third)) {
+        member.fleetId = "fleet";
+        member.setRoutes(other.formatRoute("a", "s0"), third.formatRoute("b", "s1"));
+      }
+      FakeNode.sendQueriesUntil(
+          client,
+          () -> {
+            for (int index = 0; index < 16; index++) {
+              client.getCell("cart", "id" + index).sendQuery("listItems", Void.class);
+            }
+            return !other.requests.isEmpty() && !third.requests.isEmpty();
+          });
+      // A refresh that is still in flight ends before the idle time starts.
+      Thread.sleep(RouteFetcher.FETCH_TIMEOUT);
+      other.pauseRequests();
+      third.pauseRequests();
+      node.setRoutes(node.formatRoute("c", "s"));
+      node.previousFleetIds = Set.of();
+      node.dateSeconds = 1_000;
+      node.requests.clear();
+      Thread.sleep(FleetDirectory.MAX_DATELESS_ANSWER_AGE);
+
+      sendCommand(client);
+    }
+
+    assertThat(node.requests)
+        .singleElement()
+        .matches(request -> request.headers().containsKey("Cell-Deadline"));
   }
 
   private FleetClient createClientWithFencedSeed(FakeNode.Response refusalOfOtherSeed) {
