@@ -6,9 +6,10 @@ run_haproxy() {
   run_haproxy_with_option 'option httpchk' "$@"
 }
 
-# This check only connects. By default, HAProxy retries a refused connection on the same node, for 3 s.
+# This check only connects. By default, HAProxy retries a refused connection 3 times on the same node.
+# A redispatch can select another node that restarts, so 3 retries are also too few.
 run_haproxy_tcp() {
-  run_haproxy_with_option 'option redispatch' "$@"
+  run_haproxy_with_option $'option redispatch 1\n  retries 30' "$@"
 }
 
 run_haproxy_with_option() {

@@ -2,6 +2,7 @@ package io.cellfleet.server;
 
 import static io.cellfleet.server.testing.RawHttpClient.ANY_PORT;
 import static io.cellfleet.server.testing.RawHttpClient.fetchResponse;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -23,25 +24,21 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The example's nginx configuration, in front of two servers that only answer 200. */
+/** The example's load balancer configurations, in front of servers that only answer 200. */
 final class LoadBalancerConfigTest {
   private final List<HttpServer> backends = new ArrayList<>();
-  private Process nginx;
+  private Process loadBalancer;
 
   @AfterEach
   void stopServers() {
     backends.forEach(backend -> backend.stop(0));
-    if (nginx != null) {
-      nginx.destroyForcibly().onExit().join();
+    if (loadBalancer != null) {
+      loadBalancer.destroyForcibly().onExit().join();
     }
   }
 
   @BeforeEach
   void startBackends() throws Exception {
-    assumeTrue(
-        new ProcessBuilder("bash", "-c", "hash nginx").start().waitFor() == 0
-            || "true".equals(System.getenv("CI")),
-        "nginx is not on PATH");
     backends.add(startBackend(ANY_PORT));
     backends.add(startBackend(ANY_PORT));
   }
@@ -100,24 +97,49 @@ final class LoadBalancerConfigTest {
     }
   }
 
-  private InetSocketAddress startNginx(Path directory) throws IOException {
+  /** More consecutive ports are closed than HAProxy's default of 3 retries can skip. */
+  @Test
+  void failsNoRequestWithTcpChecksWhileSeveralNodesRestart(@TempDir Path directory)
+      throws Exception {
+    while (backends.size() < 12) {
+      backends.add(startBackend(ANY_PORT));
+    }
+    InetSocketAddress address = startLoadBalancer("haproxy", "run_haproxy_tcp", directory);
+
+    backends.stream().skip(1).forEach(backend -> backend.stop(0));
+
+    for (int requestIndex = 0; requestIndex < 4; requestIndex++) {
+      assertThat(fetchResponse(address, "POST /", "{}").status()).isEqualTo(200);
+    }
+  }
+
+  private InetSocketAddress startNginx(Path directory) throws Exception {
+    return startLoadBalancer("nginx", "run_nginx", directory);
+  }
+
+  private InetSocketAddress startLoadBalancer(String program, String function, Path directory)
+      throws Exception {
+    assumeTrue(
+        new ProcessBuilder("bash", "-c", "hash " + program).start().waitFor() == 0
+            || "true".equals(System.getenv("CI")),
+        program + " is not on PATH");
+    String backendPorts =
+        backends.stream()
+            .map(backend -> Integer.toString(backend.getAddress().getPort()))
+            .collect(joining(" "));
     InetSocketAddress address;
     try (var socket = new ServerSocket(0, 1, ANY_PORT.getAddress())) {
       address = (InetSocketAddress) socket.getLocalSocketAddress();
     }
-    nginx =
+    loadBalancer =
         new ProcessBuilder(
                 "bash",
                 "-c",
-                "source \"$0\" && run_nginx %d %d %d"
-                    .formatted(
-                        address.getPort(),
-                        backends.getFirst().getAddress().getPort(),
-                        backends.getLast().getAddress().getPort()),
+                "source \"$0\" && %s %d %s".formatted(function, address.getPort(), backendPorts),
                 Path.of("../examples/deploy-scenario/load-balancers.sh").toRealPath().toString())
             .directory(directory.toFile())
             .redirectErrorStream(true)
-            .redirectOutput(directory.resolve("nginx.log").toFile())
+            .redirectOutput(directory.resolve(program + ".log").toFile())
             .start();
     await()
         .atMost(Duration.ofSeconds(60))
