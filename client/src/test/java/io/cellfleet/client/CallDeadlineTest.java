@@ -1,6 +1,7 @@
 package io.cellfleet.client;
 
 import static io.cellfleet.client.FakeNode.Response.createProblem;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -179,7 +180,6 @@ class CallDeadlineTest {
 
   private long getDeadline(int requestIndex) {
     String header = node.requests.get(requestIndex).headers().getFirst("Cell-Deadline");
-    assertThat(header).isNotNull();
-    return Long.parseLong(header);
+    return Long.parseLong(requireNonNull(header, "The command has no Cell-Deadline header"));
   }
 }

@@ -1,5 +1,6 @@
 package io.cellfleet.server.http;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -149,7 +150,8 @@ final class HttpsTest extends HttpServerFixture {
 
     try (RawHttpClient client = openTlsConnection(original)) {
       client.setReadTimeout(Duration.ofSeconds(10));
-      client.sendRequest(COMMAND, "{}").readResponse();
+      int status = client.sendRequest(COMMAND, "{}").readResponse().status();
+      checkState(status == 200, "Expected status=200, got status=%s", status);
     } catch (SocketTimeoutException e) {
       throw new AssertionError("Expected a response within 10 s", e);
     }
