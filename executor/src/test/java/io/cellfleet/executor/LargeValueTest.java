@@ -1,5 +1,6 @@
 package io.cellfleet.executor;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -154,7 +155,8 @@ class LargeValueTest {
   void twoSlowCellsDoNotExcludeOtherCells() {
     host.close();
     host = createHost(Duration.ofSeconds(3));
-    host.callMethod("report/first/queryTextAfterRelease", "waits=false");
+    String firstResult = host.callMethod("report/first/queryTextAfterRelease", "waits=false");
+    checkState(firstResult.length() > VALUE_BYTES, "The first call returned %s", firstResult);
     List<CompletableFuture<ExecutionResult>> slowCalls =
         Stream.of("slow1", "slow2")
             .map(id -> host.submitRequest("report/" + id + "/queryTextAfterRelease", "waits=true"))

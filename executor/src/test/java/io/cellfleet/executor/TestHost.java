@@ -41,7 +41,7 @@ final class TestHost implements AutoCloseable {
       case ExecutionResult.Returned returned -> returned.body().toStringUtf8().replace('"', '\'');
       case ExecutionResult.Rejected rejected -> rejected.body().toStringUtf8().replace('"', '\'');
       case ExecutionResult.HandlerRejected _ ->
-          throw new AssertionError("The executor returned " + result);
+          throw new IllegalStateException("The executor returned " + result);
       case ExecutionResult.Failed(CellError error) ->
           error.getKind() + " " + error.getCode() + " " + error.getDetail();
     };

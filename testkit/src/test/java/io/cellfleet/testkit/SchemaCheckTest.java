@@ -1,8 +1,8 @@
 package io.cellfleet.testkit;
 
 import static com.google.common.base.Preconditions.checkState;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
@@ -217,16 +217,24 @@ class SchemaCheckTest {
       value = "Every lambda of a decoded enum counts as called",
       withExceptions = AssertionError.class)
   void ignoresUnusedLambdaOfAnEnumInAnArgument() throws Exception {
-    checkDeploys(
-        """
-        interface Opener { void open(CellContext c); }
-        record Booking(UUID id) {}
-        record Cart(long a) {}
-        enum Kind { DAY(c -> c.openMap("x", Long.class, Booking.class)); final Opener opener; Kind(Opener o) { opener = o; } }
-        record U(%s) {}
-        @Command public void run(U u) { context.openMap("x", Long.class, Cart.class); }
-        """,
-        "long a => long a, Optional<Kind> kind", null);
+    Throwable refusal =
+        deployVersions(
+            """
+            interface Opener { void open(CellContext c); }
+            record Booking(UUID id) {}
+            record Cart(long a) {}
+            enum Kind { DAY(c -> c.openMap("x", Long.class, Booking.class)); final Opener opener; Kind(Opener o) { opener = o; } }
+            record U(%s) {}
+            @Command public void run(U u) { context.openMap("x", Long.class, Cart.class); }
+            """,
+            "long a => long a, Optional<Kind> kind");
+
+    checkState(
+        refusal == null
+            || String.valueOf(refusal.getMessage()).contains("Stored values lack c.x[Long].id"),
+        "Expected no refusal or the conflict on state x, got %s",
+        refusal);
+    assertThat(refusal).isNull();
   }
 
   @Test
@@ -307,8 +315,23 @@ class SchemaCheckTest {
         "A => B", null);
   }
 
-  /** The text after {@code //} in a version is an annotation of its cell class. */
   private void checkDeploys(String bodyTemplate, String versions, String expectedError)
+      throws IOException, ClassNotFoundException {
+    Throwable refusal = deployVersions(bodyTemplate, versions);
+    if (expectedError == null) {
+      assertThat(refusal).doesNotThrowAnyException();
+    } else {
+      assertThat(refusal)
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContaining(expectedError);
+    }
+  }
+
+  /**
+   * Returns what the deploy of the last version throws, or null. The text after {@code //} in a
+   * version is an annotation of its cell class.
+   */
+  private Throwable deployVersions(String bodyTemplate, String versions)
       throws IOException, ClassNotFoundException {
     List<String> variants = Splitter.on("=>").splitToList(versions);
     var source =
@@ -336,13 +359,7 @@ class SchemaCheckTest {
         fleet.deployVersion(loader.loadClass("Version" + index));
       }
       Class<?> lastVersion = loader.loadClass("Version" + (variants.size() - 1));
-      if (expectedError == null) {
-        assertThatCode(() -> fleet.deployVersion(lastVersion)).doesNotThrowAnyException();
-      } else {
-        assertThatIllegalArgumentException()
-            .isThrownBy(() -> fleet.deployVersion(lastVersion))
-            .withMessageContaining(expectedError);
-      }
+      return catchThrowable(() -> fleet.deployVersion(lastVersion));
     }
   }
 }
