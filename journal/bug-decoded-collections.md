@@ -19,8 +19,7 @@ so its decoding passed no check of the [heap guard](bug-heap-filling-cell.md).
 node had exited, none did in one run. With 20 MB, no node exited either and the cell was quarantined; two earlier tries reached no verdict, because storing it took over 3 s on the busy machine. The tester saw one 500 `cell_exception` of a healthy cell, without its detail.
 A heap error in the runtime's own handling of a call had that code, and is now the retryable 429 (`InvocationTest`, which failed before).
 
-**What remains.** Such a value is acknowledged, but its reads fail until the heap is larger: they got 429 in the first run, and `cell_memory_exceeded` in the second. A write does not know what its reads allocate, and no fix was tried.
-`StateAccessMeterTest.acceptsOnlyValueThatOneCallCanRead` is expected to fail.
+Such a value was still acknowledged, although no call could read it. Its write [is now refused](bug-unreadable-value.md).
 
 **Test.** `MemoryMeterTest.reservesTheObjectsOfAList` and `HeapGuardTest.stopsDecodingBeforeTheHeapIsFull`, which failed before.
 

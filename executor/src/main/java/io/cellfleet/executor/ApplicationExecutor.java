@@ -66,12 +66,12 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
       ScheduledExecutorService eventLoop,
       ResultBudget budget,
       ExecutionLimits limits) {
+    this.limits = limits;
     reloader = new ApplicationReloader(application, reloaded -> runner = createRunner(reloaded));
     runner = createRunner(application);
     this.application = application;
     this.eventLoop = eventLoop;
     this.budget = budget;
-    this.limits = limits;
     watchdog = new Watchdog(limits);
     budgetQueue = new BudgetQueue(budget, limits.queueTimeout());
     quarantine = new Quarantine(limits.quarantineDuration());
@@ -82,7 +82,11 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
   }
 
   private TransactionRunner createRunner(Application loaded) {
-    return new TransactionRunner(loaded, ApplicationExecutor::logException, reloader::tryRecover);
+    return new TransactionRunner(
+        loaded,
+        ApplicationExecutor::logException,
+        reloader::tryRecover,
+        limits.maxAllocatedBytes());
   }
 
   @Override

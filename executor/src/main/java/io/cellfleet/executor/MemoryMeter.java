@@ -4,7 +4,7 @@ import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.state.Table;
-import java.nio.ByteBuffer;
+import io.cellfleet.executor.codec.Json;
 import java.util.Iterator;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -184,21 +184,10 @@ final class MemoryMeter implements StateSnapshot {
       unreadBytes -= bytes;
       decodedBytes += 2 * bytes + VALUE_OVERHEAD_BYTES;
       if (hasLargeWorkingSet()) {
-        elementBytes += ELEMENT_OVERHEAD_BYTES * estimateElementCount(value);
+        elementBytes += ELEMENT_OVERHEAD_BYTES * Json.estimateElementCount(value);
       }
       reserveMemory();
     }
-  }
-
-  /** Counts the commas, of which a list has one per element, and a map one per entry. */
-  private static long estimateElementCount(ByteString json) {
-    long commaCount = 0;
-    for (ByteBuffer buffer : json.asReadOnlyByteBufferList()) {
-      for (int index = buffer.position(); index < buffer.limit(); index++) {
-        commaCount += buffer.get(index) == ',' ? 1 : 0;
-      }
-    }
-    return commaCount;
   }
 
   /** The number of workers bounds the memory of small reads and writes. */

@@ -23,6 +23,7 @@ final class StateAccessMeter {
   /** Allocation per JSON byte beyond this is taken for garbage once a value is decoded. */
   private static final long MAX_EXPANSION_FACTOR = 10;
 
+  private long maxDecodingBytes = Long.MAX_VALUE;
   private long completedBytes;
 
   /** The allocation of all accesses, or {@link Long#MAX_VALUE} during one. */
@@ -32,6 +33,25 @@ final class StateAccessMeter {
 
   /** The thread's allocation that no decoded value accounts for, while one is being decoded. */
   private volatile long decodingOffsetBytes = Long.MAX_VALUE;
+
+  /** A value may take most of {@code limitBytes}. The rest is for the code that reads it. */
+  void setAllocationLimit(long limitBytes) {
+    maxDecodingBytes = limitBytes / 8 * 7;
+  }
+
+  /**
+   * Encodes a value of the state {@code stateName} within an access, unless no call could read it.
+   */
+  <T> ByteString encodeState(
+      ValueCodec<T> codec,
+      T value,
+      @Nullable ByteString previousJson,
+      String stateName,
+      @Nullable StateView sources) {
+    ByteString json = codec.encodeState(value, previousJson, sources);
+    codec.checkReadable(json, stateName, maxDecodingBytes);
+    return json;
+  }
 
   /** Decodes a value of the state {@code stateName} within an access. */
   <T> T decodeState(

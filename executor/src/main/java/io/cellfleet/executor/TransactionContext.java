@@ -75,7 +75,9 @@ final class TransactionContext implements CellContext {
       @Override
       public void set(T value) {
         accessMeter.measureWrite(() ->
-            transaction.writeKey(key, codec.encodeState(value, transaction.readKey(key), sources)));
+            transaction.writeKey(
+                key,
+                accessMeter.encodeState(codec, value, transaction.readKey(key), name, sources)));
       }
 
       @Override

@@ -67,7 +67,7 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
   private void writeEntry(K key, V value) {
     ByteString entryKey = encodeKey(key);
     ByteString previous = transaction.readKey(entryKey);
-    transaction.writeKey(entryKey, codec.encodeState(value, previous, sources));
+    transaction.writeKey(entryKey, accessMeter.encodeState(codec, value, previous, name, sources));
     if (previous == null) {
       writeSize(size() + 1);
     }

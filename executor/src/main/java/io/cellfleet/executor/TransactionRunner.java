@@ -26,18 +26,21 @@ public final class TransactionRunner {
   private final Application application;
   private final BiConsumer<CellRequest, Throwable> exceptionListener;
   private final Predicate<Throwable> recovery;
+  private final long maxAllocatedBytes;
 
   /** {@code exceptionListener} receives everything that a method throws, rejections included. */
   public TransactionRunner(
       Application application, BiConsumer<CellRequest, Throwable> exceptionListener) {
-    this(application, exceptionListener, _ -> false);
+    this(application, exceptionListener, _ -> false, Long.MAX_VALUE);
   }
 
   /** {@code recovery} returns whether the node is removing the cause of what a method threw. */
   TransactionRunner(
       Application application,
       BiConsumer<CellRequest, Throwable> exceptionListener,
-      Predicate<Throwable> recovery) {
+      Predicate<Throwable> recovery,
+      long maxAllocatedBytes) {
+    this.maxAllocatedBytes = maxAllocatedBytes;
     this.recovery = recovery;
     this.application = application;
     this.exceptionListener = exceptionListener;
@@ -57,6 +60,7 @@ public final class TransactionRunner {
               .formatted(request.getCommand() ? "command" : "query", formatMethod(request)));
     }
     Transaction transaction = new Transaction(meter, meter::setWrittenBytes);
+    meter.getAccessMeter().setAllocationLimit(maxAllocatedBytes);
     var context = new TransactionContext(application, request, transaction, meter.getAccessMeter());
     ExecutionResult result;
     try (var _ = new ContextClassLoaderScope(application.getClassLoader(request.getType()))) {

@@ -1,5 +1,6 @@
 package io.cellfleet.executor;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -11,14 +12,17 @@ import io.cellfleet.api.StoredValue;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StateAccessMeterTest {
   private static final int ACCESS_COUNT = 200;
@@ -75,16 +79,33 @@ class StateAccessMeterTest {
 
     record Rows(List<List<Integer>> rows) {}
 
+    record Count(int count) {}
+
+    record Instants(Optional<Map<String, Instant>> byName) {}
+
     @Command
-    public void storeRows() {
-      openRows().set(new Rows(Collections.nCopies(400_000, List.of(1, 2))));
+    public void storeRows(Count size) {
+      openRows().set(new Rows(Collections.nCopies(size.count(), List.of(1, 2))));
     }
 
-    /** Waits for the watchdog. */
     @Command
-    public void readRows() throws InterruptedException {
-      var _ = openRows().get();
-      Thread.sleep(Duration.ofSeconds(10));
+    public void storeInstants(Count size) {
+      Map<String, Instant> byName =
+          IntStream.range(0, size.count())
+              .boxed()
+              .collect(toMap(String::valueOf, _ -> Instant.EPOCH));
+      context
+          .openMap("instants", Long.class, Instants.class)
+          .put(1L, new Instants(Optional.of(byName)));
+    }
+
+    /** Sleeps so that the watchdog observes the call before and after its read. */
+    @Command
+    public Count readRows() throws InterruptedException {
+      Thread.sleep(Watchdog.TICK_INTERVAL.multipliedBy(5));
+      var size = new Count(openRows().get().rows().size());
+      Thread.sleep(Watchdog.TICK_INTERVAL.multipliedBy(5));
+      return size;
     }
 
     private StoredValue<Rows> openRows() {
@@ -179,15 +200,24 @@ class StateAccessMeterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A write does not know what reading its value allocates",
-      withExceptions = AssertionError.class)
   void acceptsOnlyValueThatOneCallCanRead() {
     try (TestHost host = createHost(LIMIT_BYTES)) {
-      boolean isStored = host.callMethod("text/1/storeRows", "").equals("{}");
+      assertThat(host.callMethod("text/1/storeRows", "{'count':50000}")).isEqualTo("{}");
 
-      assertThat(isStored ? host.callMethod("text/1/readRows", "") : "refused")
-          .doesNotContain("cell_memory_exceeded");
+      assertThat(host.callMethod("text/1/storeRows", "{'count':400000}"))
+          .contains("cell_value_too_large", "'rows'");
+
+      assertThat(host.callMethod("text/1/readRows", "")).isEqualTo("{'count':50000}");
+    }
+  }
+
+  @Test
+  void refusesMapEntryThatNoCallCanRead() {
+    try (TestHost host = createHost(LIMIT_BYTES)) {
+      assertThat(host.callMethod("text/1/storeInstants", "{'count':1000}")).isEqualTo("{}");
+
+      assertThat(host.callMethod("text/1/storeInstants", "{'count':60000}"))
+          .contains("cell_value_too_large", "'instants'");
     }
   }
 

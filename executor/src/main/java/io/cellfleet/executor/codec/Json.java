@@ -4,6 +4,7 @@ import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import io.cellfleet.executor.codec.RecordSources.StateView;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -32,12 +33,12 @@ public final class Json {
               .streamReadConstraints(
                   StreamReadConstraints.builder().maxStringLength(MAX_DOCUMENT_BYTES).build()));
 
-  /** A document exceeded the size limit while it was written. */
+  /** A document is too large to be written, or to be read again. */
   public static final class DocumentTooLargeException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private DocumentTooLargeException() {
-      super("A result or stored value exceeds %d bytes of JSON".formatted(MAX_DOCUMENT_BYTES));
+    DocumentTooLargeException(String message) {
+      super(message);
     }
   }
 
@@ -53,7 +54,8 @@ public final class Json {
     @Override
     public void write(byte[] bytes, int offset, int length) {
       if (length > MAX_DOCUMENT_BYTES - content.size()) {
-        throw new DocumentTooLargeException();
+        throw new DocumentTooLargeException(
+            "A result or stored value exceeds %d bytes of JSON".formatted(MAX_DOCUMENT_BYTES));
       }
       sizeListener.accept(length);
       content = content.concat(ByteString.copyFrom(bytes, offset, length));
@@ -99,6 +101,17 @@ public final class Json {
       writer.accept(generator);
     }
     return output.content;
+  }
+
+  /** Counts the commas, of which a list has one per element, and a map one per entry. */
+  public static long estimateElementCount(ByteString json) {
+    long commaCount = 0;
+    for (ByteBuffer buffer : json.asReadOnlyByteBufferList()) {
+      for (int index = buffer.position(); index < buffer.limit(); index++) {
+        commaCount += buffer.get(index) == ',' ? 1 : 0;
+      }
+    }
+    return commaCount;
   }
 
   static <T> T readDocument(ByteString json, Function<JsonParser, T> reader) {

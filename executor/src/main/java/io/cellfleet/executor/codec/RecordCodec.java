@@ -60,6 +60,10 @@ final class RecordCodec implements TypeCodec {
     }
   }
 
+  Optional<TypeCodec> findMemberCodec(String name) {
+    return Optional.ofNullable(members.get(name)).map(RecordMember::getCodec);
+  }
+
   void checkMembersAreScalar() {
     members.forEach((name, member) ->
         checkArgument(

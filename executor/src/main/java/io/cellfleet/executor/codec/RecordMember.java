@@ -98,6 +98,10 @@ final class RecordMember {
         qualifiedName);
   }
 
+  TypeCodec getCodec() {
+    return codec;
+  }
+
   boolean isScalar() {
     return codec instanceof ScalarCodec;
   }

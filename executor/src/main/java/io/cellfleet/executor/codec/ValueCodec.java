@@ -92,6 +92,18 @@ public final class ValueCodec<T> {
         needsSources ? sources : null);
   }
 
+  /**
+   * Throws {@link Json.DocumentTooLargeException} if decoding the elements of {@code json}, a value
+   * of the state {@code stateName}, allocates more than {@code maxBytes}.
+   */
+  public void checkReadable(ByteString json, String stateName, long maxBytes) {
+    try {
+      DecodingTrial.checkAllocation(codec, json, stateName, maxBytes);
+    } catch (DecodingException | JacksonException e) {
+      throw createReadFailure(stateName, e);
+    }
+  }
+
   /** Decodes a value that any application version stored in the state {@code stateName}. */
   public T decodeValue(ByteString json, String stateName) {
     return decodeState(json, stateName, null);
@@ -111,9 +123,13 @@ public final class ValueCodec<T> {
     try (JsonParser parser = Json.openParser(json, sources)) {
       return type.cast(codec.readValue(parser, TypeCodec.Source.STORAGE));
     } catch (DecodingException | JacksonException e) {
-      throw new IllegalStateException(
-          "Cannot read state '%s' as %s: %s".formatted(stateName, type.getName(), e.getMessage()),
-          e);
+      throw createReadFailure(stateName, e);
     }
+  }
+
+  private IllegalStateException createReadFailure(String stateName, RuntimeException cause) {
+    return new IllegalStateException(
+        "Cannot read state '%s' as %s: %s".formatted(stateName, type.getName(), cause.getMessage()),
+        cause);
   }
 }

@@ -1,0 +1,108 @@
+package io.cellfleet.executor.codec;
+
+import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
+import io.cellfleet.executor.WorkerThread;
+import java.lang.management.ManagementFactory;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/**
+ * Measures what a read of a stored value would allocate. It decodes and discards each element of
+ * the outermost lists and maps, so it retains only one of them. Owned by one thread.
+ */
+final class DecodingTrial {
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  /** An upper bound for decoding one element; the parsers of dates allocate the most. */
+  private static final int MAX_ELEMENT_BYTES = 2048;
+
+  /** The allocation per element of a growing {@code ArrayList} and {@code LinkedHashMap}. */
+  private static final int LIST_ENTRY_BYTES = 16;
+
+  private static final int MAP_ENTRY_BYTES = 56;
+
+  /** The allocation per byte of a long string, with the parser's buffers. */
+  private static final int TEXT_EXPANSION_FACTOR = 4;
+
+  /** The number of elements between two measurements. */
+  private static final int SAMPLE_INTERVAL = 256;
+
+  private final long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+  private final String stateName;
+  private final long maxBytes;
+
+  /** What a read allocates in addition to this trial. */
+  private long omittedBytes;
+
+  private long collectionJsonBytes;
+  private int elementCount;
+
+  /** Keeps the JIT compiler from eliminating the allocation of an element. */
+  @SuppressWarnings("UnusedVariable")
+  private @Nullable Object lastElement;
+
+  private DecodingTrial(String stateName, long maxBytes) {
+    this.stateName = stateName;
+    this.maxBytes = maxBytes;
+  }
+
+  /**
+   * Throws {@link Json.DocumentTooLargeException} if decoding {@code json} allocates more than
+   * {@code maxBytes}. A value with too few elements for that is not decoded.
+   */
+  static void checkAllocation(TypeCodec codec, ByteString json, String stateName, long maxBytes) {
+    long maxElementCount = maxBytes / MAX_ELEMENT_BYTES;
+    if (json.size() <= maxElementCount || Json.estimateElementCount(json) <= maxElementCount) {
+      return;
+    }
+    var trial = new DecodingTrial(stateName, maxBytes);
+    try (JsonParser parser = Json.openParser(json)) {
+      trial.visitValue(codec, parser);
+    }
+    trial.omittedBytes += TEXT_EXPANSION_FACTOR * (json.size() - trial.collectionJsonBytes);
+    trial.checkLimit();
+  }
+
+  private void visitValue(TypeCodec codec, JsonParser parser) {
+    int startOffset = Json.getTokenOffset(parser);
+    switch (codec) {
+      case RecordCodec record when parser.isExpectedStartObjectToken() ->
+          Json.forEachMember(
+              parser,
+              name ->
+                  record
+                      .findMemberCodec(name)
+                      .ifPresentOrElse(member -> visitValue(member, parser), parser::skipChildren));
+      case ListCodec list when parser.isExpectedStartArrayToken() -> {
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          decodeElement(list.elementCodec(), parser, LIST_ENTRY_BYTES);
+        }
+        collectionJsonBytes += Json.getTokenOffset(parser) - startOffset;
+      }
+      case MapCodec map when parser.isExpectedStartObjectToken() -> {
+        Json.forEachMember(parser, _ -> decodeElement(map.valueCodec(), parser, MAP_ENTRY_BYTES));
+        collectionJsonBytes += Json.getTokenOffset(parser) - startOffset;
+      }
+      default -> parser.skipChildren();
+    }
+  }
+
+  private void decodeElement(TypeCodec codec, JsonParser parser, int entryBytes) {
+    WorkerThread.checkCancellation();
+    lastElement = codec.readValue(parser, TypeCodec.Source.STORAGE);
+    omittedBytes += entryBytes;
+    if (++elementCount % SAMPLE_INTERVAL == 0) {
+      checkLimit();
+    }
+  }
+
+  private void checkLimit() {
+    if (THREADS.getCurrentThreadAllocatedBytes() - startBytes + omittedBytes > maxBytes) {
+      throw new Json.DocumentTooLargeException(
+          "Reading this value of state '%s' would allocate more than %d bytes; store its elements in a StoredMap"
+              .formatted(stateName, maxBytes));
+    }
+  }
+}
