@@ -7,11 +7,10 @@ started, and read a stored 500 as 0.
 
 **Cause.** Only a static initializer creates the constants, and the call graph followed one only at a read of a static field.
 
-**Fix.** The [second scan](bug-unscanned-state.md) also follows the initializer of every enum whose class literal
+**Fix.** The [second scan](bug-unscanned-state.md) also covers the constants of every enum whose class literal
 occurs, as in `valueOf` and `EnumSet.allOf`. Following that of every class [was undone](bug-foreign-initializer-state.md). The first scan is unchanged, so a version that ran on 83c3b02 is still recognized by its fingerprint.
 
-**What remains.** Another independent model tester found that every lambda of such an enum counts as called. A version that adds the enum to an argument is refused if one of them opens, for another cell type,
-a state of the same name with a required field. 83c3b02 starts it. Leaving those lambdas out would bring this bug back, and no finer analysis was tried: `SchemaCheckTest.ignoresUnusedLambdaOfAnEnumInAnArgument` is expected to fail.
+Following that whole initializer refused valid versions, and [was refined](bug-uncalled-enum-code.md).
 
 **Test.** Two cases of `SchemaCheckTest.checksStateThatIsOpenedIndirectly`, which failed before.
 

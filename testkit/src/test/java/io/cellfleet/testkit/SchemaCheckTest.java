@@ -213,21 +213,93 @@ class SchemaCheckTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Every lambda of a decoded enum counts as called",
-      withExceptions = AssertionError.class)
   void ignoresUnusedLambdaOfAnEnumInAnArgument() throws Exception {
+    checkDeploys(
+        """
+        interface Opener { void open(CellContext c); }
+        record Booking(UUID id) {}
+        record Cart(long a) {}
+        enum Kind { DAY(c -> c.openMap("x", Long.class, Booking.class)); final Opener opener; Kind(Opener o) { opener = o; } }
+        record U(%s) {}
+        @Command public void run(U u) { context.openMap("x", Long.class, Cart.class); }
+        """,
+        "long a => long a, Optional<Kind> kind", null);
+  }
+
+  /**
+   * A row gives a type that the second version adds to an argument, and a statement that uses it.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          enum K { X(c -> Shop.openBookings(c)); final Opener o; K(Opener o) { this.o = o; } void open(CellContext c) { o.open(c); } } | K.valueOf(k.name())
+          enum K { X(c -> Shop.openBookings(c)); final String label = name(); K(Opener o) {} String getLabel() { return label; } } | k.getLabel()
+          enum K implements Opener { X { public void open(CellContext c) { Shop.openBookings(c); } } } | k.ordinal()
+          enum K { X(c -> {}, c -> Shop.openBookings(c)); final Opener a, b; K(Opener a, Opener b) { this.a = a; this.b = b; } } | k.a.open(context)
+          record K(long a) { void open(CellContext c) { Shop.openBookings(c); } } | k.a()
+          """)
+  void ignoresUncalledMethodOfADecodedType(String type, String statement) throws Exception {
+    checkDeploys(
+        """
+        interface Opener { void open(CellContext c); }
+        record Booking(UUID id) {}
+        static class Shop { static void openBookings(CellContext c) { c.openMap("x", Long.class, Booking.class); } }
+        @Command public void run(U u) { context.openMap("x", Long.class, A.class); }
+        %s
+        """,
+        "record U() {} => record U(Optional<K> k) {} void use(K k) { %s; } %s"
+            .formatted(statement, type),
+        null);
+  }
+
+  /** A row gives the type of an argument's component, and a statement that opens state with it. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          enum K { X(c -> c.openMap("x", Long.class, %s.class)); final Opener o; K(Opener o) { this.o = o; } } | k.o.open(context)
+          enum K { X(c -> c.openMap("x", Long.class, %s.class)); final Consumer<CellContext> o; K(Consumer<CellContext> o) { this.o = o; } void open(CellContext c) { Optional.of(c).ifPresent(o); } } | k.open(context)
+          enum K { W(1, c -> {}, c -> {}), X(2, c -> c.openMap("x", Long.class, %s.class), c -> {}); final Opener a, b; K(long n, Opener a, Opener b) { this.a = n > 1 ? a : b; this.b = b; } } | k.a.open(context)
+          enum K { W(c -> {}), X(List.<Opener>of(c -> c.openMap("x", Long.class, %s.class)).getFirst()); final Opener o; K(Opener o) { this.o = o; } } | k.o.open(context)
+          enum K { X(%s.class); final Class<?> type; K(Class<?> t) { type = t; } } | context.openMap("x", Long.class, k.type)
+          enum K { X { final Opener o = c -> c.openMap("x", Long.class, %s.class); void open(CellContext c) { o.open(c); } }; void open(CellContext c) {} } | k.open(context)
+          enum K implements Opener { X { public void open(CellContext c) { c.openMap("x", Long.class, %s.class); } } } | Optional.of(context).ifPresent(((Opener) k)::open)
+          enum K implements Consumer<CellContext> { X { public void accept(CellContext c) { c.openMap("x", Long.class, %s.class); } } } | Optional.of(context).ifPresent(k)
+          interface Sink extends Consumer<CellContext> {} record K() implements Sink { public void accept(CellContext c) { c.openMap("x", Long.class, %s.class); } } | Optional.of(context).ifPresent(k)
+          interface Base<T> { void open(T t); default void start(T t) { open(t); } } enum K implements Base<CellContext> { X { public void open(CellContext c) { c.openMap("x", Long.class, %s.class); } } } | k.start(context)
+          """)
+  void checksStateThatADecodedTypeOpens(String type, String statement) throws Exception {
+    checkDeploys(
+        """
+        interface Opener { void open(CellContext c); }
+        record U(K k) {}
+        @Command public void run(U u) { K k = u.k(); %s; }
+        %s
+        """
+            .formatted(statement, type),
+        "A => A => B",
+        "[Long].a was removed");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A read of a collection of an enum counts as a call of all its lambdas",
+      withExceptions = AssertionError.class)
+  void ignoresUnusedLambdaOfAnEnumWhoseCollectionIsRead() throws Exception {
     Throwable refusal =
         deployVersions(
             """
             interface Opener { void open(CellContext c); }
             record Booking(UUID id) {}
-            record Cart(long a) {}
-            enum Kind { DAY(c -> c.openMap("x", Long.class, Booking.class)); final Opener opener; Kind(Opener o) { opener = o; } }
-            record U(%s) {}
-            @Command public void run(U u) { context.openMap("x", Long.class, Cart.class); }
+            enum Kind { DAY(List.of(() -> {}), c -> c.openMap("x", Long.class, Booking.class));
+              final List<Runnable> checks; final Opener opener; Kind(List<Runnable> r, Opener o) { checks = r; opener = o; } }
+            @Command public void run(U u) { context.openMap("x", Long.class, A.class); }
+            %s
             """,
-            "long a => long a, Optional<Kind> kind");
+            "record U() {} => record U(Optional<Kind> kind) {} void check(Kind kind) { kind.checks.forEach(Runnable::run); }");
 
     checkState(
         refusal == null
@@ -254,6 +326,25 @@ class SchemaCheckTest {
         """,
         "record Cart(long a) {} => record Cart(long a, long b) {} void pay() { Shop.addTax(); }",
         null);
+  }
+
+  @Test
+  void refusesRenameBesideAnInitializerThatInitializesALibrary() throws Exception {
+    checkDeploys(
+        """
+        interface Opener { void open(CellContext c); }
+        static class Log {
+          static Log instance;
+          static Log getLog() { if (instance == null) instance = new Log(); return instance; }
+        }
+        static class Shop {
+          static final Log LOG = Log.getLog();
+          static final Opener BOOKINGS = c -> c.openMap("x", Long.class, A.class);
+          static void addTax() {}
+        }
+        void run() { Log.getLog(); Shop.addTax(); context.openMap("x", Long.class, %s.class); }
+        """,
+        "A => B", "[Long].a was removed");
   }
 
   /** A row gives the members of the registry, the registration, and the lookup. */
@@ -335,7 +426,8 @@ class SchemaCheckTest {
       throws IOException, ClassNotFoundException {
     List<String> variants = Splitter.on("=>").splitToList(versions);
     var source =
-        new StringBuilder("import io.cellfleet.api.*; import java.math.*; import java.util.*;");
+        new StringBuilder(
+            "import io.cellfleet.api.*; import java.math.*; import java.util.*; import java.util.function.*;");
     for (int index = 0; index < variants.size(); index++) {
       List<String> parts = Splitter.on("//").splitToList(variants.get(index) + "//");
       source.append(

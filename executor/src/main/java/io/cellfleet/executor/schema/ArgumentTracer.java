@@ -26,8 +26,8 @@ import org.objectweb.asm.tree.analysis.SourceValue;
  */
 final class ArgumentTracer {
   /** Stands for whatever produces a parameter, which is counted from 0 without the receiver. */
-  private static final class Parameter extends InsnNode {
-    private final int parameterIndex;
+  static final class Parameter extends InsnNode {
+    final int parameterIndex;
 
     Parameter(int parameterIndex) {
       super(Opcodes.NOP);
@@ -128,6 +128,23 @@ final class ArgumentTracer {
               : Set.of(producer));
     }
     return Sets.cartesianProduct(candidates);
+  }
+
+  /**
+   * Returns the producers of the operand at {@code stackDepth} of {@code instructions}, 0 for the
+   * top.
+   */
+  static Set<AbstractInsnNode> findProducers(
+      MethodCode method, List<AbstractInsnNode> instructions, int stackDepth) {
+    Frame<SourceValue>[] methodFrames = computeFrames(method);
+    Set<AbstractInsnNode> producers = new HashSet<>();
+    for (AbstractInsnNode instruction : instructions) {
+      Frame<SourceValue> frame = methodFrames[method.node().instructions.indexOf(instruction)];
+      if (frame != null) {
+        producers.addAll(frame.getStack(frame.getStackSize() - 1 - stackDepth).insns);
+      }
+    }
+    return producers;
   }
 
   private static Frame<SourceValue>[] computeFrames(MethodCode method) {

@@ -1,19 +1,23 @@
 package io.cellfleet.executor.schema;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
 import io.cellfleet.api.CellContext;
 import io.cellfleet.api.MethodReference;
 import io.cellfleet.executor.schema.InitializerEffects.FieldKey;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -28,12 +32,16 @@ import org.objectweb.asm.tree.TypeInsnNode;
 
 /**
  * The application methods that can run in a request to one cell class: its own, their callees and
- * lambdas, and the instance methods of every class that these or the codecs instantiate. The target
- * of an alarm or message runs in another request, and is left out. Not thread-safe.
+ * lambdas, and the instance methods of every class that these instantiate. The target of an alarm
+ * or message runs in another request, and is left out. Not thread-safe.
  */
 final class CallGraph {
   static final String CELL_CONTEXT = Type.getInternalName(CellContext.class);
   private static final String METHOD_REFERENCE = Type.getInternalName(MethodReference.class);
+
+  /** Matches the types whose values can hold neither a lambda nor a class. */
+  private static final Pattern PLAIN_VALUE_DESCRIPTOR =
+      Pattern.compile("\\w|Ljava/(lang/(String|Long|Integer|Double|Boolean)|math/\\w+|time/\\w+);");
 
   record MethodCode(String owner, MethodNode node) {}
 
@@ -43,12 +51,15 @@ final class CallGraph {
   private final ClassFiles classFiles;
   private final InitializerEffects initializerEffects;
   private final Map<String, List<FieldKey>> modifiedFieldsByClass = new HashMap<>();
+  private final Set<FieldKey> tracedConstantFields = new HashSet<>();
   private final Set<MethodCode> methods = new LinkedHashSet<>();
   private final Set<String> lambdaTargetNames = new HashSet<>();
   private final Set<String> referencedContextMethods = new HashSet<>();
   private final Set<TriggerTarget> triggerTargets = new HashSet<>();
   private final Queue<MethodCode> unvisited = new ArrayDeque<>();
   private final ListMultimap<String, CallSite> callsByName = ArrayListMultimap.create();
+  private final SetMultimap<String, String> calledSignaturesByOwner = HashMultimap.create();
+  private final Map<String, DecodedClass> decodedClasses = new LinkedHashMap<>();
 
   CallGraph(Class<?> cellClass, ClassFiles classFiles) {
     loader = cellClass.getClassLoader();
@@ -58,45 +69,76 @@ final class CallGraph {
     visitMethods();
   }
 
-  /** Adds the methods of a record or enum whose instances a codec gives to cell code. */
+  /** Notes a record or enum whose instances a codec gives to cell code. */
   void addDecodedType(Class<?> type) {
-    addMethods(
-        Type.getInternalName(type),
-        // The initializer of an enum instantiates the classes of its constants.
-        node -> (node.access & Opcodes.ACC_STATIC) == 0 || node.name.equals("<clinit>"));
-    visitMethods();
+    addDecodedClass(Type.getInternalName(type));
+  }
+
+  private void addDecodedClass(String name) {
+    decodedClasses.computeIfAbsent(name, _ -> DecodedClass.parseClass(name, loader, classFiles));
   }
 
   /**
-   * Adds the static initializer of each enum whose constants the JDK can look up by its class
-   * literal, as in {@code valueOf}. That of another class counts only once a static field of it is
-   * read, or if it modifies a field that is read, since its lambdas may belong to other cell types.
+   * Adds the code that the methods reach through a decoded instance, through an enum's constant
+   * that the JDK looks up by its class literal, as in {@code valueOf}, or through an object that a
+   * static initializer registers. The remaining code of those classes may belong to other cell
+   * types. The added methods can require a further call.
    */
-  void addInitializers() {
-    for (MethodCode method : List.copyOf(methods)) {
-      for (AbstractInsnNode instruction : method.node().instructions) {
-        if (instruction instanceof LdcInsnNode literal
-            && literal.cst instanceof Type type
-            && type.getSort() == Type.OBJECT
-            && classFiles.listHierarchy(loader, type.getInternalName()).stream()
-                .anyMatch(node -> (node.access & Opcodes.ACC_ENUM) != 0)) {
-          addMethod(type.getInternalName(), "<clinit>", "()V");
+  void addIndirectMethods() {
+    Set<FieldKey> readFields = new HashSet<>();
+    Set<FieldKey> objectFields = new HashSet<>();
+    for (AbstractInsnNode instruction : InitializerEffects.listInstructions(methods)) {
+      if (instruction instanceof LdcInsnNode literal
+          && literal.cst instanceof Type type
+          && type.getSort() == Type.OBJECT
+          && classFiles.listHierarchy(loader, type.getInternalName()).stream()
+              .anyMatch(node -> (node.access & Opcodes.ACC_ENUM) != 0)) {
+        addDecodedClass(type.getInternalName());
+      } else if (instruction instanceof FieldInsnNode field
+          && (field.getOpcode() == Opcodes.GETSTATIC || field.getOpcode() == Opcodes.GETFIELD)) {
+        readFields.add(FieldKey.of(field));
+        if (!PLAIN_VALUE_DESCRIPTOR.matcher(field.desc).matches()) {
+          objectFields.add(FieldKey.of(field));
         }
       }
     }
-    addRegisteringInitializers();
+    decodedClasses.values().forEach(decoded -> addReachedMethods(decoded, objectFields));
+    addRegisteringInitializers(readFields);
     visitMethods();
   }
 
-  private void addRegisteringInitializers() {
-    Set<FieldKey> readFields = new HashSet<>();
-    for (AbstractInsnNode instruction : InitializerEffects.listInstructions(methods)) {
-      if (instruction instanceof FieldInsnNode field
-          && (field.getOpcode() == Opcodes.GETSTATIC || field.getOpcode() == Opcodes.GETFIELD)) {
-        readFields.add(FieldKey.of(field));
+  private void addReachedMethods(DecodedClass decoded, Set<FieldKey> objectFields) {
+    for (String name : decoded.instanceClasses()) {
+      if (decoded.hasExternalInterface()) {
+        addInstanceMethods(name);
+      }
+      for (String supertype : decoded.supertypes()) {
+        Set<String> signatures = calledSignaturesByOwner.get(supertype);
+        addMethods(name, node -> signatures.contains(node.name + node.desc));
+      }
+      if (decoded.isEnum()) {
+        objectFields.stream()
+            .filter(field -> field.owner().equals(name))
+            .forEach(this::addConstantField);
       }
     }
-    for (String owner : methods.stream().map(MethodCode::owner).distinct().toList()) {
+  }
+
+  /** Adds the code of the objects that the initializer of an enum creates for {@code field}. */
+  private void addConstantField(FieldKey field) {
+    if (tracedConstantFields.add(field)) {
+      ConstantLambdas.findLambdas(
+              classFiles.listHierarchy(loader, field.owner()).getFirst(), field.name())
+          .ifPresentOrElse(
+              lambdas -> lambdas.forEach(this::visitLambda),
+              () -> addMethod(field.owner(), "<clinit>", "()V"));
+    }
+  }
+
+  private void addRegisteringInitializers(Set<FieldKey> readFields) {
+    Set<String> owners = new LinkedHashSet<>(decodedClasses.keySet());
+    methods.forEach(method -> owners.add(method.owner()));
+    for (String owner : owners) {
       if (modifiedFieldsByClass
           .computeIfAbsent(owner, initializerEffects::listModifiedFields)
           .stream()
@@ -155,41 +197,49 @@ final class CallGraph {
     switch (instruction) {
       case MethodInsnNode call -> {
         callsByName.put(call.name, new CallSite(method, call));
+        calledSignaturesByOwner.put(call.owner, call.name + call.desc);
         addMethod(call.owner, call.name, call.desc);
       }
-      case TypeInsnNode type when type.getOpcode() == Opcodes.NEW ->
-          addMethods(type.desc, node -> (node.access & Opcodes.ACC_STATIC) == 0);
+      case TypeInsnNode type when type.getOpcode() == Opcodes.NEW -> addInstanceMethods(type.desc);
       case FieldInsnNode field when field.getOpcode() == Opcodes.GETSTATIC ->
           addMethod(field.owner, "<clinit>", "()V");
-      case InvokeDynamicInsnNode reference when createsMethodReference(reference) -> {
-        // The arguments of LambdaMetafactory: erased type, implementation, instantiated type.
-        if (reference.bsmArgs.length >= 3
-            && reference.bsmArgs[1] instanceof Handle target
-            && reference.bsmArgs[2] instanceof Type type) {
-          triggerTargets.add(
-              new TriggerTarget(type.getArgumentTypes()[0].getClassName(), target.getName()));
-        }
-      }
-      case InvokeDynamicInsnNode lambda -> {
-        for (Object argument : lambda.bsmArgs) {
-          if (argument instanceof Handle target) {
-            lambdaTargetNames.add(target.getName());
-            if (target.getOwner().equals(CELL_CONTEXT)) {
-              referencedContextMethods.add(target.getName());
-            }
-            addMethod(target.getOwner(), target.getName(), target.getDesc());
-            if (target.getTag() == Opcodes.H_NEWINVOKESPECIAL) {
-              visitInstruction(method, new TypeInsnNode(Opcodes.NEW, target.getOwner()));
-            }
-          }
-        }
-      }
+      case InvokeDynamicInsnNode lambda -> visitLambda(lambda);
       default -> {}
+    }
+  }
+
+  private void visitLambda(InvokeDynamicInsnNode lambda) {
+    if (createsMethodReference(lambda)) {
+      // The arguments of LambdaMetafactory: erased type, implementation, instantiated type.
+      if (lambda.bsmArgs.length >= 3
+          && lambda.bsmArgs[1] instanceof Handle target
+          && lambda.bsmArgs[2] instanceof Type type) {
+        triggerTargets.add(
+            new TriggerTarget(type.getArgumentTypes()[0].getClassName(), target.getName()));
+      }
+      return;
+    }
+    for (Object argument : lambda.bsmArgs) {
+      if (argument instanceof Handle target) {
+        lambdaTargetNames.add(target.getName());
+        if (target.getOwner().equals(CELL_CONTEXT)) {
+          referencedContextMethods.add(target.getName());
+        }
+        calledSignaturesByOwner.put(target.getOwner(), target.getName() + target.getDesc());
+        addMethod(target.getOwner(), target.getName(), target.getDesc());
+        if (target.getTag() == Opcodes.H_NEWINVOKESPECIAL) {
+          addInstanceMethods(target.getOwner());
+        }
+      }
     }
   }
 
   private static boolean createsMethodReference(InvokeDynamicInsnNode lambda) {
     return Type.getReturnType(lambda.desc).getInternalName().startsWith(METHOD_REFERENCE);
+  }
+
+  private void addInstanceMethods(String owner) {
+    addMethods(owner, node -> (node.access & Opcodes.ACC_STATIC) == 0);
   }
 
   private void addMethod(String owner, String name, String descriptor) {

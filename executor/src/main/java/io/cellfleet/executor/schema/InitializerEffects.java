@@ -1,19 +1,24 @@
 package io.cellfleet.executor.schema;
 
+import com.google.common.collect.Sets;
 import io.cellfleet.executor.schema.CallGraph.MethodCode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
 import org.objectweb.asm.tree.analysis.Frame;
@@ -23,7 +28,9 @@ import org.objectweb.asm.tree.analysis.SourceValue;
 /**
  * Finds the fields of other classes in which a static initializer can register an object: those
  * that it assigns, and those to whose collection it adds. An instance field counts only if its
- * class is the type of a static field that the initializer reads. Not thread-safe.
+ * class is the type of a static field that the initializer reads. Any field counts only if its
+ * declared type names the type of an object that the class itself creates, which leaves out the
+ * lazy initialization of a library. Not thread-safe.
  */
 final class InitializerEffects {
   /** Bounds the time for a library, each of whose initializers can reach most of its code. */
@@ -31,6 +38,8 @@ final class InitializerEffects {
 
   private static final Pattern INSERTION_METHOD =
       Pattern.compile("(add|put|offer|push|set|compute|merge)\\w*");
+
+  private static final Pattern CLASS_IN_SIGNATURE = Pattern.compile("L([^;<]+)[;<]");
 
   record FieldKey(String owner, String name) {
     static FieldKey of(FieldInsnNode field) {
@@ -49,6 +58,7 @@ final class InitializerEffects {
 
   List<FieldKey> listModifiedFields(String className) {
     Set<MethodCode> methods = listCalledMethods(className);
+    Set<String> createdTypes = listCreatedTypes(methods, className);
     Set<String> singletonTypes = new HashSet<>();
     for (AbstractInsnNode instruction : listInstructions(methods)) {
       if (instruction instanceof FieldInsnNode field && field.getOpcode() == Opcodes.GETSTATIC) {
@@ -61,13 +71,51 @@ final class InitializerEffects {
                 .computeIfAbsent(method, InitializerEffects::listModifications)
                 .stream())
         .filter(field -> !field.owner.equals(className))
-        .filter(field -> field.desc.startsWith("L"))
+        .filter(field -> mentionsType(field, createdTypes))
         .filter(field ->
             field.getOpcode() == Opcodes.GETSTATIC
                 || field.getOpcode() == Opcodes.PUTSTATIC
                 || singletonTypes.contains(field.owner))
         .map(FieldKey::of)
         .toList();
+  }
+
+  /**
+   * Returns the supertypes of the lambdas and application objects that {@code className} creates.
+   */
+  private Set<String> listCreatedTypes(Set<MethodCode> methods, String className) {
+    Set<String> types = new HashSet<>();
+    for (AbstractInsnNode instruction :
+        listInstructions(Sets.filter(methods, method -> method.owner().equals(className)))) {
+      if (instruction instanceof InvokeDynamicInsnNode lambda
+          && lambda.bsm.getOwner().endsWith("/LambdaMetafactory")) {
+        String interfaceName = Type.getReturnType(lambda.desc).getInternalName();
+        types.add(interfaceName);
+        addSupertypes(interfaceName, types);
+      } else if (instruction instanceof TypeInsnNode type && type.getOpcode() == Opcodes.NEW) {
+        addSupertypes(type.desc, types);
+      }
+    }
+    return types;
+  }
+
+  private void addSupertypes(String className, Set<String> types) {
+    for (ClassNode node : classFiles.listHierarchy(loader, className)) {
+      types.add(node.name);
+      types.addAll(node.interfaces);
+    }
+  }
+
+  /**
+   * Returns whether the type of {@code field}, or one of its type arguments, is in {@code types}.
+   */
+  private boolean mentionsType(FieldInsnNode field, Set<String> types) {
+    return classFiles.listHierarchy(loader, field.owner).stream()
+        .flatMap(type -> type.fields.stream())
+        .filter(node -> node.name.equals(field.name))
+        .map(node -> Objects.requireNonNullElse(node.signature, node.desc))
+        .flatMap(signature -> CLASS_IN_SIGNATURE.matcher(signature).results())
+        .anyMatch(match -> types.contains(match.group(1)));
   }
 
   /** Omits the bodies of lambdas, which the initializer may only create. */

@@ -61,13 +61,15 @@ public final class StateScanner {
     Set<Class<?>> decodedTypes = new HashSet<>();
     List<StateDeclaration> states;
     int methodCount;
+    int typeCount;
     argumentTypes.forEach(type -> addDecodedType(type, decodedTypes));
     do {
       methodCount = graph.getMethods().size();
-      graph.addInitializers();
+      typeCount = decodedTypes.size();
+      graph.addIndirectMethods();
       states = resolveStates(this::traceCallsAndReferences);
       states.forEach(state -> addDecodedType(state.valueType(), decodedTypes));
-    } while (graph.getMethods().size() > methodCount);
+    } while (graph.getMethods().size() > methodCount || decodedTypes.size() > typeCount);
     return states;
   }
 
