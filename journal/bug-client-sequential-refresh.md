@@ -13,6 +13,7 @@ call took 13 s, or failed with a `retryTimeout` of 10 s, although its seed worke
 once in every such refresh, which downloads one table per node for each call of a rarely used client.
 
 **Test.** `MissingDateTest.reachesSeedAfterIdleTimeAlthoughKnownNodesAreSilent` fails without the fix. In the tester's script, three
-clients took 2.0, 2.1 and 4.2 s, and those of 83c3b02 beside them 4.2-5.5 s.
+clients took 2.0, 2.1 and 4.2 s, and those of 83c3b02 beside them 4.2-5.5 s. With ten nodes they took 2.1, 2.1 and 4.3 s, and two
+of the three of 83c3b02 failed. The first call was the slow one in both runs; the reason was not examined.
 
 **Cost.** After a failed fetch, a client without a date downloads a table from each reachable node. Its call can still wait 2 s for the first silent one.

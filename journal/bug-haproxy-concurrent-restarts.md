@@ -16,6 +16,7 @@ With the new ones and HAProxy 2.6, the tester's script had no failure:
 
 | Nodes | Restarted at once | Runs | Commands | Slowest |
 | --- | --- | --- | --- | --- |
+| 2 | 1 | 1 | 5,321 | 1.0 s |
 | 4 | 2 | 3 | 15,195 | 0.6 s (3.0 s before) |
 | 6 | 3 | 1 | 5,048 | 0.7 s |
 
