@@ -171,13 +171,18 @@ public final class Bucket {
    */
   public CompletableFuture<List<String>> listKeys(
       String prefix, String startAfter, Priority priority) {
+    return createListing(prefix, startAfter, priority).collectKeys();
+  }
+
+  /** Like {@link #listKeys}, but has no result if that takes over {@code maxPageCount} pages. */
+  public CompletableFuture<Optional<List<String>>> listKeysWithin(
+      int maxPageCount, String prefix, String startAfter, Priority priority) {
+    return createListing(prefix, startAfter, priority).collectKeysWithin(maxPageCount);
+  }
+
+  private Listing createListing(String prefix, String startAfter, Priority priority) {
     return new Listing(
-            scope,
-            sender,
-            new StoreRequest.ListKeys(prefix, startAfter),
-            Integer.MAX_VALUE,
-            priority)
-        .collectKeys();
+        scope, sender, new StoreRequest.ListKeys(prefix, startAfter), Integer.MAX_VALUE, priority);
   }
 
   public CompletableFuture<Boolean> containsPrefix(String prefix, Priority priority) {

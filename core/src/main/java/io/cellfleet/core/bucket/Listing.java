@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -34,6 +35,8 @@ final class Listing {
   private final Set<String> keys = new LinkedHashSet<>();
   private final CompletableFuture<List<String>> result = new CompletableFuture<>();
   private long maxEmptyPages = INITIAL_MAX_EMPTY_PAGES;
+  private long remainingPageCount = Long.MAX_VALUE;
+  private boolean isAbandoned;
 
   Listing(
       TaskScope scope,
@@ -54,6 +57,12 @@ final class Listing {
     return result;
   }
 
+  /** Like {@link #collectKeys}, but has no result if that takes over {@code maxPageCount} pages. */
+  CompletableFuture<Optional<List<String>>> collectKeysWithin(int maxPageCount) {
+    remainingPageCount = maxPageCount;
+    return collectKeys().thenApply(listed -> isAbandoned ? Optional.empty() : Optional.of(listed));
+  }
+
   private void requestPage(StoreRequest.ListKeys request, long emptyPageCount) {
     scope.spawn(
         sender
@@ -66,6 +75,9 @@ final class Listing {
         keys.addAll(page.keys().stream().filter(key -> !key.endsWith("/")).toList());
     if (!page.isTruncated() || keys.size() >= sufficientCount) {
       result.complete(new ArrayList<>(keys));
+    } else if (--remainingPageCount == 0) {
+      isAbandoned = true;
+      result.complete(List.of());
     } else if (hasNewKey || emptyPageCount < maxEmptyPages) {
       requestPage(firstRequest.continueAfter(page), hasNewKey ? 0 : emptyPageCount + 1);
     } else {

@@ -51,6 +51,9 @@ public final class LogReader {
   /** Above this size, the leases of the log's clients are read to omit their released batches. */
   private static final long MAX_UNFILTERED_BYTES = 8 << 20;
 
+  /** Beyond these many pages, reading the marks and listing from there is faster. */
+  private static final int MAX_LISTED_PAGES = 4;
+
   /** The seals and the highest data segment that were read. Above the floor, no slot changes. */
   private final Map<Long, Segment> knownSegments = new HashMap<>();
 
@@ -176,10 +179,35 @@ public final class LogReader {
 
   CompletableFuture<Extent> findExtent(long floorSlot) {
     return bucket
-        .listKeys(LogKeys.getLogPrefix(log), LogKeys.getSlotKey(log, floorSlot), priority)
+        .listKeysWithin(
+            MAX_LISTED_PAGES,
+            LogKeys.getLogPrefix(log),
+            LogKeys.getSlotKey(log, floorSlot),
+            priority)
         .thenCompose(
-            keys -> findFirstDataSlot(keys.reversed().stream().map(LogKeys::parseSlot).toList(), 1))
+            keys -> keys.map(this::findLastDataSlot).orElseGet(() -> searchFromMarks(floorSlot)))
         .thenApply(dataSlot -> new Extent(floorSlot, dataSlot.orElse(floorSlot)));
+  }
+
+  /** If any data slot follows the start of a listing, the last one is that of the whole log. */
+  private CompletableFuture<Optional<Long>> searchFromMarks(long floorSlot) {
+    return CorruptObjectException.recoverWith(marks.readMarkedSlot(), _ -> completedFuture(0L))
+        .thenCompose(markedSlot ->
+            markedSlot - 1 > floorSlot
+                ? searchAfter(markedSlot - 1)
+                : completedFuture(Optional.<Long>empty()))
+        .thenCompose(
+            dataSlot -> dataSlot.isPresent() ? completedFuture(dataSlot) : searchAfter(floorSlot));
+  }
+
+  private CompletableFuture<Optional<Long>> searchAfter(long slot) {
+    return bucket
+        .listKeys(LogKeys.getLogPrefix(log), LogKeys.getSlotKey(log, slot), priority)
+        .thenCompose(this::findLastDataSlot);
+  }
+
+  private CompletableFuture<Optional<Long>> findLastDataSlot(List<String> keys) {
+    return findFirstDataSlot(keys.reversed().stream().map(LogKeys::parseSlot).toList(), 1);
   }
 
   /**

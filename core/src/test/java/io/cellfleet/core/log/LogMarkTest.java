@@ -5,15 +5,21 @@ import static io.cellfleet.core.testing.TestFleet.buildQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.bucket.Frames;
+import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -109,6 +115,50 @@ class LogMarkTest {
     writeAndCrash(nodes);
     segments.keySet().retainAll(earlierKeys);
     assertDamageReported("logs/");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsEndOfLongLogByItsMarks(boolean isTailDeleted) {
+    TestNode owner = startNodes(1).getFirst();
+    owner.delayStoreRequests(
+        Duration.ofHours(1),
+        request ->
+            request instanceof StoreRequest.Create create && create.key().startsWith("records/"));
+    for (int index = 0; index < 4_000; index++) {
+      environment.scope.spawn(owner.node.handleClientRequest(buildCommand("cell" + index).build()));
+      environment.loop.runFor(Duration.ofMillis(2));
+    }
+    assertThat(owner.sendRequest(buildCommand("id")).hasReply()).isTrue();
+    owner.kill();
+    fleet.runSeconds(1);
+    // With 100 keys per page, this key is beyond the first four pages and before the last.
+    String middleKey = Iterables.get(segments.keySet(), 600);
+    assertThat(segments.tailMap(middleKey)).hasSizeGreaterThan(200);
+    if (isTailDeleted) {
+      segments.tailMap(middleKey).clear();
+      assertDamageReported("logs/");
+      return;
+    }
+    Set<String> listedKeys = new HashSet<>();
+    environment.store.handler =
+        request -> {
+          StoreResult result = environment.store.applyRequest(request);
+          // The cleanup after the recovery lists the whole log.
+          if (result instanceof StoreResult.Listed page && !isRecovered(middleKey)) {
+            listedKeys.addAll(page.keys());
+          }
+          return result;
+        };
+
+    assertThat(queryNewNode().getReply().getVersion()).isEqualTo(1);
+    assertThat(listedKeys).isNotEmpty().doesNotContain(middleKey);
+  }
+
+  private boolean isRecovered(String segmentKey) {
+    String key = LeaseStore.getKey(segmentKey.split("[/-]", -1)[1]);
+    return LeaseStore.hasFinalRecords(
+        Frames.decode(key, environment.store.objects.get(key), Lease.parser()));
   }
 
   @Test
