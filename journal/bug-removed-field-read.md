@@ -14,4 +14,4 @@ Neither happens within a decoding, so neither counts towards the limit.
 **Test.** `UnknownMemberAllocationTest`, whose two cases fail if the list is indexed at once. The tester's case then passed with up to 440,000 elements, in one run.
 Its load of 32 such readers got 759 answers and no refusal, against 63 and 229 before, and 1,451 answers on 83c3b02; the machine's load varied, so the ratios are rough.
 
-**Cost.** A command that writes such a list, or reads further records, still does that work.
+**Cost.** A command that writes such a list still does that work. So did one that accessed any other record, which [was fixed later](bug-removed-field-second-access.md).

@@ -32,14 +32,45 @@ class UnknownMemberAllocationTest {
   @ParameterizedTest
   @ValueSource(ints = {100, SALE_COUNT})
   void removedFieldDoesNotRaiseTheAllocationOfARead(int keyCount) {
+    ByteString json = encodeSales(keyCount);
+    long fullBytes = measureRead(json, FullSales.class);
+
+    assertThat(measureRead(json, Sales.class)).isLessThan(fullBytes * 3 / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"readOtherState", "writeOtherState", "readSameState"})
+  void secondAccessDoesNotIndexALargeList(String access) {
+    ByteString json = encodeSales(100);
+    long readBytes = measureRead(json, Sales.class);
+    var meter = new StateAccessMeter();
+    var sources = new RecordSources();
+    RecordSources.StateView sales =
+        sources.createView(ByteString.copyFromUtf8("sales"), Sales.class);
+    RecordSources.StateView other =
+        sources.createView(ByteString.copyFromUtf8("other"), Sales.class);
+    ValueCodec<Sales> codec = ValueCodec.forState(Sales.class);
+    var _ = meter.decodeState(codec, json, "sales", sales);
+    long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+
+    var _ =
+        switch (access) {
+          case "readOtherState" -> meter.decodeState(codec, json, "other", other);
+          case "writeOtherState" ->
+              codec.encodeState(new Sales(List.of(new Sale("a", 1))), null, other);
+          default -> meter.decodeState(codec, json, "sales", sales);
+        };
+
+    assertThat(THREADS.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan(access.startsWith("read") ? readBytes * 3 / 2 : readBytes / 2);
+  }
+
+  private static ByteString encodeSales(int keyCount) {
     List<FullSale> items =
         IntStream.range(0, SALE_COUNT)
             .mapToObj(index -> new FullSale("s" + index % keyCount, 1, index))
             .toList();
-    ByteString json = ValueCodec.forState(FullSales.class).encodeValue(new FullSales(items), null);
-    long fullBytes = measureRead(json, FullSales.class);
-
-    assertThat(measureRead(json, Sales.class)).isLessThan(fullBytes * 3 / 2);
+    return ValueCodec.forState(FullSales.class).encodeValue(new FullSales(items), null);
   }
 
   private static final String NAME_PART = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWX";

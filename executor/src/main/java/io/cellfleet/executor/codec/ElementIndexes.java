@@ -37,6 +37,11 @@ final class ElementIndexes {
     positions.put(element, new Position(index, inheritedJson));
   }
 
+  /** Notes where {@code element} was decoded, unless a write has stored it since. */
+  void setInitialPosition(Object element, int index, ByteString json) {
+    positions.putIfAbsent(element, new Position(index, json));
+  }
+
   @Nullable Position findPosition(Object element) {
     return positions.get(element);
   }

@@ -2,6 +2,7 @@ package io.cellfleet.executor.codec;
 
 import com.google.common.collect.MapMaker;
 import com.google.protobuf.ByteString;
+import io.cellfleet.executor.WorkerThread;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -50,20 +51,33 @@ public final class RecordSources {
    */
   private record LastWrite(Class<?> type, long offset, long otherTypeOffset) {}
 
-  /** A decoded list with unknown members. The components are as in {@link DecodedRecord}. */
+  /**
+   * A decoded list with unknown members. The other components are as in {@link DecodedRecord}.
+   *
+   * @param retentionLimit the {@link UnindexedLists#decodedBytes} above which it is indexed
+   */
   private record DecodedList(
       List<Object> elements,
       ByteString stateKey,
       RecordCodec codec,
       ByteString json,
-      long offset) {}
+      long offset,
+      long retentionLimit) {}
 
   /**
-   * Oldest first. The sources of a list's elements take several times its memory, so they are
-   * created only for a lookup, or when the list leaves the last {@link #MAX_TRACKED_BYTES}.
+   * The lists of one state. The sources of a list's elements take several times its memory, so they
+   * are created only for a write of that state, or once further reads of that state exceed both the
+   * size of the list's value and {@link #MAX_TRACKED_BYTES}.
    */
-  private final Deque<DecodedList> unindexedLists = new ArrayDeque<>(0);
+  private static final class UnindexedLists {
+    /** Oldest first. */
+    final Deque<DecodedList> lists = new ArrayDeque<>();
 
+    /** The size of the values that were decoded from this state after that of the first list. */
+    long decodedBytes;
+  }
+
+  private final Map<ByteString, UnindexedLists> unindexedListsByState = new HashMap<>();
   private final ElementIndexes elementIndexes = new ElementIndexes();
   private final Map<ByteString, LastWrite> lastWrites = new HashMap<>();
 
@@ -102,8 +116,7 @@ public final class RecordSources {
   }
 
   /** Adds sources that are not subject to {@link #MAX_TRACKED_BYTES}, if a key is repeated. */
-  private void indexOldestList() {
-    DecodedList list = unindexedLists.removeFirst();
+  private void indexList(DecodedList list) {
     if (!ElementIndexes.hasRepeatedKey(list.elements(), list.codec()::getKey)) {
       return;
     }
@@ -112,18 +125,13 @@ public final class RecordSources {
     }
     try (JsonParser parser = Json.openParser(list.json())) {
       for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
+        WorkerThread.checkCancellation();
         Object element = list.elements().get(index);
         ByteString json = Json.sliceValue(parser);
         elementSources.put(
             element, new DecodedRecord(null, list.stateKey(), list.codec(), json, list.offset()));
-        elementIndexes.setPosition(element, index, json);
+        elementIndexes.setInitialPosition(element, index, json);
       }
-    }
-  }
-
-  private void indexLists() {
-    while (!unindexedLists.isEmpty()) {
-      indexOldestList();
     }
   }
 
@@ -157,6 +165,13 @@ public final class RecordSources {
       return elementIndexes;
     }
 
+    private void indexLists() {
+      UnindexedLists unindexed = unindexedListsByState.remove(stateKey);
+      while (unindexed != null && !unindexed.lists.isEmpty()) {
+        indexList(unindexed.lists.removeFirst());
+      }
+    }
+
     void countUnknownMember() {
       unknownMemberCount++;
     }
@@ -173,8 +188,13 @@ public final class RecordSources {
       while (!sources.isEmpty() && !isTracked(sources.getFirst().offset())) {
         removeOldestSource();
       }
-      while (!unindexedLists.isEmpty() && !isTracked(unindexedLists.getFirst().offset())) {
-        indexOldestList();
+      UnindexedLists unindexed = unindexedListsByState.get(stateKey);
+      if (unindexed != null) {
+        unindexed.decodedBytes += byteCount;
+        while (!unindexed.lists.isEmpty()
+            && unindexed.decodedBytes > unindexed.lists.getFirst().retentionLimit()) {
+          indexList(unindexed.lists.removeFirst());
+        }
       }
     }
 
@@ -194,7 +214,12 @@ public final class RecordSources {
 
     /** Adds a decoded list that has unknown members. */
     void addList(List<Object> elements, RecordCodec elementCodec, ByteString json) {
-      unindexedLists.addLast(new DecodedList(elements, stateKey, elementCodec, json, valueOffset));
+      UnindexedLists unindexed =
+          unindexedListsByState.computeIfAbsent(stateKey, _ -> new UnindexedLists());
+      long retentionLimit =
+          unindexed.decodedBytes + Math.max(MAX_TRACKED_BYTES, decodedBytes - valueOffset);
+      unindexed.lists.addLast(
+          new DecodedList(elements, stateKey, elementCodec, json, valueOffset, retentionLimit));
     }
 
     /** Returns null unless {@code codec} has decoded {@code record} from this state. */
