@@ -5,6 +5,8 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +69,7 @@ public final class DecimalQuoter {
 
   public ByteString quoteDecimals(ByteString json) {
     var output = new QuotedCopy(json);
-    try (JsonParser parser = Json.openParser(json)) {
+    try (JsonParser parser = Json.openStreamParser(json)) {
       quoteValue(parser, rootShape, output);
     }
     return output.finishCopy();
@@ -95,26 +97,45 @@ public final class DecimalQuoter {
   }
 
   private static final class QuotedCopy {
-    private final ByteString.Output output = ByteString.newOutput();
+    /** The size of the parts of a large copy, which therefore needs no contiguous memory. */
+    private static final int CHUNK_BYTES = 64 << 10;
+
+    private final List<ByteString> chunks = new ArrayList<>();
+    private final ByteBuffer buffer;
     private final ByteString.ByteIterator remaining;
     private final ByteString json;
     private int copiedBytes;
 
     QuotedCopy(ByteString json) {
       this.json = json;
+      buffer = ByteBuffer.allocate(Math.min(json.size(), CHUNK_BYTES));
       remaining = json.iterator();
     }
 
     /** {@code offset} refers to the original, and must not decrease. */
     void insertQuote(int offset) {
       for (; copiedBytes < offset; copiedBytes++) {
-        output.write(remaining.nextByte());
+        writeByte(remaining.nextByte());
       }
-      output.write('"');
+      writeByte((byte) '"');
+    }
+
+    private void writeByte(byte value) {
+      if (!buffer.hasRemaining()) {
+        flushBuffer();
+      }
+      buffer.put(value);
+    }
+
+    private void flushBuffer() {
+      chunks.add(ByteString.copyFrom(buffer.flip()));
+      buffer.clear();
     }
 
     ByteString finishCopy() {
-      return output.toByteString().concat(json.substring(copiedBytes));
+      flushBuffer();
+      chunks.add(json.substring(copiedBytes));
+      return ByteString.copyFrom(chunks);
     }
   }
 }

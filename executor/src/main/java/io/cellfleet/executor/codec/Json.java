@@ -132,6 +132,13 @@ public final class Json {
     return parser;
   }
 
+  /** Like {@link #openParser(ByteString)}, but makes no copy of {@code json}. */
+  static JsonParser openStreamParser(ByteString json) {
+    JsonParser parser = FACTORY.createParser(new ReadContext(json, null), json.newInput());
+    parser.nextToken();
+    return parser;
+  }
+
   static @Nullable StateView findSources(JsonParser parser) {
     return ((ReadContext) parser.objectReadContext()).sources;
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -45,14 +46,17 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
   @Override
   public void writeValue(JsonGenerator generator, Object value) {
     generator.writeStartArray();
-    checkElements(value).forEach(element -> elementCodec.writeValue(generator, element));
+    // A copy of the list would precede the reservation for its JSON.
+    for (Object element : (List<?>) value) {
+      elementCodec.writeValue(generator, checkElement(element));
+    }
     generator.writeEndArray();
   }
 
   /** Each element is written as the successor of the one that {@link ElementMatcher} finds. */
   @Override
   public void rewriteValue(JsonGenerator generator, Object value, JsonParser previous) {
-    List<?> elements = checkElements(value);
+    List<?> elements = ((List<?>) value).stream().map(ListCodec::checkElement).toList();
     // The elements of another stored list contain no record.
     if (!(elementCodec instanceof RecordCodec recordCodec)
         || elements.isEmpty()
@@ -97,9 +101,8 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
     return false;
   }
 
-  private static List<?> checkElements(Object list) {
-    return ((List<?>) list)
-        .stream().map(element -> checkNotNull(element, "A list element is null")).toList();
+  private static Object checkElement(@Nullable Object element) {
+    return checkNotNull(element, "A list element is null");
   }
 
   @Override

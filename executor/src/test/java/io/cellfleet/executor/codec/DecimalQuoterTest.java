@@ -1,12 +1,19 @@
 package io.cellfleet.executor.codec;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,5 +49,50 @@ class DecimalQuoterTest {
   @Test
   void typeWithoutDecimalHasNoQuoter() {
     assertThat(DecimalQuoter.findQuoter(Count.class)).isEmpty();
+  }
+
+  record Series(Map<String, BigDecimal> prices, List<BigDecimal> history, String note) {}
+
+  @Test
+  void quotesDecimalsAcrossTheBuffersOfALargeResult() {
+    List<String> formats =
+        List.of("<%d>", "<-%d.50>", "<0.%d>", "<-0.0%d>", "<1.%dE+7>", "<%dE-12>");
+    var random = new Random(1);
+    Supplier<String> decimals =
+        () ->
+            formats
+                .get(random.nextInt(formats.size()))
+                .formatted(random.nextInt(1 << random.nextInt(20)));
+    String template =
+        "{\"prices\":{%s},\"history\":[%s],\"note\":\"1\"}"
+            .formatted(
+                IntStream.range(0, 200_000)
+                    .mapToObj(index -> "\"é" + index + "\":" + decimals.get())
+                    .collect(joining(",")),
+                Stream.generate(decimals).limit(400_000).collect(joining(",")));
+
+    ByteString quoted = quoteSeries(ByteString.copyFromUtf8(template.replaceAll("[<>]", "")));
+
+    assertThat(quoted).isEqualTo(ByteString.copyFromUtf8(template.replaceAll("[<>]", "\"")));
+  }
+
+  /** No budget covers what an I/O thread allocates in addition to the response. */
+  @Test
+  void copiesALargeResultOnce() {
+    var json =
+        ByteString.copyFromUtf8(
+            "{\"note\":\"%s\",\"prices\":{\"a\":1}}".formatted("x".repeat(16 << 20)));
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    var _ = quoteSeries(json);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    assertThat(quoteSeries(json).size()).isEqualTo(json.size() + 2);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan(json.size() * 5L / 4);
+  }
+
+  private static ByteString quoteSeries(ByteString json) {
+    return DecimalQuoter.findQuoter(Series.class).orElseThrow().quoteDecimals(json);
   }
 }

@@ -13,6 +13,7 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -249,5 +250,25 @@ class ValueCodecTest {
     assertThat(new SchemaRegistry().describeType(BigDecimal.class))
         .containsEntry("type", "string")
         .doesNotContainKey("format");
+  }
+
+  record LargeFlags(List<Boolean> flags) {}
+
+  /** The result budget cannot refuse what is allocated before the first part of the result. */
+  @Test
+  void copiesNoListBeforeTheFirstPartOfAResult() {
+    int flagCount = 2_000_000;
+    var result = new LargeFlags(Collections.nCopies(flagCount, true));
+    var codec = new ValueCodec<>(LargeFlags.class);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    var _ = codec.encodeResult(result, _ -> {});
+    List<Long> allocatedBytes = new ArrayList<>();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    var _ =
+        codec.encodeResult(
+            result, _ -> allocatedBytes.add(threads.getCurrentThreadAllocatedBytes()));
+
+    assertThat(allocatedBytes.getFirst() - startBytes).isLessThan(flagCount);
   }
 }
