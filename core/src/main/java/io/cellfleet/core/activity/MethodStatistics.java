@@ -43,6 +43,8 @@ public final class MethodStatistics {
     SUCCESS,
     REJECTION,
     HANDLER_REJECTION,
+    /** A rejection for which the method has not run. */
+    INVALID_ARGUMENT,
     FAILURE,
     OVERLOAD
   }
@@ -117,7 +119,8 @@ public final class MethodStatistics {
                 record.method,
                 record.countsByOutcome[Outcome.SUCCESS.ordinal()],
                 record.countsByOutcome[Outcome.REJECTION.ordinal()]
-                    + record.countsByOutcome[Outcome.HANDLER_REJECTION.ordinal()],
+                    + record.countsByOutcome[Outcome.HANDLER_REJECTION.ordinal()]
+                    + record.countsByOutcome[Outcome.INVALID_ARGUMENT.ordinal()],
                 record.countsByOutcome[Outcome.FAILURE.ordinal()],
                 record.durationNanos))
         .toList();
@@ -153,9 +156,10 @@ public final class MethodStatistics {
       long servingMillis = (slot >>> 16) - 1;
       if (servingMillis >= startMillis) {
         outcomeCounts[(byte) slot]++;
-        // A version that lacks a method fails it at once, which is no baseline for its latency.
+        // A version that lacks a method or a field answers at once, which is no latency baseline.
         if (servingMillis >= WARM_UP_PERIOD.toMillis()
             && (byte) slot != Outcome.FAILURE.ordinal()
+            && (byte) slot != Outcome.INVALID_ARGUMENT.ordinal()
             && (byte) slot != Outcome.OVERLOAD.ordinal()) {
           int bucket = (byte) (slot >>> 8);
           latencyCounts[bucket]++;
@@ -170,7 +174,9 @@ public final class MethodStatistics {
         .setOverloadCount(overloadCount)
         .setRefusalCount(0)
         .setServedClient(record.servedClient)
-        .setRejectionCount(outcomeCounts[Outcome.REJECTION.ordinal()])
+        .setRejectionCount(
+            outcomeCounts[Outcome.REJECTION.ordinal()]
+                + outcomeCounts[Outcome.INVALID_ARGUMENT.ordinal()])
         .setHandlerRejectionCount(outcomeCounts[Outcome.HANDLER_REJECTION.ordinal()])
         .setFailureCount(outcomeCounts[Outcome.FAILURE.ordinal()])
         .addAllLatencyCounts(Arrays.stream(latencyCounts, 0, bucketCount).boxed().toList())
@@ -188,7 +194,8 @@ public final class MethodStatistics {
     }
     return switch (response.getError().getKind()) {
       case CELL_FAILED -> Outcome.FAILURE;
-      case INVALID_ARGUMENT, TOO_LARGE -> Outcome.REJECTION;
+      case INVALID_ARGUMENT -> Outcome.INVALID_ARGUMENT;
+      case TOO_LARGE -> Outcome.REJECTION;
       case OVERLOADED -> Outcome.OVERLOAD;
       case UNAVAILABLE ->
           METHOD_FAILURE_CODES.contains(response.getError().getCode()) ? Outcome.FAILURE : null;

@@ -74,9 +74,12 @@ final class RegressionDetector {
           LOAD_DEPENDENT_ODDS_RATIO);
     }
 
+    /** A version that lacks a field of a message rejects it without running the handler. */
     Optional<String> compareHandlerRejections() {
       return baseline.stream().allMatch(MethodSample::hasHandlerRejectionCount)
-          ? compareRejections("rejects an alarm or message", MethodSample::getHandlerRejectionCount)
+          ? new MethodComparison(name, omitRejectedCells(candidate), omitRejectedCells(baseline))
+              .compareRejections(
+                  "rejects an alarm or message", MethodSample::getHandlerRejectionCount)
           : Optional.empty();
     }
 
@@ -84,6 +87,11 @@ final class RegressionDetector {
      * Only the median counts, because handoffs lengthen the tail of the nodes that receive them.
      */
     Optional<String> compareLatency() {
+      // The latencies of an earlier release include invalid arguments, for which no method ran.
+      if (!baseline.stream().allMatch(MethodSample::hasHandlerRejectionCount)
+          && isMajority(countCells(baseline, MethodSample::getRejectionCount))) {
+        return Optional.empty();
+      }
       int medianBucket = 0;
       while (isMajority(countFromBucket(baseline, medianBucket + 1))) {
         medianBucket++;
@@ -137,6 +145,16 @@ final class RegressionDetector {
     return new Proportion(
         samples.stream().mapToInt(counter).sum(),
         samples.stream().mapToInt(MethodSample::getCellCount).sum());
+  }
+
+  private static List<MethodSample> omitRejectedCells(List<MethodSample> samples) {
+    return samples.stream()
+        .map(sample ->
+            sample.toBuilder()
+                .setCellCount(sample.getCellCount() - sample.getRejectionCount())
+                .clearRejectionCount()
+                .build())
+        .toList();
   }
 
   private static boolean isMajority(Proportion proportion) {

@@ -104,6 +104,43 @@ class RegressionDetectorTest {
         .hasSize(baselineHasMethod ? 1 : 0);
   }
 
+  @ParameterizedTest(name = "message: {0}, rejects: {1}, {2} ms")
+  @CsvSource({"true, true, 1", "true, false, 600", "false, false, 600"})
+  void omitsInvalidArgumentsFromBaseline(boolean isMessage, boolean rejects, long durationMillis) {
+    CellRequest.Builder request = CellRequest.newBuilder();
+    if (isMessage) {
+      request.setDelivery(Delivery.getDefaultInstance());
+    }
+    CellResponse.Builder error = CellResponse.newBuilder();
+    error.getErrorBuilder().setKind(ErrorKind.INVALID_ARGUMENT);
+    MethodSample invalidArguments = sampleWarmNode(request, error.build(), 1);
+    MethodSample successes = sampleWarmNode(request, buildReply(false), 1);
+    List<MethodSample> candidate =
+        List.of(sampleWarmNode(request, buildReply(rejects), durationMillis));
+
+    assertThat(RegressionDetector.findRegressions(candidate, List.of(invalidArguments))).isEmpty();
+    assertThat(RegressionDetector.findRegressions(candidate, List.of(invalidArguments, successes)))
+        .singleElement()
+        .asString()
+        .endsWith("against 0 of 200");
+    assertThat(RegressionDetector.findRegressions(List.of(invalidArguments), List.of(successes)))
+        .singleElement()
+        .asString()
+        .startsWith("cart.addItem is rejected for 200 of 200");
+  }
+
+  @ParameterizedTest(name = "{0} rejections")
+  @CsvSource({"0, 1", "100, 1", "101, 0"})
+  void comparesLatencyWithEarlierReleaseUnlessItRejectsMostCells(
+      int rejectionCount, int expectedCount) {
+    MethodSample baseline =
+        buildLatencies(1, 200).toBuilder().setRejectionCount(rejectionCount).build();
+
+    assertThat(
+            RegressionDetector.findRegressions(List.of(buildLatencies(10, 200)), List.of(baseline)))
+        .hasSize(expectedCount);
+  }
+
   @Test
   void reportsRejectedAlarmsUnlessBaselineRejectsFailsOrDoesNotCountThem() {
     CellRequest.Builder alarm = CellRequest.newBuilder().setAlarmName("expiry");
