@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -38,6 +39,7 @@ import tools.jackson.databind.node.ObjectNode;
 class RolloutCommandTest {
   private final Map<String, ObjectNode> nodes = new ConcurrentHashMap<>();
   private final Set<String> gateQueries = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean nextPollFails = new AtomicBoolean();
   private volatile boolean gateOpen = true;
   private volatile boolean previousRelease;
   private volatile boolean checksLastNode;
@@ -60,7 +62,7 @@ class RolloutCommandTest {
         "/v1/fleet",
         _ -> {
           var response =
-              nodes.isEmpty()
+              nodes.isEmpty() || nextPollFails.getAndSet(false)
                   ? new StubServer.Response(503, "{}")
                   : new StubServer.Response(
                       200, NodeJson.encodeFleet(findServingNodeId(), nodes.values()));
@@ -878,19 +880,96 @@ class RolloutCommandTest {
     assertOutcome(result, "the last view of the fleet has no cellUrl for it");
   }
 
+  /**
+   * At most 61 polls fit in the 15 s before the report. The successor returns after 200, so a
+   * command that waits for {@code --ready-timeout} exits with 0 at any speed of the machine.
+   */
   @Test
   void surgeReportsDeadSuccessorThatLastReadyNodeSawAsUnreachable() {
     nodes.keySet().retainAll(Set.of("n0"));
+    var viewCount = new AtomicInteger();
     List<String> command =
         createCommand(
             "stop n0 v2",
             () -> {
+              ObjectNode successor = nodes.get("n0-v2");
               nodes.compute("n0-v2", (_, node) -> node.deepCopy().put("state", "unreachable"));
               awaitCurrentView();
               nodes.clear();
+              viewListener =
+                  () -> {
+                    if (viewCount.incrementAndGet() == 200) {
+                      nodes.put("n0-v2", successor);
+                    }
+                  };
             });
 
-    assertOutcome(runRollout(command, "--surge=1", "--ready-timeout=60s"), "no longer runs v2");
+    CommandResult result = runRollout(command, "--surge=1", "--ready-timeout=3600s");
+
+    assertThat(viewCount).as("polls before the report").hasValueLessThan(200);
+    assertOutcome(result, "no longer runs v2");
+  }
+
+  @ParameterizedTest(name = "one poll fails: {0}")
+  @ValueSource(booleans = {false, true})
+  void surgeKeepsAdminNodeWhileAnotherStopHasNoEffect(boolean pollFails) {
+    nodes.keySet().retainAll(Set.of("n0", "n1", "n2"));
+    List<String> command = createCommand("stop n2 v2", pollFails ? this::failLaterPoll : () -> {});
+
+    CommandResult result =
+        runRollout(command, "--surge=2", "--max-unavailable=2", "--ready-timeout=10s");
+
+    assertThat(actions).contains("start n0-v2 v2").doesNotContain("stop n0 v2");
+    assertOutcome(result, "n2 is not stopped after --ready-timeout=10s");
+  }
+
+  @Test
+  void surgeFailsIfAdminNodeIsStillReadyOnItsPortAfterLastView() throws IOException {
+    nodes.clear();
+    try (var port = new StubServer()) {
+      port.addRoute("/readyz", _ -> new StubServer.Response(200, ""));
+      cellUrl = "http://" + port.getAddress();
+      startNode("n0", "v1");
+
+      CommandResult result = runRollout(createCommand("stop n0 v2", nodes::clear), "--surge=1");
+
+      assertOutcome(result, "is still ready with version 'v1'");
+      assertThat(result.stdout()).contains("\"remaining\":[\"n0\"]");
+    }
+  }
+
+  @ParameterizedTest(name = "--surge={0}")
+  @CsvSource({"0, restart n2 v2", "1, stop n2 v2"})
+  void resumedRolloutStopsIfSkippedNodeCrashes(int surgeCount, String action) {
+    startNode("n1", "v2");
+    List<String> command =
+        createCommand(
+            action,
+            () -> {
+              List.of("n1", "n2").forEach(nodes::remove);
+              if (surgeCount == 0) {
+                startNode("n2", "v2");
+              }
+            });
+
+    CommandResult result = runRollout(command, "--surge=" + surgeCount, "--ready-timeout=10s");
+
+    assertOutcome(result, "n1 was ready after its restart, but no longer runs v2");
+    assertThat(listVersions()).filteredOn("v1"::equals).hasSize(3);
+  }
+
+  @ParameterizedTest(name = "crashes: {0}")
+  @ValueSource(booleans = {false, true})
+  void resumedRolloutWaitsForSkippedNodeThatIsStarting(boolean crashes) {
+    ObjectNode node = createNode("n1", "starting", "v2");
+    nodes.put("n1", node);
+    viewListener =
+        () -> nodes.compute("n1", (_, _) -> crashes ? null : node.deepCopy().put("state", "ready"));
+
+    assertOutcome(
+        runRollout(createCommand(), "--node-ids=n1", "--ready-timeout=10s"),
+        crashes ? "no longer runs v2" : null);
+    assertThat(actions).isEmpty();
   }
 
   @Test
@@ -954,6 +1033,12 @@ class RolloutCommandTest {
     var viewCount = new CountDownLatch(2);
     viewListener = viewCount::countDown;
     Uninterruptibles.awaitUninterruptibly(viewCount);
+  }
+
+  /** Fails one poll, late enough for the current command to have exited. */
+  private void failLaterPoll() {
+    var viewCount = new AtomicInteger();
+    viewListener = () -> nextPollFails.set(viewCount.incrementAndGet() == 8);
   }
 
   /** Returns a command that follows {@code ROLLOUT_ACTION} and {@code ROLLOUT_VERSION}. */

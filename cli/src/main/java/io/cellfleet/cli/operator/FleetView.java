@@ -39,6 +39,10 @@ record FleetView(String servedBy, List<Node> nodes, List<Failure> failures, List
       return state.equals("ready");
     }
 
+    boolean isStarting() {
+      return state.equals("starting");
+    }
+
     boolean isReachable() {
       return !state.equals("unreachable");
     }

@@ -11,7 +11,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -33,6 +35,8 @@ final class Rollout {
 
   /** One lost call makes a ready node unreachable in a view, which can be about 2 s old. */
   private static final Duration UNREACHABLE_CONFIRMATION_DELAY = Duration.ofSeconds(5);
+
+  private static final Duration STOPPED_NODE_PROBE_TIMEOUT = Duration.ofSeconds(2);
 
   /**
    * The flags of {@link RolloutCommand}.
@@ -93,6 +97,7 @@ final class Rollout {
   private final PortProbe probe;
   private final List<NodeReplacement> replacements = new ArrayList<>();
   private final List<String> skipped = new ArrayList<>();
+  private final Map<String, UpgradedNodeMonitor> skippedMonitors = new LinkedHashMap<>();
   private final List<String> outdated = new ArrayList<>();
   private final List<String> stopReasons = new ArrayList<>();
   private final Set<String> previouslyReadyIds = new HashSet<>();
@@ -119,6 +124,7 @@ final class Rollout {
 
   Result run() {
     planReplacements();
+    monitorSkippedNodes();
     while (hasRunningCommand()
         || (stopReasons.isEmpty()
             && !listReplacements(Phase.NEEDS_SUCCESSOR, Phase.AWAITING_DRAIN).isEmpty())) {
@@ -229,6 +235,21 @@ final class Rollout {
             .formatted(replacements.size(), skipped.size(), settings.version()));
   }
 
+  /**
+   * An interrupted run may have upgraded these nodes. One that is starting is left to {@link
+   * #listOutdatedNodes}, and none may stop a rollback.
+   */
+  private void monitorSkippedNodes() {
+    skipped.stream()
+        .filter(nodeId -> !settings.isRollback() && !isSuccessor(nodeId))
+        .filter(nodeId -> fleet.findNode(nodeId).filter(FleetView.Node::isStarting).isEmpty())
+        .flatMap(nodeId -> initialFleet.findNode(nodeId).stream())
+        .filter(node -> !node.isLeaving())
+        .forEach(node ->
+            skippedMonitors.computeIfAbsent(
+                node.nodeId(), _ -> new UpgradedNodeMonitor(node, settings)));
+  }
+
   /** The restart command gets only the id, so it cannot tell two such nodes apart. */
   private void checkIdIsUnique(String nodeId) {
     long readyCount =
@@ -283,8 +304,9 @@ final class Rollout {
   }
 
   private List<UpgradedNodeMonitor> listMonitors() {
-    return replacements.stream()
-        .flatMap(replacement -> replacement.findMonitor().stream())
+    return Stream.concat(
+            replacements.stream().flatMap(replacement -> replacement.findMonitor().stream()),
+            skippedMonitors.values().stream())
         .toList();
   }
 
@@ -294,16 +316,29 @@ final class Rollout {
         .filter(node -> isSelected(node.nodeId()))
         .filter(node ->
             !node.appVersion().equals(settings.version())
-                || (fleetError == null && node.state().equals("starting")))
-        .filter(node -> fleetError == null || !listReplacedNodes().contains(node.nodeId()))
+                || (fleetError == null && node.isStarting()))
+        .filter(node ->
+            fleetError == null
+                || !listReplacedNodes().contains(node.nodeId())
+                || hasIgnoredStop(node))
         .toList();
+  }
+
+  /** The failure of a poll does not prove that the node which served the last view has exited. */
+  private boolean hasIgnoredStop(FleetView.Node node) {
+    return node.isReady()
+        && probe.checkReadiness(node.cellUrl(), STOPPED_NODE_PROBE_TIMEOUT).isEmpty();
   }
 
   boolean isSelected(String nodeId) {
     return settings.nodeIds().isEmpty()
         || settings.nodeIds().contains(nodeId)
         || skipped.contains(nodeId)
-        || replacements.stream().anyMatch(replacement -> replacement.successorId.equals(nodeId));
+        || isSuccessor(nodeId);
+  }
+
+  private boolean isSuccessor(String nodeId) {
+    return replacements.stream().anyMatch(replacement -> replacement.successorId.equals(nodeId));
   }
 
   /** A node that is leaving may be in an earlier rollout's restart, and return with its version. */
@@ -354,15 +389,15 @@ final class Rollout {
       fleetError = failure.getMessage();
     }
     replacements.forEach(this::advanceReplacement);
-    replacements.forEach(this::checkUpgradedNode);
+    monitorSkippedNodes();
+    listMonitors().forEach(this::checkUpgradedNode);
   }
 
-  private void checkUpgradedNode(NodeReplacement replacement) {
-    UpgradedNodeMonitor monitor = replacement.findMonitor().orElse(null);
-    if (monitor != null && stopReasons.isEmpty()) {
+  private void checkUpgradedNode(UpgradedNodeMonitor monitor) {
+    if (stopReasons.isEmpty()) {
       if (hasCurrentView()) {
         monitor.observeFleet(fleet).ifPresent(this::stopRollout);
-        checkIdIsUnique(replacement.successorId);
+        checkIdIsUnique(monitor.getNodeId());
       }
       if (fleetError != null || !fleet.isServedByReadyNode()) {
         monitor.observePort(probe);
@@ -380,6 +415,12 @@ final class Rollout {
    * ready until the signal of its command arrives.
    */
   private boolean pollDrainPermission(String nodeId) {
+    // Without the node that serves the view, a surge may be unable to verify the other stops.
+    if (settings.surgeCount() > 0
+        && fleet.servedBy().equals(nodeId)
+        && !listReplacements(Phase.REPLACING).isEmpty()) {
+      return false;
+    }
     if (!needsGate(nodeId)) {
       return initialFleet.findNode(nodeId).filter(node -> !node.isReachable()).isEmpty()
           || stopwatch.elapsed().compareTo(UNREACHABLE_CONFIRMATION_DELAY) >= 0;

@@ -89,9 +89,10 @@ final class RolloutAction {
     }
     if (kind == Kind.STOP) {
       // A surge ends by stopping the node through which the fleet is read.
-      return fleetError != null || fleet.findNode(nodeId).isEmpty()
+      return fleet.findNode(nodeId).isEmpty()
+              || (fleetError != null && fleet.servedBy().equals(nodeId))
           ? createSuccess()
-          : checkTimeout("it is still in the fleet");
+          : checkTimeout(fleetError == null ? "it is still in the fleet" : fleetError);
     }
     if (fleetError != null) {
       return checkTimeout(fleetError);

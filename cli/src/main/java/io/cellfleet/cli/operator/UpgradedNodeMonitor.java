@@ -34,6 +34,10 @@ final class UpgradedNodeMonitor {
     setRunning(unreadyTime, !monitored.isReady());
   }
 
+  String getNodeId() {
+    return monitored.nodeId();
+  }
+
   boolean isReady() {
     return !unreadyTime.isRunning();
   }
