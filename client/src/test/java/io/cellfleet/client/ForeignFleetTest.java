@@ -224,7 +224,8 @@ class ForeignFleetTest {
 
     sendCommand().exceptionally(_ -> null).join();
 
-    assertThat(listCommandFleetIds()).doesNotContain("copy");
+    // The copy refuses a command only if it names the own fleet.
+    assertThat(listCommandFleetIds()).allMatch("own"::equals);
   }
 
   private void pinFleet() {

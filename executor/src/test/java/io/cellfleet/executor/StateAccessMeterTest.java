@@ -104,7 +104,7 @@ class StateAccessMeterTest {
     public Count readRows() throws InterruptedException {
       Thread.sleep(Watchdog.TICK_INTERVAL.multipliedBy(5));
       var size = new Count(openRows().get().rows().size());
-      Thread.sleep(Watchdog.TICK_INTERVAL.multipliedBy(5));
+      Thread.sleep(Duration.ofSeconds(10));
       return size;
     }
 
