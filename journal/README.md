@@ -130,6 +130,7 @@ that was known at that release.
 - [A fenced node kept its old cells on the heap](bug-fenced-incarnation-memory.md)
 - [A command's only attempt got `Idempotent-Replayed`](bug-first-attempt-replayed.md)
 - [A handoff notice's date was ignored after a read of the bucket](bug-handoff-notice-date.md)
+- [HAProxy with TCP checks failed requests when two nodes restarted at once](bug-haproxy-concurrent-restarts.md)
 - [The heap guard quarantined correct cells for memory that others retained](bug-heap-blame.md)
 - [One cell's idempotency records crashed its owner and each next owner](bug-idempotency-record-memory.md)
 - [A command took effect after its 422](bug-key-reuse-delayed-forward.md)
@@ -139,12 +140,15 @@ that was known at that release.
 - [The same cells could fail to load each time](bug-load-loses-turn.md)
 - [Compactions of large cells starved loads](bug-loads-behind-merges.md)
 - [A recovery read a log of unbounded size](bug-log-recovery-memory.md)
+- [A logger in a utility class hid a rename from the schema check](bug-logger-hides-rename.md)
+- [A recovery listed a long log page by page](bug-long-log-listing.md)
 - [Ordinary map keys made stored values unreadable](bug-map-key-collisions.md)
 - [Repeated reads reached the allocation limit sooner than on 83c3b02](bug-member-name-allocation.md)
 - [A write through a narrow record reverted the command's earlier write](bug-narrow-record-write.md)
 - [Refusals took seconds under overload](bug-overload-refusals.md)
 - [A fenced node reported ready](bug-ready-after-fence.md)
 - [After a field's removal, one read of a large list quarantined its cell](bug-removed-field-read.md)
+- [After a field's removal, a command that read a large list could store no record](bug-removed-field-second-access.md)
 - [A repaired layer stayed damaged, and its alarms did not fire](bug-repaired-layer-alarms.md)
 - [A command took effect twice within 2 minutes of a replay](bug-replay-window.md)
 - [A call that retained its reads was never quarantined](bug-retained-reads.md)
@@ -161,6 +165,7 @@ that was known at that release.
 - [A drain on a throttled store could reach its deadline](bug-throttled-drain.md)
 - [A throttled log kept a deleted cell's bytes while it was idle](bug-throttled-log-erasure.md)
 - [The limit on unauthenticated connections reset real clients, and let silent ones block a TLS port](bug-unauthenticated-connection-limit.md)
+- [A valid version was refused for a lambda of an enum that it never calls](bug-uncalled-enum-code.md)
 - [A short stall of the store ended a node](bug-uncommitted-versions-memory.md)
 - [Queries of new ids grew a full node's heap without a bound](bug-unindexed-ranges.md)
 - [A fenced node answered 404 for a method of the new version](bug-unknown-method-without-lease.md)
@@ -182,6 +187,7 @@ that was known at that release.
 - [Overwriting a large list quarantined its cell](bug-list-overwrite-quarantine.md)
 - [A node without an application kept the application's cells unavailable](bug-node-without-application.md)
 - [A running node read the resources of the next version](bug-replaced-jar-resources.md)
+- [Concurrent queries that returned long lists ended the node](bug-result-list-copy.md)
 - [A loop that scans and removes took quadratic time](bug-scan-after-remove.md)
 - [Three gaps of the strict schema check](bug-schema-check-gaps.md)
 - [A stopped canary let the next version remove a required field](bug-stopped-canary-schema.md)
@@ -200,6 +206,7 @@ that was known at that release.
 - [A node without the store gave the client an old date, and commands failed on a healthy fleet](bug-client-frozen-date.md)
 - [A hedge delay that equals the attempt timeout did not disable hedges](bug-client-hedge-at-timeout.md)
 - [The Java client returned another request's result after a 1xx response](bug-client-interim-response.md)
+- [A running Java client followed a copy that was older than its tables](bug-client-lapsed-lease-version.md)
 - [The Java client sent commands without a deadline to upgraded nodes](bug-client-missing-date.md)
 - [A paused client sent an expired hedge](bug-client-paused-hedge.md)
 - [Behind a proxy whose default page has status 200, a command reached another fleet](bug-client-proxy-default-page.md)
@@ -208,6 +215,7 @@ that was known at that release.
 - [The documented repeat applied a command twice](bug-client-repeat-window.md)
 - [The Java client read 19.90 as 19](bug-client-result-coercion.md)
 - [A web server at a former node's address got the token](bug-client-reused-address.md)
+- [An idle Java client waited 2 s for each removed node](bug-client-sequential-refresh.md)
 - [A silent backend delayed the client's switch to its restarted fleet](bug-client-slow-probes.md)
 - [The client kept retrying on a node without the store, while others were ready](bug-client-stays-with-fenced-node.md)
 - [One host name with an underscore disabled a client's routing](bug-client-underscore-host.md)
@@ -226,6 +234,7 @@ that was known at that release.
 - [The gate passed a version whose handler rejected every message](bug-gate-handler-rejection.md)
 - [The gate's memory check blocked the rollback that it had caused](bug-gate-memory-rollback.md)
 - [The gate passed a version that lacked a heavily used method](bug-gate-missing-method.md)
+- [The gate stopped a correct version that added a field to an argument](bug-gate-new-field.md)
 - [The gate stopped a correct version that added a method](bug-gate-new-method.md)
 - [The gate passed a version that answered 429](bug-gate-overload.md)
 - [The gate opened for a bad version once the old nodes had rejoined](bug-gate-rejoined-baseline.md)
@@ -236,8 +245,10 @@ that was known at that release.
 - [The canary's crash opened the gate](bug-rollout-dead-canary.md)
 - [Repeating `rollout` stopped the last ready node](bug-rollout-last-node.md)
 - [`rollout` succeeded although the upgraded nodes crashed](bug-rollout-restarted-canary.md)
+- [A resumed rollout exited with 0 after an upgraded node had crashed](bug-rollout-resumed-crash.md)
 - [`status` exited with 0 for a node that was cut off from the store](bug-status-unjoined-node.md)
 - [A resumed surge succeeded with two nodes of one id](bug-surge-duplicate-successor.md)
+- [A surge exited with 0 while an old node still served](bug-surge-ineffective-stop.md)
 - [A resumed surge started extra nodes](bug-surge-resume-node-ids.md)
 - [A successor joined after "Rolled back"](bug-surge-rollback-late-successor.md)
 - [A surge took an unrelated node for a successor](bug-surge-successor-ids.md)
@@ -279,3 +290,4 @@ that was known at that release.
 - [A suspension that stops both clocks was not detected](bug-suspended-entry-node.md)
 - [An unreadable layer delays other large loads (open)](bug-unreadable-layer-blocks-loads.md)
 - [One object that MinIO could not read stopped or throttled a whole node](bug-unreadable-objects.md)
+- [A value was acknowledged that no call could read](bug-unreadable-value.md)

@@ -34,6 +34,6 @@ an ownership record and per recovery. A stopping node waits up to 2 s for its ma
 
 - `commitsInStandbyLogWhileWriterIsPaused` allowed 400 ms, from when a commit took one round trip. Since the [log marks](bug-deleted-log-tail.md), 8 of 16 seeds
   missed that without this change. It now allows 100 ms more for the mark, and runs four seeds instead of one. All of 32 traces met 500 ms, and four missed 450 ms.
-  Its checker found a first replacement with 550 ms less strict.
+  Two checkers found it looser than at 83c3b02, by those 100 ms. That is a cost of the log marks; the segment still has 400 ms.
 - The faulty node that must trip `HealthyNodeNeverFenced` did so in none of 300 seeds. Its replacement fences a healthy peer without needing a coincidence of faults.
   A second reader noted that it shows only that the invariant can fail: random faults seldom expose a node that takes every unreachable peer for gone.

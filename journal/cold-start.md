@@ -98,3 +98,4 @@ Their [races](bug-synchronized-bucket.md) and heap growth had outlasted its 1.2 
 
 A node that finds over 32 orphans and no peer that has joined now waits 1 s. Waiting only for the first peer to appear still gave it 27 of 64 shards. In the 4 s after its join, it claims nothing in place of a joining peer. A node grows no heap while a peer restores.
 `ColdStartTest` had 64 of 64 claims on the first node without these rules. They delay the restart of a single node with that many shards by 1 s.
+With a first version of these rules, the scenario still **failed**: 10.7 and 11.5 s, on the same eight cores.

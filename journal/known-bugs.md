@@ -15,7 +15,7 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 | K7 | A node of 9fe86a9 keeps its bugs | **Impossible**: a released binary cannot change, and it cannot replay a recorded rejection. It ends with the upgrade. `KnownFleetIssuesTest.appliesNoCommandAfterItsRejectionBesideNodeOfFirstRelease` gives a current node that release's lease |
 | K8 | Objects that are put back, and other undetected damage | **Fixed** for a [lease or ownership record](bug-earlier-version.md): `VersionMarksTest`. **Impossible** for an object with its mark, or a whole bucket, which then equals an earlier valid state: `KnownIssuesTest.detectsEarlierVersionOfOwnershipRecordWithoutItsMark`. The seal, checksum and memory cases have no test |
 | K9 | A wrong `Date` fires alarms early | **Impossible** without trusting another clock: a store that stays ahead gives the nodes the same input as clocks of theirs that are behind. `KnownIssuesTest.firesNoAlarmEarlyIfStoreDateStaysAhead` |
-| K10 | The Java client writes to another fleet | **Fixed** once it has reached its fleet, if its first samples disagree, and for a [copy made before its last table](bug-client-follows-copy.md): `ForeignFleetTest`. **Impossible** for a later copy, for nodes of earlier releases, or if its URL and token are [those of the other fleet's clients](bug-client-foreign-fleet.md) |
+| K10 | The Java client writes to another fleet | **Fixed** once it has reached its fleet, if its first samples disagree, and for a [copy that lacks a lease renewal which it has seen](bug-client-follows-copy.md): `ForeignFleetTest`. **Impossible** for a later copy, for nodes of earlier releases, or if its URL and token are [those of the other fleet's clients](bug-client-foreign-fleet.md) |
 | K11 | A handoff notice's date is ignored | **Fixed**: `ForwardedRepeatTest.adoptsDateOfHandoffNoticeThatArrivesAfterShardWasReadFromBucket` |
 | K12 | External effects of cell code repeat | **No broken promise**: every promise assumes that cell code has none |
 | K13 | `restore` fires alarms again; `export` is no consistent cut | **No broken promise**, by reasoning. Alarms are part of the restored state, senders have dropped the delivered messages, and only `backup` promises a cut |
@@ -43,7 +43,7 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 | K35 | A damaged lease stops the deletion of logs; a stopped `Date` keeps repeats | **Open**: `KnownIssuesTest.deletesLogsOfRetiredWriterWhileAnotherLeaseIsDamaged`. The second half is not yet reproduced |
 | K36 | Leases and split records are never deleted | **No broken promise**: they hold no cell data, and a delayed create would revive a deleted one |
 | K37 | Service returns late after a cold start under load | **Open** on a busy machine, [as at 83c3b02](cold-start.md). `RetryBacklogTest` models it. The first node no longer claims nearly all shards: `ColdStartTest` |
-| K38 | Refusals take seconds under overload | **Fixed** by a [concurrency limit](bug-overload-refusals.md): `HttpOverloadTest`. `OverloadScenarios` passed 5 of 5 runs on a busy machine, at a third of its earlier capacity |
+| K38 | Refusals take seconds under overload | **Fixed** by a [concurrency limit](bug-overload-refusals.md): `HttpOverloadTest`. `OverloadScenarios` passed 5 of 5 runs on a busy machine, at a third of its earlier capacity, and [one later run](one-machine-runs.md) |
 | K39 | A node without CPU time answers after over 10 s | **Open, not yet reproduced** |
 | K40 | Slow recovery at a load average of 80 | **Open**, with retryable errors: failovers of `StagingScenarios` took [13-60 s](bug-weakened-checks.md) on shared cores. Among 60 nodes at such a load, the slowest write after a kill took 5.6 s |
 | K41 | Heap growth delays a recovery and a stop | **Fixed**: `HeapGrowthTest`. The scenario is still slow; see K68 |

@@ -18,3 +18,13 @@ The deploys moved each cell 1.36 and 1.33 times. No shard returned to a recent o
 
 **The reproducing scripts** of the bugs known at 83c3b02 all ran once more, 103 of them at 72829a4 and four up to 454ea96. Two failed, both on MinIO without its documented settings:
 [lease versions](bug-minio-lease-versions.md) and a partial upload. The README lists them.
+
+## Part of the fault suite
+
+`bin/test-faults` ran at d8d3951 with seven fleets on 28 cores, at a load average of about 85, while builds used four other cores. I stopped it after 23 minutes, when **57 scenarios had finished**, so this is no whole run.
+Of these, 55 passed, among them `OverloadScenarios`, the throttled drain, and the two `StagingScenarios` that had [failed on shared cores](bug-weakened-checks.md). No write was lost.
+
+| Failed | Check |
+| --- | --- |
+| `JoinScenarios` | Service returned 11.2 s after the loss of all peers. An earlier run at 72829a4 took 10.8 s, of which the leases' expiry and the recovery took 5 s |
+| `ZombieScenarios.survivesPause`, 1 s, log writer | No vote fenced the node within that second. Service returned after 1.4 s. I did not find out why; observers with late timers abstain |
