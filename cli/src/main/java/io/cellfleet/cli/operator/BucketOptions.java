@@ -66,7 +66,7 @@ final class BucketOptions {
 
   SslContextBuilder createTlsContext() {
     SslContextBuilder tls = SslContextBuilder.forClient();
-    trust.loadTrustManagers().ifPresent(tls::trustManager);
+    trust.loadBucketTrustManagers().ifPresent(tls::trustManager);
     return tls;
   }
 }

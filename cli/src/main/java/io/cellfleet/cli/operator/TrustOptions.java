@@ -11,6 +11,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.util.Optional;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -19,11 +20,24 @@ final class TrustOptions {
   @Option(
       names = "--ca-certificate",
       paramLabel = "FILE",
-      description = "PEM certificates to trust for https:// URLs, instead of the JDK's.")
+      description =
+          "PEM certificates to trust for https:// URLs. For a bucket, the JDK's apply too.")
   private @Nullable Path certificateFile;
 
   /** Returns nothing if the JDK's certificate authorities apply. */
   Optional<TrustManagerFactory> loadTrustManagers() {
+    return loadTrustManagers(/* includeJdkAuthorities= */ false);
+  }
+
+  /**
+   * Also trusts the JDK's certificate authorities, as a node does for its bucket, because the flag
+   * may be set only for the admin API or for another store.
+   */
+  Optional<TrustManagerFactory> loadBucketTrustManagers() {
+    return loadTrustManagers(/* includeJdkAuthorities= */ true);
+  }
+
+  private Optional<TrustManagerFactory> loadTrustManagers(boolean includeJdkAuthorities) {
     if (certificateFile == null) {
       return Optional.empty();
     }
@@ -38,11 +52,22 @@ final class TrustOptions {
         throw new CommandException(
             "--ca-certificate %s holds no certificate".formatted(certificateFile));
       }
+      if (includeJdkAuthorities) {
+        for (Certificate certificate : listJdkAuthorities()) {
+          trusted.setCertificateEntry("certificate-" + trusted.size(), certificate);
+        }
+      }
       var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       factory.init(trusted);
       return Optional.of(factory);
     } catch (IOException | GeneralSecurityException failure) {
       throw new CommandException("cannot read --ca-certificate " + certificateFile, failure);
     }
+  }
+
+  private static Certificate[] listJdkAuthorities() throws GeneralSecurityException {
+    var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    factory.init((KeyStore) null);
+    return ((X509TrustManager) factory.getTrustManagers()[0]).getAcceptedIssuers();
   }
 }
