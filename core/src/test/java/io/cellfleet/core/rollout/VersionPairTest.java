@@ -2,16 +2,24 @@ package io.cellfleet.core.rollout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellfleet.core.activity.MethodStatistics;
+import io.cellfleet.core.proto.CellReply;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.Delivery;
+import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.MethodSample;
 import io.cellfleet.core.proto.MethodSamples;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VersionPairTest {
   @ParameterizedTest(name = "{0}")
@@ -67,6 +75,49 @@ class VersionPairTest {
 
     assertThat(decision.reasons()).hasSize(expectedReasonCount);
     assertThat(decision.regressions()).hasSize(expectedRegressionCount);
+  }
+
+  @Test
+  void reportsHandlerThatFailsOnlyInCandidate() {
+    assertThat(findHandlerRegressions(/* failsInBaseline= */ false)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The gate does not know which version has sent a message",
+      withExceptions = AssertionError.class)
+  void reportsHandlerThatFailsInBothVersionsSinceCandidateStarted() {
+    assertThat(findHandlerRegressions(/* failsInBaseline= */ true)).hasSize(1);
+  }
+
+  /** The baseline's handler succeeds until the candidate starts, whose handler always fails. */
+  private static List<String> findHandlerRegressions(boolean failsInBaseline) {
+    var nowNanos = new AtomicLong();
+    var baseline = new MethodStatistics(nowNanos::get);
+    var candidate = new MethodStatistics(nowNanos::get);
+    CellRequest message =
+        CellRequest.newBuilder()
+            .setType("cart")
+            .setMethod("recordSale")
+            .setDelivery(Delivery.getDefaultInstance())
+            .build();
+    CellResponse success =
+        CellResponse.newBuilder().setReply(CellReply.getDefaultInstance()).build();
+    CellResponse.Builder failure = CellResponse.newBuilder();
+    failure.getErrorBuilder().setKind(ErrorKind.CELL_FAILED);
+    for (int index = 0; index < 200; index++) {
+      baseline.recordResponse(message, index, success, 0);
+    }
+    nowNanos.set(Duration.ofMinutes(1).toNanos());
+    for (int index = 0; index < 200; index++) {
+      baseline.recordResponse(message, index, failsInBaseline ? failure.build() : success, 0);
+      candidate.recordResponse(message, index, failure.build(), 0);
+    }
+    Duration age = Duration.ofSeconds(10);
+    nowNanos.addAndGet(age.toNanos());
+    return new VersionPair("v2", "v1", age)
+        .evaluateSamples(List.of(candidate.buildSamples(age)), List.of(baseline.buildSamples(age)))
+        .regressions();
   }
 
   @Test
