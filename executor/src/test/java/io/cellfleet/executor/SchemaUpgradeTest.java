@@ -9,6 +9,7 @@ import io.cellfleet.api.Command;
 import io.cellfleet.api.Handler;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.RecordedSchema;
+import io.cellfleet.core.proto.SchemaMember;
 import io.cellfleet.core.schema.SchemaHistory;
 import java.time.Instant;
 import java.util.List;
@@ -73,6 +74,46 @@ public class SchemaUpgradeTest {
 
     @Handler
     public void releaseHold(Hold hold) {}
+  }
+
+  record Line(long count, String note) {}
+
+  record Count(long count) {}
+
+  record Quantity(long quantity) {}
+
+  @Cell("cart")
+  record Cart(CellContext context) {
+    @Command
+    public void openLines() {
+      context.openMap("lines", Long.class, Line.class);
+      context.openMap("lines", Long.class, Count.class);
+    }
+  }
+
+  @Cell("cart")
+  record RenamedCart(CellContext context) {
+    @Command
+    public void openLines() {
+      context.openMap("lines", Long.class, Line.class);
+      context.openMap("lines", Long.class, Quantity.class);
+    }
+  }
+
+  @Test
+  void recordsClassCountsOfUnchangedApplicationOnce() {
+    ApplicationSchema schema = describeSchema(Cart.class);
+    ApplicationSchema.Builder uncounted = schema.toBuilder();
+    uncounted.getMembersBuilderList().forEach(SchemaMember.Builder::clearClassCount);
+    RecordedSchema released =
+        SchemaHistory.addVersion(RecordedSchema.getDefaultInstance(), uncounted.build());
+
+    RecordedSchema upgraded = SchemaHistory.addVersion(released, schema);
+
+    assertThat(upgraded.getFingerprintsList()).isEqualTo(released.getFingerprintsList());
+    assertThat(SchemaHistory.addVersion(upgraded, schema)).isEqualTo(upgraded);
+    assertThatThrownBy(() -> SchemaHistory.addVersion(upgraded, describeSchema(RenamedCart.class)))
+        .hasMessageContaining("cart.lines[Long].count was removed");
   }
 
   @Test

@@ -24,6 +24,18 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * {@code =>} between versions, and then the error of the last deploy, if any.
  */
 class SchemaCheckTest {
+  /** Takes a statement that uses the enum, whose lambda only another cell type would call. */
+  private static final String SHARED_ENUM_TEMPLATE =
+      """
+      interface Opener { void open(CellContext c); }
+      record Booking(long a, long id, Optional<A> n) {}
+      record Cart(%%s) {}
+      enum Kind { DAY(c -> c.openMap("x", Long.class, Booking.class));
+        final List<String> labels = List.of(); final Opener opener; Kind(Opener o) { opener = o; } }
+      record U(Kind kind) {}
+      @Command public void run(U u) { %s; context.openMap("x", Long.class, Cart.class); }
+      """;
+
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -307,6 +319,73 @@ class SchemaCheckTest {
         "Expected no refusal or the conflict on state x, got %s",
         refusal);
     assertThat(refusal).isNull();
+  }
+
+  /** A row gives the versions of the cell's record, whose component {@code a} a booking has too. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          long a => long b | c.x[Long].a was removed from one of the classes
+          long a => long a => long a, long c => long b, long c | c.x[Long].a was removed from one of the classes
+          long a => long a, long c => long a => long b // @Replaces("c.x[Long].c") | c.x[Long].a was removed from one of the classes
+          Optional<A> n => Optional<B> n | c.x[Long].n.a was removed from one of the classes
+          long a => @StoredAs("a") long b |
+          long a => long a |
+          long a => long a, long b |
+          long a => long a, long b => long a |
+          long a, long c => long c |
+          long a, long c => long c => long c, long b |
+          long a, long c => long c => long c, long b => long a, long c |
+          """)
+  void checksComponentThatTheStateOfASharedEnumHasToo(String versions, String expectedError)
+      throws Exception {
+    for (String statement : List.of("Kind.DAY.ordinal()", "u.kind().labels.size()")) {
+      checkDeploys(SHARED_ENUM_TEMPLATE.formatted(statement), versions, expectedError);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The removal does not change the fingerprint, so it is not checked",
+      withExceptions = AssertionError.class)
+  void refusesRenameOverTwoDeploysBesideAnotherClass() throws Exception {
+    checkDeploys(
+        SHARED_ENUM_TEMPLATE.formatted("Kind.DAY.ordinal()"),
+        "long a, long c => long c => long c, long b",
+        "c.x[Long].a");
+  }
+
+  @Test
+  @ExpectedToFail(value = "The fingerprint does not change", withExceptions = AssertionError.class)
+  void refusesRenameToAComponentOfAnotherClass() throws Exception {
+    checkDeploys(
+        SHARED_ENUM_TEMPLATE.formatted("Kind.DAY.ordinal()"), "long a => long id", "c.x[Long].a");
+  }
+
+  /** A row gives the versions of the statements that open one state with several classes. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          open(AC.class); open(A.class) => open(BC.class); open(A.class) | @StoredAs("a")
+          open(AC.class); open(A.class) => open(AC.class); open(B.class) | @StoredAs("a")
+          open(AC.class); open(A.class) => open(ABC.class) |
+          open(AC.class) => open(ABC.class); open(B.class) |
+          open(AC.class); open(A.class) => open(ABC.class); open(A.class); open(B.class) |
+          open(AC.class); open(A.class); open(C.class) => open(ABC.class); open(C.class) |
+          open(AC.class); open(A.class) => open(AC.class); open(C.class) |
+          """)
+  void checksStateThatSeveralClassesOpen(String versions, String expectedError) throws Exception {
+    checkDeploys(
+        """
+        record C(long c) {} record AC(long a, long c) {} record BC(long b, long c) {} record ABC(long a, long b, long c) {}
+        @Command public void run() { %s; }
+        private void open(Class<?> type) { context.openMap("x", Long.class, type); }
+        """,
+        versions, expectedError);
   }
 
   @Test

@@ -34,6 +34,7 @@ final class SchemaComparison {
         findRemoval(entry).ifPresent(problems::add);
       } else if (!replacedPaths.contains(path)) {
         findTypeChange(entry.getMember(), current).ifPresent(problems::add);
+        findRenameInOneClass(entry.getMember(), current).ifPresent(problems::add);
       }
     }
     for (SchemaMember member : declared.values()) {
@@ -113,6 +114,34 @@ final class SchemaComparison {
                     ? "a new state name"
                     : "a new name in @StoredAs",
                 current.getPath()));
+  }
+
+  /**
+   * The members of a state are the union of those of its classes, so a path stays if only one class
+   * renames it. Then fewer classes have it, more lack it, and its parent has a new member. Adding
+   * or removing a whole class changes only one of the two counts.
+   */
+  private Optional<String> findRenameInOneClass(SchemaMember previous, SchemaMember current) {
+    if (current.getClassCount() == 0 || current.getClassCount() >= previous.getClassCount()) {
+      return Optional.empty();
+    }
+    String path = current.getPath();
+    String parentPath = getParentPath(path);
+    RecordedMember previousParent = recorded.get(parentPath);
+    SchemaMember currentParent = declared.get(parentPath);
+    if (current.getKind() == SchemaMember.Kind.STATE
+        || previousParent == null
+        || currentParent == null
+        || currentParent.getClassCount() - current.getClassCount()
+            <= previousParent.getMember().getClassCount() - previous.getClassCount()) {
+      return Optional.empty();
+    }
+    return declared.values().stream()
+        .filter(member -> isAdded(member) && getParentPath(member.getPath()).equals(parentPath))
+        .findFirst()
+        .map(added ->
+            "%s was removed from one of the classes that open its state, and %s was added: to keep the data, annotate the renamed member with @StoredAs(\"%s\"); otherwise finish the deploy of the removal before that of the addition."
+                .formatted(path, added.getPath(), getName(path)));
   }
 
   /**

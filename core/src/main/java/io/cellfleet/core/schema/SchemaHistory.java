@@ -133,11 +133,11 @@ public final class SchemaHistory {
     }
   }
 
-  /** Identifies a version by its members, as every release does, so it omits the later flag. */
+  /** Identifies a version by its members, as every release does, so it omits later fields. */
   public static long computeFingerprint(ApplicationSchema schema) {
     ApplicationSchema.Builder hashed = ApplicationSchema.newBuilder();
     for (SchemaMember member : schema.getMembersList()) {
-      hashed.addMembers(member.toBuilder().clearTriggerTarget());
+      hashed.addMembers(member.toBuilder().clearTriggerTarget().clearClassCount());
     }
     return Hashing.sha256().hashBytes(hashed.build().toByteArray()).asLong();
   }

@@ -2,10 +2,13 @@ package io.cellfleet.executor.schema;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.cellfleet.api.Replaces;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.SchemaMember;
 import io.cellfleet.executor.codec.StoredTypes;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +22,8 @@ import java.util.TreeSet;
 public final class SchemaBuilder {
   private final Map<String, SchemaMember> members = new TreeMap<>();
   private final Set<String> replacedPaths = new TreeSet<>();
+  private final SetMultimap<String, Class<?>> valueTypesByPath = HashMultimap.create();
+  private final Map<String, String> statePathsByPath = new HashMap<>();
 
   /** Adds a cell type, and the state that its code can open. */
   public void addCellType(String typeName, Class<?> cellClass, List<StateDeclaration> states) {
@@ -38,11 +43,18 @@ public final class SchemaBuilder {
     addMember(
         createMember(path, SchemaMember.Kind.STATE)
             .addTypes(StoredTypes.formatType(state.valueType())));
+    addValueType(path, path, state.valueType());
     // Under a computed name, a new component may belong to a new state.
     boolean constantName = !state.name().contains(StateDeclaration.WILDCARD);
     for (SchemaMember member : StoredTypes.listMembers(path, state.valueType())) {
       addMember(member.toBuilder().setRequired(constantName && member.getRequired()));
+      addValueType(member.getPath(), path, state.valueType());
     }
+  }
+
+  private void addValueType(String path, String statePath, Class<?> valueType) {
+    valueTypesByPath.put(path, valueType);
+    statePathsByPath.put(path, statePath);
   }
 
   /** Adds a command or handler, which an alarm or message can call if {@code triggerTarget}. */
@@ -67,9 +79,16 @@ public final class SchemaBuilder {
 
   public ApplicationSchema buildSchema() {
     return ApplicationSchema.newBuilder()
-        .addAllMembers(members.values())
+        .addAllMembers(members.values().stream().map(this::addClassCount).toList())
         .addAllReplacedPaths(replacedPaths)
         .build();
+  }
+
+  private SchemaMember addClassCount(SchemaMember member) {
+    String statePath = statePathsByPath.get(member.getPath());
+    return statePath == null || valueTypesByPath.get(statePath).size() == 1
+        ? member
+        : member.toBuilder().setClassCount(valueTypesByPath.get(member.getPath()).size()).build();
   }
 
   private void addMember(SchemaMember.Builder member) {
