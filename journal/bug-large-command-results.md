@@ -39,4 +39,15 @@ call starts only after their timeout of 30 s.
 **Limit.** Two slow cells at once still delay that method for all others. Nothing predicts a method's first large value. If 64 slow calls each build one at the same moment, only the heap guard stops them.
 `LargeValueTest.twoSlowCellsDoNotExcludeOtherCells` (429 after the queue's timeout) and `buildsTwoOfTheFirstLargeValuesAtATime` (5 values at the first
 sample above two) are expected to fail. They pull in opposite directions: a slow call can build its value at any moment, so each further call that is admitted
-beside it raises the peak that ended nodes, and limiting every method before its first large value would let two slow cells block any method. No fix was tried.
+beside it raises the peak that ended nodes, and limiting every method before its first large value would let two slow cells block any method.
+
+**Failed attempt.** A call stopped counting once it had run for some time and allocated under 512 KiB, and each watchdog tick started the queued calls that then fitted.
+`twoSlowCellsDoNotExcludeOtherCells` passed. But in a test where calls to 12 cells wait for a common event for 2.5 s and then build their values, more held one at once (one run each):
+
+| A call stops counting | Values at the peak |
+| --- | --- |
+| Never, as now | 2 |
+| After 1 s | 6 |
+| After 200 ms | 12 |
+
+A call that waits for the collector also runs long without allocating, so the limit would weaken when the heap is full. That trades a retryable 429 for the exit of a node, so it was undone.

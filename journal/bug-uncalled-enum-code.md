@@ -11,7 +11,7 @@
 a constant passes to the constructor counts once its field is read (`ConstantLambdas`). The first scan, and so the fingerprint that 83c3b02 recorded, is unchanged. The tester's case passes.
 
 **What remains.** A read of any other field that can hold code, such as a list, still counts the whole initializer. So does a read of a constant, as on 83c3b02. The foreign state can then refuse a valid
-version, or hide the removal of a member if both states have the same name and that member. `SchemaCheckTest.ignoresUnusedLambdaOfAnEnumWhoseCollectionIsRead` is expected to fail.
+version, or hide the removal of a member if both states have the same name and that member. A [rename in one deploy](bug-rename-in-one-class.md) is refused. `SchemaCheckTest.ignoresUnusedLambdaOfAnEnumWhoseCollectionIsRead` is expected to fail.
 
 **Test.** `SchemaCheckTest`: `ignoresUnusedLambdaOfAnEnumInAnArgument` and the five cases of `ignoresUncalledMethodOfADecodedType`, which failed before. The ten cases of
 `checksStateThatADecodedTypeOpens` pass before and after: they guard against missing state that is opened.
