@@ -74,6 +74,8 @@ final class HttpResourceLimitTest extends HttpServerFixture {
     String body = "x".repeat(BUDGET_BYTES - 100);
 
     assertThat(fetchResponse(COMMAND, body, AUTHORIZATION).status()).isEqualTo(200);
+    // The response counts in the budget until its I/O loop has returned from the write.
+    runIoLoops();
     assertThat(slowClient.sendText(body).readResponse().body()).isEqualTo(body);
   }
 
