@@ -6,7 +6,8 @@
 
 **Fix.** `ClockRateEstimator` compares that clock with the store's `Date` in windows of 20 s. Each gives an upper bound on the rate, and the
 highest of the last three scales the wait. A right clock has a bound of at least 1, so its node behaves as before. At 60%, the answer
-now takes 8.1 s instead of 12.6 s. Both figures are in virtual time; the fix has not run on a process with a slow clock.
+now takes 8.1 s instead of 12.6 s. Both figures are in virtual time. A process under libfaketime
+[answered after 8.1 s](bug-slow-clock-store-pause.md) at 50%.
 
 **Test.** `KnownFleetIssuesTest.answersWithinTenSecondsWithSlowClock`, which was expected to fail, and `ClockRateEstimatorTest`.
 

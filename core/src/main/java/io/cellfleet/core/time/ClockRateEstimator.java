@@ -19,23 +19,35 @@ final class ClockRateEstimator {
   /** Limits the effect of a date that runs fast, which looks like a slow clock. */
   private static final double MIN_RATE = 0.25;
 
+  /** A window's bound includes its first round trip, so a faster response replaces a longer one. */
+  private static final long MAX_START_ROUND_TRIP_MICROS = 500_000;
+
   private final Queue<Double> windowRates = EvictingQueue.create(WINDOW_COUNT);
   private long startSeconds;
   private long startMicros;
+  private boolean hasSlowStart;
 
   /** Records a {@code Date} of {@code seconds}, which was written between the two readings. */
   void observeHeader(long seconds, ClockReading requestReading, ClockReading responseReading) {
     long elapsedSeconds = seconds - startSeconds;
+    boolean isSlow =
+        responseReading.monotonicMicros() - requestReading.monotonicMicros()
+            > MAX_START_ROUND_TRIP_MICROS;
     if (startSeconds == 0 || elapsedSeconds < -StoreClock.TOLERANCE_SECONDS) {
       windowRates.clear();
     } else if (elapsedSeconds >= WINDOW_SECONDS) {
       long maxLocalMicros = responseReading.monotonicMicros() - startMicros;
       windowRates.add(maxLocalMicros / ((elapsedSeconds - 1) * 1e6));
-    } else {
+    } else if (!hasSlowStart || isSlow) {
+      return;
+    } else if (elapsedSeconds < 0) {
+      // A window that began at a lagging server of the store would understate the rate.
+      hasSlowStart = false;
       return;
     }
     startSeconds = seconds;
     startMicros = requestReading.monotonicMicros();
+    hasSlowStart = isSlow;
   }
 
   /** Returns the monotonic clock's seconds per second of the store, from 0.25 to 1. */
