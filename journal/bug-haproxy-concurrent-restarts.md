@@ -20,4 +20,6 @@ With the new ones and HAProxy 2.6, the tester's script had no failure:
 | 4 | 2 | 3 | 15,195 | 0.6 s (3.0 s before) |
 | 6 | 3 | 1 | 5,048 | 0.7 s |
 
+That script waited 3 s after each batch, which hid [a second cause](bug-haproxy-late-rise.md).
+
 **Cost.** A request makes up to 31 connection attempts instead of 4 while the checks have yet to notice that no node listens.

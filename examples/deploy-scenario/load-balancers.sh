@@ -8,8 +8,9 @@ run_haproxy() {
 
 # This check only connects. By default, HAProxy retries a refused connection 3 times on the same node.
 # A redispatch can select another node that restarts, so 3 retries are also too few.
+# By default, it uses a restarted node only after 2-4 s, when the next ones can have closed their ports.
 run_haproxy_tcp() {
-  run_haproxy_with_option $'option redispatch 1\n  retries 30' "$@"
+  run_haproxy_with_option $'option redispatch 1\n  retries 30\n  default-server rise 1 downinter 100ms' "$@"
 }
 
 run_haproxy_with_option() {

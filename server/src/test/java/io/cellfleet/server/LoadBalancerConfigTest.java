@@ -10,11 +10,13 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.sun.net.httpserver.HttpServer;
 import io.cellfleet.executor.RequestLimits;
 import io.cellfleet.server.eventloop.PauseDetector;
+import io.cellfleet.server.eventloop.PortReservation;
 import io.cellfleet.server.http.BearerToken;
 import io.cellfleet.server.testing.FakeNode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -111,6 +113,28 @@ final class LoadBalancerConfigTest {
     for (int requestIndex = 0; requestIndex < 4; requestIndex++) {
       assertThat(fetchResponse(address, "POST /", "{}").status()).isEqualTo(200);
     }
+  }
+
+  /** HAProxy redispatches between two closed ports without a delay. */
+  @Test
+  void failsNoRequestWithTcpChecksIfNextNodesStopDirectlyAfterRestart(@TempDir Path directory)
+      throws Exception {
+    backends.add(startBackend(ANY_PORT));
+    InetSocketAddress address = startLoadBalancer("haproxy", "run_haproxy_tcp", directory);
+    InetSocketAddress backendAddress = backends.getFirst().getAddress();
+    backends.getFirst().stop(0);
+    try (var _ = new PortReservation(backendAddress)) {
+      await()
+          .atMost(Duration.ofSeconds(60))
+          .until(() -> Files.readString(directory.resolve("haproxy.log")).contains(" is DOWN"));
+    }
+
+    backends.set(0, startBackend(backendAddress));
+    // The next nodes close their ports after the default --shutdown-delay.
+    Thread.sleep(Duration.ofSeconds(2));
+    backends.stream().skip(1).forEach(backend -> backend.stop(0));
+
+    assertThat(fetchResponse(address, "POST /", "{}").status()).isEqualTo(200);
   }
 
   private InetSocketAddress startNginx(Path directory) throws Exception {
