@@ -13,6 +13,8 @@ A version that added a `long` to the cart exited with "Stored values lack cart.s
 also follows the initializer of a class whose code runs if, within four calls, it assigns a field of another class or adds to its collection, and the cell reads that field
 (`InitializerEffects`). A collection that reaches the insertion through a local variable, a parameter or a getter is still missed; the manual forbids mutable static state.
 
+To leave out a library's lazy initialization, the field's type then had to name a class that the initializer's class instantiates, which [missed some registries](bug-untyped-registry.md).
+
 **Test.** `SchemaCheckTest`: `ignoresUnusedLambdaInTheClassOfAStaticHelper`, `refusesRenameInStateThatAnInitializerRegisters` and the three cases of
 `checksStateOfObjectInARegistry`, which failed before. `ignoresInitializerThatOnlyReadsASharedCollection` guards against the regression.
 

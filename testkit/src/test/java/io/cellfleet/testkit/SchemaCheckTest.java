@@ -435,6 +435,11 @@ class SchemaCheckTest {
           static Opener opener; | R.opener = opener | R.opener
           static Map<String, Opener> all = new HashMap<>(); static void add(Opener o) { all.put("", o); } | R.add(opener) | R.all.get("")
           static R r = new R(); List<Opener> all = new ArrayList<>(); void add(Opener o) { all.add(o); } | R.r.add(opener) | R.r.all.get(0)
+          static Map<String, Object> all = new HashMap<>(); | R.all.put("", opener) | ((Opener) R.all.get(""))
+          record Entry(Opener o) {} static List<Entry> all = new ArrayList<>(); static void add(Opener o) { all.add(new Entry(o)); } | R.add(opener) | R.all.get(0).o()
+          static class G<T> { List<T> all = new ArrayList<>(); void add(T t) { all.add(t); } } static G<Opener> g = new G<>(); | R.g.add(opener) | R.g.all.get(0)
+          static Object current; | R.current = opener | ((Opener) R.current)
+          record Entry(Opener o) {} static Entry current; static void set(Opener o) { current = new Entry(o); } | R.set(opener) | R.current.o()
           """)
   void checksStateOfObjectInARegistry(String members, String registration, String lookup)
       throws Exception {
@@ -448,6 +453,17 @@ class SchemaCheckTest {
             .formatted(members, registration, lookup),
         "A => A => B",
         "[Long].a was removed");
+  }
+
+  @Test
+  void refusesRenameInClassThatAnInitializerRegisters() throws Exception {
+    checkDeploys(
+        """
+        static final Map<String, Class<?>> types = new HashMap<>();
+        static class Plugin { static { types.put("", %s.class); } static void load() {} }
+        void run() { Plugin.load(); context.openMap("x", Long.class, types.get("")); }
+        """,
+        "A => A => B", "[Long].a was removed");
   }
 
   @Test

@@ -28,9 +28,9 @@ import org.objectweb.asm.tree.analysis.SourceValue;
 /**
  * Finds the fields of other classes in which a static initializer can register an object: those
  * that it assigns, and those to whose collection it adds. An instance field counts only if its
- * class is the type of a static field that the initializer reads. Any field counts only if its
- * declared type names the type of an object that the class itself creates, which leaves out the
- * lazy initialization of a library. Not thread-safe.
+ * class is the type of a static field that the initializer reads. An assignment that can be the
+ * lazy initialization of a library counts only if the field's declared type names the type of an
+ * object that the class itself creates. Not thread-safe.
  */
 final class InitializerEffects {
   /** Bounds the time for a library, each of whose initializers can reach most of its code. */
@@ -69,15 +69,38 @@ final class InitializerEffects {
         .flatMap(method ->
             modificationsByMethod
                 .computeIfAbsent(method, InitializerEffects::listModifications)
-                .stream())
+                .stream()
+                .filter(field ->
+                    !canBeLazyInitialization(method, field, className)
+                        || mentionsType(field, createdTypes)))
         .filter(field -> !field.owner.equals(className))
-        .filter(field -> mentionsType(field, createdTypes))
+        .filter(field -> field.desc.startsWith("L") || mentionsType(field, createdTypes))
         .filter(field ->
             field.getOpcode() == Opcodes.GETSTATIC
                 || field.getOpcode() == Opcodes.PUTSTATIC
                 || singletonTypes.contains(field.owner))
         .map(FieldKey::of)
         .toList();
+  }
+
+  /**
+   * Returns whether {@code field} is an assignment outside {@code className}, in a method that has
+   * no parameter or also reads the field.
+   */
+  private static boolean canBeLazyInitialization(
+      MethodCode method, FieldInsnNode field, String className) {
+    return isAssignment(field)
+        && !method.owner().equals(className)
+        && (Type.getArgumentCount(method.node().desc) == 0
+            || listInstructions(Set.of(method)).stream()
+                .anyMatch(instruction ->
+                    instruction instanceof FieldInsnNode access
+                        && !isAssignment(access)
+                        && FieldKey.of(access).equals(FieldKey.of(field))));
+  }
+
+  private static boolean isAssignment(FieldInsnNode field) {
+    return field.getOpcode() == Opcodes.PUTSTATIC || field.getOpcode() == Opcodes.PUTFIELD;
   }
 
   /**
