@@ -57,13 +57,23 @@ final class StateAccessMeter {
   <T> T decodeState(
       ValueCodec<T> codec, ByteString json, String stateName, @Nullable StateView sources) {
     codec.prepareDecoding(json, sources);
-    return measureDecoding(json.size(), () -> codec.decodeState(json, stateName, sources));
+    return measureDecoding(
+        json.size(),
+        ValueCodec.needsDecodingTrial(json, maxDecodingBytes),
+        () -> codec.decodeState(json, stateName, sources));
   }
 
-  /** Runs {@code decoder} within an access, and counts the estimated size of its result. */
-  <T> T measureDecoding(int jsonBytes, Supplier<T> decoder) {
+  /**
+   * Runs {@code decoder} within an access, and counts the estimated size of its result.
+   *
+   * @param countsProgress whether all its allocation counts while it runs. It must not for a value
+   *     whose write was accepted without measuring the garbage of its records' constructors.
+   */
+  <T> T measureDecoding(int jsonBytes, boolean countsProgress, Supplier<T> decoder) {
     long startBytes = THREADS.getCurrentThreadAllocatedBytes();
-    decodingOffsetBytes = startBytes - decodedBytes;
+    if (countsProgress) {
+      decodingOffsetBytes = startBytes - decodedBytes;
+    }
     T value;
     try {
       value = decoder.get();
@@ -98,7 +108,7 @@ final class StateAccessMeter {
 
   /**
    * Returns the allocation that counts towards the execution's limit. During an access, that is
-   * only the decoded values, including an incomplete one.
+   * only the decoded values, including an incomplete one with many elements.
    *
    * @param threadBytes the worker's allocated bytes
    * @param initialBytes the same at the start of the execution

@@ -7,6 +7,7 @@ import com.sun.management.ThreadMXBean;
 import io.cellfleet.api.Cell;
 import io.cellfleet.api.CellContext;
 import io.cellfleet.api.Command;
+import io.cellfleet.api.ElementKey;
 import io.cellfleet.api.StoredMap;
 import io.cellfleet.api.StoredValue;
 import java.lang.management.ManagementFactory;
@@ -17,6 +18,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +34,9 @@ class StateAccessMeterTest {
 
   /** A read of {@link #TEXT} counts with its parser's buffers, at 5 bytes per character. */
   private static final long LARGE_READ_LIMIT_BYTES = 11L * ACCESS_COUNT * TEXT.length() / 2;
+
+  /** Keeps the JIT compiler from eliminating an allocation. */
+  private static final AtomicReference<byte[]> GARBAGE = new AtomicReference<>();
 
   /** Each method makes the runtime allocate more than the limit, and allocates little itself. */
   @Cell("text")
@@ -106,6 +112,30 @@ class StateAccessMeterTest {
       var size = new Count(openRows().get().rows().size());
       Thread.sleep(Duration.ofSeconds(10));
       return size;
+    }
+
+    /** Its constructor makes 64 KiB of garbage, and lets the watchdog observe a read. */
+    record Address(@ElementKey long id) {
+      Address {
+        GARBAGE.set(new byte[64 << 10]);
+        LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+      }
+    }
+
+    record Addresses(List<Address> addresses) {}
+
+    @Command
+    public void storeAddresses(Count size) {
+      openAddresses().set(new Addresses(Collections.nCopies(size.count(), new Address(1))));
+    }
+
+    @Command
+    public Count readAddresses() {
+      return new Count(openAddresses().get().addresses().size());
+    }
+
+    private StoredValue<Addresses> openAddresses() {
+      return context.openValue("addresses", Addresses.class, new Addresses(List.of()));
     }
 
     private StoredValue<Rows> openRows() {
@@ -192,8 +222,8 @@ class StateAccessMeterTest {
           }
         };
 
-    long firstBytes = meter.measureAccess(() -> meter.measureDecoding(1 << 20, decoder));
-    long secondBytes = meter.measureAccess(() -> meter.measureDecoding(1 << 20, decoder));
+    long firstBytes = meter.measureAccess(() -> meter.measureDecoding(1 << 20, true, decoder));
+    long secondBytes = meter.measureAccess(() -> meter.measureDecoding(1 << 20, true, decoder));
 
     assertThat(firstBytes).isBetween(1L << 20, 3L << 19);
     assertThat(secondBytes).isBetween(2L << 20, 5L << 19);
@@ -208,6 +238,18 @@ class StateAccessMeterTest {
           .contains("cell_value_too_large", "'rows'");
 
       assertThat(host.callMethod("text/1/readRows", "")).isEqualTo("{'count':50000}");
+    }
+  }
+
+  @Test
+  void readsAcceptedValueWhoseConstructorsMakeMoreGarbageThanTheLimit() {
+    try (TestHost host = createHost(LIMIT_BYTES)) {
+      assertThat(host.callMethod("text/1/storeAddresses", "{'count':600}")).isEqualTo("{}");
+
+      assertThat(host.callMethod("text/1/storeAddresses", "{'count':10000}"))
+          .contains("cell_value_too_large", "'addresses'");
+
+      assertThat(host.callMethod("text/1/readAddresses", "")).isEqualTo("{'count':600}");
     }
   }
 

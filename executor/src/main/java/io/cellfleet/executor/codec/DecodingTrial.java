@@ -15,7 +15,7 @@ import tools.jackson.core.JsonToken;
 final class DecodingTrial {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-  /** An upper bound for decoding one element; the parsers of dates allocate the most. */
+  /** An upper bound for decoding one element, without the constructors of its records. */
   private static final int MAX_ELEMENT_BYTES = 2048;
 
   /** The allocation per element of a growing {@code ArrayList} and {@code LinkedHashMap}. */
@@ -53,8 +53,7 @@ final class DecodingTrial {
    * {@code maxBytes}. A value with too few elements for that is not decoded.
    */
   static void checkAllocation(TypeCodec codec, ByteString json, String stateName, long maxBytes) {
-    long maxElementCount = maxBytes / MAX_ELEMENT_BYTES;
-    if (json.size() <= maxElementCount || Json.estimateElementCount(json) <= maxElementCount) {
+    if (!hasManyElements(json, maxBytes)) {
       return;
     }
     var trial = new DecodingTrial(stateName, maxBytes);
@@ -63,6 +62,11 @@ final class DecodingTrial {
     }
     trial.omittedBytes += TEXT_EXPANSION_FACTOR * (json.size() - trial.collectionJsonBytes);
     trial.checkLimit();
+  }
+
+  static boolean hasManyElements(ByteString json, long maxBytes) {
+    long maxElementCount = maxBytes / MAX_ELEMENT_BYTES;
+    return json.size() > maxElementCount && Json.estimateElementCount(json) > maxElementCount;
   }
 
   private void visitValue(TypeCodec codec, JsonParser parser) {

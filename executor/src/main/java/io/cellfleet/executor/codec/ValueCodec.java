@@ -104,6 +104,11 @@ public final class ValueCodec<T> {
     }
   }
 
+  /** Returns whether {@link #checkReadable} measures {@code json}, which depends on its size. */
+  public static boolean needsDecodingTrial(ByteString json, long maxBytes) {
+    return DecodingTrial.hasManyElements(json, maxBytes);
+  }
+
   /** Decodes a value that any application version stored in the state {@code stateName}. */
   public T decodeValue(ByteString json, String stateName) {
     return decodeState(json, stateName, null);
