@@ -166,10 +166,22 @@ public final class OwnedShards {
     return writeRecord(shard, replacement, Priority.CHECKPOINT).thenCompose(this::requireApplied);
   }
 
-  /** Replaces the record of {@code shard}. If that record is damaged, the incarnation ends. */
+  /**
+   * Replaces the record of {@code shard}. If that record is damaged, or has been replaced without a
+   * transfer, it lacks this incarnation's changes. The incarnation then ends, so that they are
+   * recovered.
+   */
   public CompletableFuture<CasResult<OwnershipRecord>> writeRecord(
       Shard shard, OwnershipRecord.Builder replacement, Priority priority) {
-    return endOnCorruption(store.replaceRecord(shard.getRecord(), replacement, priority));
+    long generation = shard.getRecord().value().getGeneration();
+    return endOnCorruption(store.replaceRecord(shard.getRecord(), replacement, priority))
+        .thenCompose(result ->
+            result instanceof CasResult.Conflict<OwnershipRecord>
+                    && result.current().value().getGeneration() <= generation
+                ? abandonShards(
+                    "the record of shard %s has been replaced without a transfer"
+                        .formatted(shard.getId()))
+                : completedFuture(result));
   }
 
   /** Finishes the split that {@code pendingRecord} has decided, and serves the children. */
