@@ -129,6 +129,7 @@ that was known at that release.
 - [Concurrent fault scenarios exhausted the test's file descriptors](bug-fault-test-descriptors.md)
 - [A fenced node kept its old cells on the heap](bug-fenced-incarnation-memory.md)
 - [A command's only attempt got `Idempotent-Replayed`](bug-first-attempt-replayed.md)
+- [A drain dropped writes after the repair of an ownership record](bug-handoff-conflict.md)
 - [A handoff notice's date was ignored after a read of the bucket](bug-handoff-notice-date.md)
 - [HAProxy with TCP checks failed requests when two nodes restarted at once](bug-haproxy-concurrent-restarts.md)
 - [The heap guard quarantined correct cells for memory that others retained](bug-heap-blame.md)
@@ -152,6 +153,7 @@ that was known at that release.
 - [A repaired layer stayed damaged, and its alarms did not fire](bug-repaired-layer-alarms.md)
 - [A command took effect twice within 2 minutes of a replay](bug-replay-window.md)
 - [A call that retained its reads was never quarantined](bug-retained-reads.md)
+- [An earlier lease let a paused former owner serve stale reads](bug-revived-owner.md)
 - [Elements that were stored in a second list got each other's newer fields](bug-shared-list-elements.md)
 - [The simulator took a fenced node for a voter](bug-simulator-minority-check.md)
 - [A slow clock extended the 10 s deadline](bug-slow-clock-deadline.md)
@@ -161,6 +163,7 @@ that was known at that release.
 - [Connections that sent one byte blocked a TLS port](bug-stalled-handshakes.md)
 - [The runtime's own garbage quarantined cells with large values](bug-state-access-allocation.md)
 - [`--read-check witness` served stale reads](bug-suspended-witness.md)
+- [The repair of an earlier lease lost writes](bug-sweep-of-earlier-lease.md)
 - [A node on a synchronized copy joined the original fleet](bug-synchronized-bucket.md)
 - [A drain on a throttled store could reach its deadline](bug-throttled-drain.md)
 - [A throttled log kept a deleted cell's bytes while it was idle](bug-throttled-log-erasure.md)
@@ -169,6 +172,7 @@ that was known at that release.
 - [A short stall of the store ended a node](bug-uncommitted-versions-memory.md)
 - [Queries of new ids grew a full node's heap without a bound](bug-unindexed-ranges.md)
 - [A fenced node answered 404 for a method of the new version](bug-unknown-method-without-lease.md)
+- [An earlier version went unnoticed if its successor's writer crashed before the mark](bug-unmarked-version.md)
 - [One unready node stopped the cleanup of ended incarnations](bug-unready-node-erasure.md)
 - [An unpublished layer kept deleted bytes while nodes restarted in turn](bug-unswept-shards.md)
 - [Checks that were weaker than the promises](bug-weakened-checks.md)

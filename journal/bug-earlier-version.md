@@ -23,12 +23,10 @@ An owner whose write conflicts with such a record ends its incarnation, so that 
 
 - An object that is put back together with its mark, or whose mark is deleted, equals a valid earlier state. A further mark would only move that limit.
   `KnownIssuesTest.detectsEarlierVersionOfOwnershipRecordWithoutItsMark` is expected to fail.
-- No write waits for its mark. If the writer crashes within that round trip, the version just before goes unnoticed until the next write.
-  Waiting would double the pause of each handoff and claim, to cover an operator's mistake that coincides with such a crash.
 - Earlier releases write no marks.
 
-**Cost.** One more PUT per checkpoint, handoff, claim and roll-up, at a low priority: by calculation about 60 a second for 60 busy nodes. One more concurrent GET per read of
-an ownership record and per recovery. A stopping node waits up to 2 s for its marks. Marks are never deleted, like their objects.
+**Cost.** One more GET and PUT per checkpoint, handoff, claim and roll-up: by calculation about 60 of each a second for 60 busy nodes. [These wait for the mark](bug-unmarked-version.md). One more concurrent GET per read of
+an ownership record and per recovery. Marks are never deleted, like their objects.
 
 **Two simulator tests were replaced,** because the marks' random numbers changed every trace, and each had passed only for its particular trace.
 

@@ -460,7 +460,6 @@ final class Components {
             peers,
             statuses,
             shards,
-            ownership,
             logHost,
             recovery,
             admission,

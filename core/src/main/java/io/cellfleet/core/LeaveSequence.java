@@ -8,7 +8,6 @@ import io.cellfleet.core.log.LogHost;
 import io.cellfleet.core.membership.PeerClient;
 import io.cellfleet.core.membership.StatusExchange;
 import io.cellfleet.core.ownership.OwnedShards;
-import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.placement.Drainer;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.recovery.LogRecovery;
@@ -25,7 +24,6 @@ final class LeaveSequence {
 
   private static final Duration ROLE_IDLE_PERIOD = Duration.ofMillis(250);
   private static final Duration ROLE_HANDOVER_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration VERSION_MARK_TIMEOUT = Duration.ofSeconds(2);
 
   private final TaskScope scope;
   private final IncarnationState state;
@@ -34,7 +32,6 @@ final class LeaveSequence {
   private final PeerClient peers;
   private final StatusExchange statuses;
   private final OwnedShards shards;
-  private final OwnershipStore ownership;
   private final LogHost logHost;
   private final LogRecovery recovery;
   private final AdmissionControl admission;
@@ -50,7 +47,6 @@ final class LeaveSequence {
       PeerClient peers,
       StatusExchange statuses,
       OwnedShards shards,
-      OwnershipStore ownership,
       LogHost logHost,
       LogRecovery recovery,
       AdmissionControl admission,
@@ -64,7 +60,6 @@ final class LeaveSequence {
     this.peers = peers;
     this.statuses = statuses;
     this.shards = shards;
-    this.ownership = ownership;
     this.logHost = logHost;
     this.recovery = recovery;
     this.admission = admission;
@@ -97,9 +92,8 @@ final class LeaveSequence {
     scope.spawn(
         drainShards()
             .thenRun(deletions::sendBatch)
-            .thenCompose(_ ->
-                CompletableFuture.allOf(
-                    statuses.exchangeWithAll(), awaitRoleHandover(), awaitVersionMarks()))
+            .thenCompose(
+                _ -> CompletableFuture.allOf(statuses.exchangeWithAll(), awaitRoleHandover()))
             .thenCompose(_ -> scope.waitUntil(this::isIdle))
             .thenCompose(_ -> {
               shards.close();
@@ -118,12 +112,6 @@ final class LeaveSequence {
     long startNanos = scope.readNanos();
     return scope.waitUntil(() ->
         logHost.isIdleFor(ROLE_IDLE_PERIOD) || scope.hasElapsed(startNanos, ROLE_HANDOVER_TIMEOUT));
-  }
-
-  private CompletableFuture<Void> awaitVersionMarks() {
-    long startNanos = scope.readNanos();
-    return scope.waitUntil(
-        () -> !ownership.hasPendingMarks() || scope.hasElapsed(startNanos, VERSION_MARK_TIMEOUT));
   }
 
   private boolean isIdle() {

@@ -201,4 +201,9 @@ public final class Bucket {
     }
     return Futures.discardResult(deletion);
   }
+
+  /** See {@link StoreClock#getDateSeconds}. */
+  public long getDateSeconds() {
+    return clock.getDateSeconds();
+  }
 }

@@ -17,8 +17,6 @@ public enum Priority {
   RECOVERY(true, 192),
   RESTORE(true, 32),
   CHECKPOINT(true, 16),
-  /** Nothing but a node's exit waits for these. */
-  VERSION_MARK(true, 16),
   PREFETCH(true, 4),
   GARBAGE_COLLECTION(true, 4),
 

@@ -1,16 +1,12 @@
 package io.cellfleet.core.bucket;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Comparators;
 import com.google.protobuf.Parser;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.proto.VersionMark;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -20,12 +16,12 @@ import org.jspecify.annotations.Nullable;
  * Detects that a mutable object has been replaced by an earlier version of itself.
  *
  * <p>Invariant: a mark is written after the version that it names, and the object's versions only
- * increase. An object that is read after its mark and is below it is therefore damaged. No write
- * waits for its mark, and a missing or corrupt mark proves nothing.
+ * increase. An object that is read after its mark and is below it is therefore damaged. Nothing
+ * that only a later version can recover is acknowledged or discarded before that version has its
+ * mark. A missing or corrupt mark proves nothing.
  */
 public final class VersionMarks<T> {
   private static final String PREFIX = "versions/";
-  private static final Priority WRITE_PRIORITY = Priority.VERSION_MARK;
   private static final Comparator<VersionMark> ORDER =
       Comparator.comparingInt(VersionMark::getState)
           .thenComparingLong(VersionMark::getGeneration)
@@ -36,12 +32,6 @@ public final class VersionMarks<T> {
   private final Parser<T> parser;
   private final Function<T, VersionMark> getVersion;
 
-  /** The marks as this node last read or wrote them, by the key of their object. */
-  private final Map<String, Versioned<VersionMark>> storedMarks = new HashMap<>();
-
-  /** The latest version of each object whose mark is being written. */
-  private final Map<String, VersionMark> pendingVersions = new HashMap<>();
-
   public VersionMarks(
       TaskScope scope, Bucket bucket, Parser<T> parser, Function<T, VersionMark> getVersion) {
     this.scope = scope;
@@ -50,26 +40,21 @@ public final class VersionMarks<T> {
     this.getVersion = getVersion;
   }
 
-  public boolean hasPendingWrites() {
-    return !pendingVersions.isEmpty();
-  }
-
-  /** Records in the background that the object with {@code key} has had {@code value}. */
-  public void raiseMark(String key, T value) {
-    VersionMark version = getVersion.apply(value);
-    VersionMark pending = pendingVersions.get(key);
-    Versioned<VersionMark> stored = storedMarks.get(key);
-    if (pending != null) {
-      pendingVersions.put(key, Comparators.max(pending, version, ORDER));
-    } else if (isAbove(version, stored)) {
-      pendingVersions.put(key, version);
-      CompletableFuture<Optional<Versioned<VersionMark>>> known =
-          stored == null ? findMark(key, WRITE_PRIORITY) : completedFuture(Optional.of(stored));
-      scope.spawn(
-          CorruptObjectException.recoverWith(
-              known.thenCompose(mark -> writePendingVersion(key, mark.orElse(null))),
-              _ -> discardMark(key)));
-    }
+  /**
+   * Completes once the mark names at least the result of {@code stored}, a value that the object
+   * with {@code key} has had. Reads the mark concurrently.
+   */
+  public CompletableFuture<Void> raiseMark(
+      String key, CompletableFuture<T> stored, Priority priority) {
+    CompletableFuture<Optional<Versioned<VersionMark>>> readMark = findMark(key, priority);
+    return stored.thenCompose(value ->
+        CorruptObjectException.recoverWith(
+            readMark.thenCompose(
+                mark -> writeMark(key, getVersion.apply(value), mark.orElse(null), priority)),
+            _ ->
+                bucket
+                    .deleteKeys(List.of(PREFIX + key))
+                    .thenCompose(_ -> raiseMark(key, stored, priority))));
   }
 
   /**
@@ -103,12 +88,9 @@ public final class VersionMarks<T> {
         });
   }
 
-  private CompletableFuture<Void> writePendingVersion(
-      String key, @Nullable Versioned<VersionMark> stored) {
-    VersionMark version = requireNonNull(pendingVersions.get(key));
+  private CompletableFuture<Void> writeMark(
+      String key, VersionMark version, @Nullable Versioned<VersionMark> stored, Priority priority) {
     if (!isAbove(version, stored)) {
-      pendingVersions.remove(key);
-      storedMarks.put(key, requireNonNull(stored));
       return completedFuture(null);
     }
     return bucket
@@ -117,14 +99,8 @@ public final class VersionMarks<T> {
             stored == null ? null : stored.etag(),
             version.toBuilder().setWriteId(scope.getRandom().nextLong()).build(),
             VersionMark.parser(),
-            WRITE_PRIORITY)
-        .thenCompose(result -> writePendingVersion(key, result.current()));
-  }
-
-  /** The object's next write creates the mark again. */
-  private CompletableFuture<Void> discardMark(String key) {
-    storedMarks.remove(key);
-    return bucket.deleteKeys(List.of(PREFIX + key)).thenRun(() -> pendingVersions.remove(key));
+            priority)
+        .thenCompose(result -> writeMark(key, version, result.current(), priority));
   }
 
   private CompletableFuture<Optional<Versioned<VersionMark>>> findMark(

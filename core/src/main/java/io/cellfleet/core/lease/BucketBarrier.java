@@ -71,8 +71,9 @@ public final class BucketBarrier implements OwnershipCheck {
     inFlightCount++;
     counters.increment(Counters.Event.BARRIER_READS);
     CompletableFuture<Void> check =
-        leases
-            .readLease(lease.getIncarnation(), Priority.COMMIT)
+        lease
+            .verifyIfExpired(
+                leases.readLease(lease.getIncarnation(), Priority.COMMIT), Priority.COMMIT)
             .thenAccept(current -> {
               if (current.value().getState() == LeaseState.LIVE) {
                 confirmedChecks.advanceTo(checkNumber);

@@ -40,8 +40,11 @@ public final class LeaseKeeper {
   private final Lease.Builder draft;
 
   private Lease published = Lease.getDefaultInstance();
+  private Lease marked = Lease.getDefaultInstance();
+  private CompletableFuture<Void> markWrites = completedFuture(null);
   private @Nullable String etag;
   private long renewalStartNanos;
+  private long renewalDateSeconds;
   private CompletableFuture<Void> nextWrite = new CompletableFuture<>();
   private CompletableFuture<Void> writeInFlight = completedFuture(null);
   private long slowRenewalNanos;
@@ -74,6 +77,16 @@ public final class LeaseKeeper {
   /** Returns the lease as last confirmed by the store. */
   public Lease getPublishedLease() {
     return published;
+  }
+
+  /** Returns the sequence up to which no version of the lease from its mark on needs a log. */
+  public long getReleasedSequence() {
+    return LeaseStore.getReleasedSequence(marked);
+  }
+
+  /** Completes once the published lease has its mark. Renewals do not wait for that. */
+  public CompletableFuture<Void> awaitMark() {
+    return markWrites;
   }
 
   public Optional<Versioned<Lease>> findPublishedVersion() {
@@ -146,9 +159,11 @@ public final class LeaseKeeper {
       draft.setLogChangeCount(published.getLogChangeCount() + 1);
     }
     long startNanos = scope.readNanos();
+    long startDateSeconds = leases.getDateSeconds();
+    CompletableFuture<CasResult<Lease>> stored = leases.writeLease(draft, etag, Priority.LEASE);
     CompletableFuture<Void> write =
-        leases
-            .writeLease(draft, etag, Priority.LEASE)
+        verifyIfExpired(stored.thenApply(CasResult::current), Priority.LEASE)
+            .thenCompose(_ -> stored)
             .thenAccept(result -> {
               if (result instanceof CasResult.Conflict<Lease>) {
                 endIncarnation.accept("its lease is " + result.current().value().getState());
@@ -157,10 +172,12 @@ public final class LeaseKeeper {
               if (etag != null && scope.hasElapsed(renewalStartNanos, OVERDUE_AGE)) {
                 slowRenewalNanos = scope.readNanos();
               }
+              markIfAdvanced(result.current().value());
               published = result.current().value();
               etag = result.current().etag();
               if (published.getState() == LeaseState.LIVE) {
                 renewalStartNanos = startNanos;
+                renewalDateSeconds = startDateSeconds;
                 renewalTimer =
                     scope.scheduleAfter(
                         startNanos,
@@ -172,5 +189,34 @@ public final class LeaseKeeper {
     scope.spawn(
         CorruptObjectException.handleWith(
             write, corruption -> endIncarnation.accept(corruption.getMessage())));
+  }
+
+  private void markIfAdvanced(Lease lease) {
+    if (!LeaseStore.getVersion(lease).equals(LeaseStore.getVersion(published))) {
+      markWrites =
+          markWrites
+              .thenCompose(_ -> leases.raiseMark(lease, Priority.OWNERSHIP))
+              .thenRun(() -> marked = lease);
+      scope.spawn(markWrites);
+    }
+  }
+
+  /**
+   * Returns the result of {@code request}, which reads or writes this lease. An expired lease may
+   * have been recovered and then put back with its ETag, so it is compared with its mark. After a
+   * suspension, only the date of the response shows the expiry.
+   */
+  CompletableFuture<Versioned<Lease>> verifyIfExpired(
+      CompletableFuture<Versioned<Lease>> request, Priority priority) {
+    if (etag == null) {
+      return request;
+    }
+    long expiryDateSeconds = renewalDateSeconds + TTL.toSeconds();
+    return isLive()
+        ? request.thenCompose(_ ->
+            leases.getDateSeconds() > expiryDateSeconds
+                ? leases.verifyVersion(incarnation, request, priority)
+                : request)
+        : leases.verifyVersion(incarnation, request, priority);
   }
 }

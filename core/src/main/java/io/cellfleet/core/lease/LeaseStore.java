@@ -1,5 +1,7 @@
 package io.cellfleet.core.lease;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Bucket;
@@ -73,22 +75,25 @@ public final class LeaseStore {
   /** Replaces the lease that has {@code expectedEtag}, or creates it when that is null. */
   public CompletableFuture<CasResult<Lease>> writeLease(
       Lease.Builder lease, @Nullable String expectedEtag, Priority priority) {
-    String key = getKey(lease.getIncarnation());
-    return bucket
-        .compareAndSet(
-            key,
-            expectedEtag,
-            lease.setWriteId(scope.getRandom().nextLong()).build(),
-            Lease.parser(),
-            priority)
-        .thenApply(result -> {
-          // No shard needs the records of a retired lease.
-          if (result instanceof CasResult.Applied<Lease>
-              && lease.getState() != LeaseState.RETIRED) {
-            marks.raiseMark(key, result.current().value());
-          }
-          return result;
-        });
+    return bucket.compareAndSet(
+        getKey(lease.getIncarnation()),
+        expectedEtag,
+        lease.setWriteId(scope.getRandom().nextLong()).build(),
+        Lease.parser(),
+        priority);
+  }
+
+  /** Completes once {@code lease} has its mark. No shard needs the records of a retired lease. */
+  public CompletableFuture<Void> raiseMark(Lease lease, Priority priority) {
+    return lease.getState() == LeaseState.RETIRED
+        ? completedFuture(null)
+        : marks.raiseMark(getKey(lease.getIncarnation()), completedFuture(lease), priority);
+  }
+
+  /** Reads a lease for a caller that discards the records which it has released. */
+  public CompletableFuture<Lease> readMarkedLease(String incarnation, Priority priority) {
+    return verifyVersion(incarnation, readLease(incarnation, priority), priority)
+        .thenCompose(lease -> raiseMark(lease.value(), priority).thenApply(_ -> lease.value()));
   }
 
   /**
@@ -100,7 +105,7 @@ public final class LeaseStore {
   }
 
   /** Fencing is no version of its own, because a lease that loses it is fenced again. */
-  private static VersionMark getVersion(Lease lease) {
+  static VersionMark getVersion(Lease lease) {
     return VersionMark.newBuilder()
         .setGeneration(lease.getLogChangeCount())
         .setSequence(getReleasedSequence(lease))
@@ -129,5 +134,9 @@ public final class LeaseStore {
         .listKeys(MARKER_PREFIX, "", priority)
         .thenApply(
             keys -> keys.stream().map(key -> key.substring(MARKER_PREFIX.length())).toList());
+  }
+
+  long getDateSeconds() {
+    return bucket.getDateSeconds();
   }
 }

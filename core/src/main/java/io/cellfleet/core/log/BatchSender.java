@@ -5,7 +5,6 @@ import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.lease.LeaseKeeper;
-import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.proto.AppendRequest;
 import io.cellfleet.core.proto.LogBatch;
 import io.cellfleet.core.proto.LogDescriptor;
@@ -188,7 +187,7 @@ public final class BatchSender {
             .setLogNumber(log.getNumber())
             .setBatch(batch)
             .setBarrier(batch.getRecordsCount() == 0)
-            .setReleasedSequence(LeaseStore.getReleasedSequence(lease.getPublishedLease()))
+            .setReleasedSequence(lease.getReleasedSequence())
             .build();
     return client
         .appendRecords(log.getWriter(), request)

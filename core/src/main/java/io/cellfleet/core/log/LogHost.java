@@ -238,10 +238,10 @@ public final class LogHost {
             client ->
                 CorruptObjectException.handleWith(
                     leases
-                        .readLease(client, Priority.CHECKPOINT)
+                        .readMarkedLease(client, Priority.CHECKPOINT)
                         .thenAccept(clientLease ->
                             log.releaseRecords(
-                                client, LeaseStore.getReleasedSequence(clientLease.value()))),
+                                client, LeaseStore.getReleasedSequence(clientLease))),
                     _ -> {}))
         .thenRun(() -> {
           if (log.getDescriptor().getNumber() > 0

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.lease.LeaseKeeper;
-import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.membership.Member;
 import io.cellfleet.core.membership.Membership;
 import io.cellfleet.core.proto.Lease;
@@ -137,7 +136,7 @@ public final class LogSelector {
   }
 
   private CompletableFuture<Void> updateSelection() {
-    long releasedSequence = LeaseStore.getReleasedSequence(lease.getPublishedLease());
+    long releasedSequence = lease.getReleasedSequence();
     if (lastSequences
         .entrySet()
         .removeIf(entry ->
@@ -170,7 +169,10 @@ public final class LogSelector {
             return completedFuture(List.of());
           }
           lastSequences.putIfAbsent(log.get(), 0L);
-          return lease.updateLeaseNow(this::writeLogList).thenApply(_ -> List.of(log.get()));
+          return lease
+              .updateLeaseNow(this::writeLogList)
+              .thenCompose(_ -> lease.awaitMark())
+              .thenApply(_ -> List.of(log.get()));
         });
   }
 

@@ -56,7 +56,8 @@ public final class SealedLogs {
             .filter(Member::isReachable)
             .orElse(null);
     if (fencer == null) {
-      return readRecords(log, client);
+      // If this node is the fencer, it shares the content only after it has announced the fence.
+      return scope.sleep(Duration.ZERO).thenCompose(_ -> readRecords(log, client));
     }
     SealedLogQuery.Builder query = SealedLogQuery.newBuilder().setLog(log).setClient(client);
     return peers

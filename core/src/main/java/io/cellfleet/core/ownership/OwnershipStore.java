@@ -162,6 +162,7 @@ public final class OwnershipStore {
         || record.getSplitState() == SplitState.SPLIT_COMPLETE;
   }
 
+  /** Completes once the record that the result names has its mark. */
   public CompletableFuture<CasResult<OwnershipRecord>> replaceRecord(
       Versioned<OwnershipRecord> expected, OwnershipRecord.Builder replacement, Priority priority) {
     if (replacement.getSplitState() == SplitState.NEW_LEAF) {
@@ -169,20 +170,22 @@ public final class OwnershipStore {
     }
     OwnershipRecord record = replacement.setWriteId(scope.getRandom().nextLong()).build();
     String key = getKey(ShardId.of(record));
-    return writeRecord(record, expected.etag(), priority)
-        .thenCompose(result -> {
-          if (result instanceof CasResult.Conflict<OwnershipRecord>) {
-            return marks
-                .verifyVersion(key, completedFuture(result.current()), priority)
-                .thenApply(_ -> result);
-          }
-          marks.raiseMark(key, record);
-          return completedFuture(result);
-        });
+    CompletableFuture<CasResult<OwnershipRecord>> written =
+        writeRecord(record, expected.etag(), priority)
+            .thenCompose(result ->
+                result instanceof CasResult.Conflict<OwnershipRecord>
+                    ? marks
+                        .verifyVersion(key, completedFuture(result.current()), priority)
+                        .thenApply(_ -> result)
+                    : completedFuture(result));
+    return marks
+        .raiseMark(key, written.thenApply(result -> result.current().value()), priority)
+        .thenCompose(_ -> written);
   }
 
-  public boolean hasPendingMarks() {
-    return marks.hasPendingWrites();
+  /** Completes once {@code record} has its mark, which its writer may not have lived to write. */
+  public CompletableFuture<Void> raiseMark(OwnershipRecord record, Priority priority) {
+    return marks.raiseMark(getKey(ShardId.of(record)), completedFuture(record), priority);
   }
 
   private static VersionMark getVersion(OwnershipRecord record) {
@@ -218,7 +221,11 @@ public final class OwnershipStore {
     return child.equals(ShardId.ROOT)
         ? completedFuture(null)
         : CorruptObjectException.handleWith(
-            Futures.discardResult(readAndFinishSplit(child.getParent(), priority)), _ -> {});
+            marks.raiseMark(
+                getKey(child.getParent()),
+                readAndFinishSplit(child.getParent(), priority).thenApply(Versioned::value),
+                priority),
+            _ -> {});
   }
 
   private CompletableFuture<CasResult<OwnershipRecord>> writeRecord(

@@ -123,7 +123,9 @@ public final class IncarnationSweeper {
           routes.updateRoute(OwnershipStore.toRoute(record));
           return record.getOwner().equals(incarnation)
               ? completedFuture(false)
-              : checkRecordsClaimed(lease, ShardId.of(record).getEndHash());
+              : ownership
+                  .raiseMark(record, PRIORITY)
+                  .thenCompose(_ -> checkRecordsClaimed(lease, ShardId.of(record).getEndHash()));
         });
   }
 
@@ -151,10 +153,10 @@ public final class IncarnationSweeper {
         // The routes add any owner whose marker has been lost.
         .thenApply(listed ->
             Stream.concat(listed.stream(), routes.getOwners().stream()).distinct().toList())
-        .thenCompose(owners -> Futures.mapAll(owners, owner -> leases.readLease(owner, PRIORITY)))
+        .thenCompose(
+            owners -> Futures.mapAll(owners, owner -> leases.readMarkedLease(owner, PRIORITY)))
         .thenApply(ownerLeases ->
             ownerLeases.stream()
-                .map(Versioned::value)
                 .allMatch(lease ->
                     LeaseStore.hasFinalRecords(lease)
                         || Collections.disjoint(lease.getLogsList(), sharedLogs)));

@@ -266,6 +266,7 @@ public final class LogRecovery {
                 recovered.getNodeId(),
                 recovered.getIncarnation());
             counters.increment(Counters.Event.RECOVERIES);
+            scope.spawn(leases.raiseMark(result.current().value(), Priority.CHECKPOINT));
           }
           return result.current().value();
         });

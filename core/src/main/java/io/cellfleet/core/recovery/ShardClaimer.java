@@ -87,7 +87,17 @@ public final class ShardClaimer {
 
   /** Fails with {@link CorruptObjectException} if the shard cannot be served. */
   public CompletableFuture<Void> resolveShard(ShardId shard) {
-    return prefetcher.takeRecord(shard).thenCompose(this::actOnRecord);
+    return prefetcher
+        .takeRecord(shard)
+        .thenCompose(this::markIfOwned)
+        .thenCompose(this::actOnRecord);
+  }
+
+  private CompletableFuture<Versioned<OwnershipRecord>> markIfOwned(
+      Versioned<OwnershipRecord> record) {
+    return record.value().getOwner().equals(membership.getOwnIncarnation())
+        ? store.raiseMark(record.value(), Priority.OWNERSHIP).thenApply(_ -> record)
+        : completedFuture(record);
   }
 
   private CompletableFuture<Void> actOnRecord(Versioned<OwnershipRecord> record) {

@@ -6,6 +6,7 @@ import io.cellfleet.core.async.Counters;
 import io.cellfleet.core.bucket.Bucket;
 import io.cellfleet.core.bucket.Priority;
 import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.spi.StoreResult;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BucketBarrierTest {
   private static final String INCARNATION = "incarnation";
@@ -70,6 +73,42 @@ class BucketBarrierTest {
 
     reads.getLast().deliverResponse();
     assertThat(second).isCompleted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmsAfterSuspensionUnlessRecoveredLeaseHasBeenPutBack(boolean isRecovered) {
+    assertConfirmsUnlessRecovered(isRecovered, 60);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void confirmsNoReadIfRecoveredLeaseIsPutBackBeforeItsExpiry() {
+    assertConfirmsUnlessRecovered(true, 0);
+  }
+
+  private void assertConfirmsUnlessRecovered(boolean isRecovered, long suspensionSeconds) {
+    var leases = new LeaseStore(environment.scope, environment.createBucket());
+    List<String> endReasons = new ArrayList<>();
+    Lease lease = Lease.newBuilder().setIncarnation("suspended").build();
+    var keeper = new LeaseKeeper(environment.scope, leases, lease, endReasons::add);
+    environment.loop.awaitResult(keeper.acquireLease());
+    if (isRecovered) {
+      environment.loop.awaitResult(
+          leases.raiseMark(
+              lease.toBuilder().setState(LeaseState.RECOVERED).build(), Priority.OWNERSHIP));
+    }
+    environment.loop.awaitResult(keeper.awaitRenewal());
+    // To a node whose clocks have stopped, the suspension shows only in the store's date.
+    environment.store.dateOffsetSeconds += suspensionSeconds;
+
+    CompletableFuture<Void> check =
+        new BucketBarrier(environment.scope, leases, keeper, () -> 0, new Counters())
+            .confirmOwnership();
+    environment.loop.runFor(Duration.ofSeconds(5));
+
+    assertThat(check.isDone()).isEqualTo(!isRecovered);
+    assertThat(endReasons).hasSize(isRecovered ? 1 : 0);
   }
 
   @Test

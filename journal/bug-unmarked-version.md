@@ -1,0 +1,25 @@
+# An earlier version went unnoticed if its successor's writer crashed before the mark
+
+**Found by** the review of the [version marks](bug-earlier-version.md), which were written in the background.
+
+**How it showed.** In virtual time, with a node's writes under `versions/` held back: the node checkpointed, claimed a shard, took one over in a handoff,
+rolled up or changed its logs, and crashed. With the previous version put back, the cell answered 200 without an acknowledged write.
+
+**Cause.** Writes came to depend on a version alone before that version had its mark.
+
+**Fix.**
+
+- A write of an ownership record completes only with its mark. A node that finds itself named as the owner raises the mark before it serves,
+  and so does whoever reads a new child's parent, or retires a lease because a record no longer names it.
+- Renewals do not wait, since a slow mark must not cost the lease. But a node uses a new log, and releases records, only under a marked version of its lease.
+  A log's writer and the sweep raise the mark of a lease before they discard what it has released.
+
+**Test.** Five cases of `VersionMarksTest`, whose names end in `BeforeItsMark` or `BeforeIt`. Each fails without the fix. The marks of a split's parent, of the sweep and of a log's writer have no case of their own.
+
+**A race that the changed traces showed.** If one node fenced both a client and its log's writer, the client's recovery sealed that log a second time, since the fence was announced just before the first
+sealing was shared. That cost about 700 ms in 10 of 64 traces, and failed `ReadinessProbeTest`, which is unchanged. `SealedLogs` now looks for shared content after the announcement.
+Of the 64 traces of that test's takeover, the median was 1,000 ms before these changes and is 1,120 ms, and the slowest 1,295 and 1,527 ms.
+
+**What remains.** The recovery of a large log omits, in memory, the batches that an unmarked lease has released. That matters only if the lease is put back during those seconds.
+
+**Cost.** One more round trip in each handoff's pause, claim and checkpoint, and two before a node uses a new shared log. While the store fails the writes of a shard's mark, that shard cannot change its owner.
