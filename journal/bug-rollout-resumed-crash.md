@@ -7,7 +7,7 @@
 
 **Cause.** Only the nodes that the current run had replaced got an `UpgradedNodeMonitor`. Those that it skipped got none.
 
-**Fix.** Skipped nodes are monitored too, unless they are already leaving. A rollback does not monitor the nodes that it skips.
+**Fix.** Skipped nodes are monitored too, unless they are already leaving. A rollback, [also a manual one](bug-manual-rollback-reverted.md), does not monitor the nodes that it skips.
 
 **Test.** `RolloutCommandTest.resumedRolloutStopsIfSkippedNodeCrashes` and `resumedRolloutWaitsForSkippedNodeThatIsStarting`, which failed
 before. The tester's script passes with and without `--surge` (1 run each).

@@ -972,6 +972,55 @@ class RolloutCommandTest {
     assertThat(actions).isEmpty();
   }
 
+  @ParameterizedTest(name = "--surge={0}")
+  @CsvSource({"0, restart n1 v1", "1, stop n1 v1"})
+  void manualRollbackCompletesAlthoughSkippedNodeRestarts(int surgeCount, String action) {
+    startNode("n1", "v2");
+    nodes.get("n1").put("startDateSeconds", 2);
+    List<String> command =
+        createCommand(
+            action,
+            () -> {
+              startNode("n2", "v1");
+              awaitCurrentView();
+              if (surgeCount == 0) {
+                startNode("n1", "v1");
+              } else {
+                nodes.remove("n1");
+              }
+            });
+
+    CommandResult result =
+        runRollout(command, "--to-version=v1", "--rollback", "--surge=" + surgeCount);
+
+    assertOutcome(result, null);
+    assertThat(listVersions()).hasSize(5).containsOnly("v1");
+  }
+
+  /** The dates of the v1 nodes are 10. An earlier release reports only that of its lease. */
+  @ParameterizedTest(name = "v2 has {0}={1}")
+  @CsvSource({
+    "startDateSeconds, 11, 'The rollback failed: the fleet has a newer version than v1', 1",
+    "versionStartDateSeconds, 11, 'The rollback failed: the fleet has a newer version than v1', 1",
+    "versionStartDateSeconds, 9, Rolled back to v2, 5"
+  })
+  void rollsBackOnlyToOlderVersion(
+      String member, int dateSeconds, String expectedReason, int expectedCount) {
+    nodes.values().forEach(node -> node.put("startDateSeconds", 10));
+    startNode("n1", "v2");
+    nodes.get("n1").put("startDateSeconds", 20).put(member, dateSeconds);
+    List<String> command =
+        server.createActionCommand((_, nodeId, version) -> {
+          if (version.equals("v1")) {
+            failCommand();
+          }
+          startNode(nodeId, version);
+        });
+
+    assertOutcome(runRollout(command, "--to-version=v1", "--rollback"), expectedReason);
+    assertThat(listVersions()).filteredOn("v2"::equals).hasSize(expectedCount);
+  }
+
   @Test
   void surgeAcceptsSuccessorWithoutReachablePortIfViewReturns() {
     nodes.keySet().retainAll(Set.of("n0"));

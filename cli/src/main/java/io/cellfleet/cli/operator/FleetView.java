@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** The body of {@code GET /v1/fleet}, with the nodes in the natural order of their ids. */
@@ -22,6 +23,7 @@ record FleetView(String servedBy, List<Node> nodes, List<Failure> failures, List
       String zone,
       String cellUrl,
       long startDateSeconds,
+      Long versionStartDateSeconds,
       long ownedShardCount,
       long residentCellCount,
       long residentBytes,
@@ -33,6 +35,9 @@ record FleetView(String servedBy, List<Node> nodes, List<Failure> failures, List
     Node {
       // Earlier releases omit it.
       cellUrl = Strings.nullToEmpty(cellUrl);
+      // So do unreachable nodes. The gate also substitutes the date of the lease.
+      versionStartDateSeconds =
+          Objects.requireNonNullElse(versionStartDateSeconds, startDateSeconds);
     }
 
     boolean isReady() {
@@ -112,6 +117,19 @@ record FleetView(String servedBy, List<Node> nodes, List<Failure> failures, List
   /** Returns whether {@code nodeId} is neither stopped nor drained. */
   boolean isInService(String nodeId) {
     return findNode(nodeId).filter(node -> !node.state().equals("drained")).isPresent();
+  }
+
+  /**
+   * Returns whether the fleet runs {@code version} and has begun to run another one since, so that
+   * a rollout to {@code version} is a rollback.
+   */
+  boolean hasNewerVersion(String version) {
+    Map<String, Long> datesByVersion =
+        nodes.stream()
+            .filter(node -> !node.appVersion().isEmpty())
+            .collect(Collectors.toMap(Node::appVersion, Node::versionStartDateSeconds, Math::min));
+    long dateSeconds = datesByVersion.getOrDefault(version, Long.MAX_VALUE);
+    return datesByVersion.values().stream().anyMatch(otherSeconds -> otherSeconds > dateSeconds);
   }
 
   private static String padNumbers(String nodeId) {

@@ -24,6 +24,12 @@ final class Rollback {
       FleetReader client,
       Consumer<String> progressHandler) {
     try {
+      // Reverting a manual rollback would put the rejected version on every node.
+      if (stopped.getInitialFleet().hasNewerVersion(settings.version())) {
+        throw new CommandException(
+            "the fleet has a newer version than %s, so this run was itself a rollback and is not reverted"
+                .formatted(settings.version()));
+      }
       String version = findPreviousVersion(stopped.getInitialFleet(), settings.version());
       progressHandler.accept("Rolling back to " + version);
       List<String> failures = new ArrayList<>();

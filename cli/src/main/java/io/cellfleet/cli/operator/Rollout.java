@@ -237,11 +237,14 @@ final class Rollout {
 
   /**
    * An interrupted run may have upgraded these nodes. One that is starting is left to {@link
-   * #listOutdatedNodes}, and none may stop a rollback.
+   * #listOutdatedNodes}, and none may stop a rollback, whether automatic or manual.
    */
   private void monitorSkippedNodes() {
+    if (settings.isRollback() || initialFleet.hasNewerVersion(settings.version())) {
+      return;
+    }
     skipped.stream()
-        .filter(nodeId -> !settings.isRollback() && !isSuccessor(nodeId))
+        .filter(nodeId -> !isSuccessor(nodeId))
         .filter(nodeId -> fleet.findNode(nodeId).filter(FleetView.Node::isStarting).isEmpty())
         .flatMap(nodeId -> initialFleet.findNode(nodeId).stream())
         .filter(node -> !node.isLeaving())
