@@ -12,7 +12,7 @@ version without a comparison, so any failure of a manual rollback, such as a fai
 no skipped node, and `--rollback` does not revert it.
 
 **Test.** `RolloutCommandTest.manualRollbackCompletesAlthoughSkippedNodeRestarts` and `rollsBackOnlyToOlderVersion`, which failed before.
-RESULT
+The tester's script passes (1 run).
 
 **Cost.** Nodes of an earlier release report only the date of their lease. If all that remain have restarted or rejoined since the canary
 started, a resumed deploy counts as a rollback, and has neither protection. A run whose target no node has yet is unaffected.

@@ -74,13 +74,26 @@ final class RegressionDetector {
           LOAD_DEPENDENT_ODDS_RATIO);
     }
 
-    /** A version that lacks a field of a message rejects it without running the handler. */
+    /**
+     * A version that lacks a field of a message rejects it without running the handler. Those cells
+     * are omitted, which can leave no baseline, unless only the candidate's handler rejects and it
+     * never succeeds.
+     */
     Optional<String> compareHandlerRejections() {
-      return baseline.stream().allMatch(MethodSample::hasHandlerRejectionCount)
-          ? new MethodComparison(name, omitRejectedCells(candidate), omitRejectedCells(baseline))
-              .compareRejections(
-                  "rejects an alarm or message", MethodSample::getHandlerRejectionCount)
-          : Optional.empty();
+      if (!baseline.stream().allMatch(MethodSample::hasHandlerRejectionCount)) {
+        return Optional.empty();
+      }
+      String symptom = "rejects an alarm or message";
+      ToIntFunction<MethodSample> counter = MethodSample::getHandlerRejectionCount;
+      boolean rejectsAllOnlyInCandidate =
+          candidate.stream().allMatch(sample -> countSuccesses(sample) == 0)
+              && baseline.stream()
+                  .allMatch(
+                      sample -> sample.getHandlerRejectionCount() + sample.getFailureCount() == 0);
+      return new MethodComparison(name, omitRejectedCells(candidate), omitRejectedCells(baseline))
+          .compareRejections(symptom, counter)
+          .or(() ->
+              rejectsAllOnlyInCandidate ? compareRejections(symptom, counter) : Optional.empty());
     }
 
     /**
@@ -145,6 +158,13 @@ final class RegressionDetector {
     return new Proportion(
         samples.stream().mapToInt(counter).sum(),
         samples.stream().mapToInt(MethodSample::getCellCount).sum());
+  }
+
+  private static int countSuccesses(MethodSample sample) {
+    return sample.getCellCount()
+        - sample.getRejectionCount()
+        - sample.getHandlerRejectionCount()
+        - sample.getFailureCount();
   }
 
   private static List<MethodSample> omitRejectedCells(List<MethodSample> samples) {

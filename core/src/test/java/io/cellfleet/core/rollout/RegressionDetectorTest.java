@@ -12,6 +12,7 @@ import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.MethodSample;
 import io.cellfleet.core.proto.MethodSamples;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -20,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RegressionDetectorTest {
   /** The expected fractions are sums of C(n1, x) * C(n0, k - x) * oddsRatio^x. */
@@ -116,7 +118,11 @@ class RegressionDetectorTest {
     MethodSample invalidArguments = sampleWarmNode(request, error.build(), 1);
     MethodSample successes = sampleWarmNode(request, buildReply(false), 1);
     List<MethodSample> candidate =
-        List.of(sampleWarmNode(request, buildReply(rejects), durationMillis));
+        new ArrayList<>(List.of(sampleWarmNode(request, buildReply(rejects), durationMillis)));
+    if (rejects) {
+      // One success distinguishes it from a handler that rejects every message.
+      candidate.add(buildFailures(0, 1));
+    }
 
     assertThat(RegressionDetector.findRegressions(candidate, List.of(invalidArguments))).isEmpty();
     assertThat(RegressionDetector.findRegressions(candidate, List.of(invalidArguments, successes)))
@@ -127,6 +133,42 @@ class RegressionDetectorTest {
         .singleElement()
         .asString()
         .startsWith("cart.addItem is rejected for 200 of 200");
+  }
+
+  @ParameterizedTest(name = "baseline has {0} successes, {1} rejections and {2} failures")
+  @CsvSource({"0, 0, 0, 1", "1, 0, 0, 1", "0, 1, 0, 0", "0, 0, 1, 0"})
+  void reportsHandlerThatRejectsEveryMessageWithNewField(
+      int successCount, int rejectionCount, int failureCount, int expectedCount) {
+    CellRequest.Builder message =
+        CellRequest.newBuilder().setDelivery(Delivery.getDefaultInstance());
+    CellResponse.Builder error = CellResponse.newBuilder();
+    error.getErrorBuilder().setKind(ErrorKind.INVALID_ARGUMENT);
+    MethodSample withoutField =
+        buildFailures(failureCount, successCount + rejectionCount + failureCount).toBuilder()
+            .setHandlerRejectionCount(rejectionCount)
+            .build();
+
+    assertThat(
+            RegressionDetector.findRegressions(
+                List.of(sampleWarmNode(message, buildReply(true), 1)),
+                List.of(sampleWarmNode(message, error.build(), 1), withoutField)))
+        .hasSize(expectedCount)
+        .allMatch(reason -> reason.contains("rejects an alarm or message for 200 of 200"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cell with an invalid argument counts as one for which the method did not fail",
+      withExceptions = AssertionError.class)
+  void acceptsUnchangedFailureRateWhileClientsSendNewField() {
+    CellResponse.Builder error = CellResponse.newBuilder();
+    error.getErrorBuilder().setKind(ErrorKind.INVALID_ARGUMENT);
+    MethodSample invalidArguments = sampleWarmNode(CellRequest.newBuilder(), error.build(), 1);
+
+    assertThat(
+            RegressionDetector.findRegressions(
+                List.of(buildFailures(100, 300)), List.of(invalidArguments, buildFailures(3, 9))))
+        .isEmpty();
   }
 
   @ParameterizedTest(name = "{0} rejections")
