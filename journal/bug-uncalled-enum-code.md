@@ -7,7 +7,7 @@
 
 **Cause.** The [second scan](bug-unscanned-state.md) took all instance methods of a decoded record or enum for called, and [an enum's initializer](bug-enum-lookup-state.md) with all its lambdas.
 
-**Fix.** A method of such a type counts once the cell's code calls it, also through an interface or in a constant's body. All count if the type implements an interface of the JDK. A lambda that
+**Fix.** A method of such a type counts once the cell's code calls it, also through an interface or in a constant's body. So does each that [an interface of the JDK declares](bug-jdk-interface-methods.md). A lambda that
 a constant passes to the constructor counts once its field is read (`ConstantLambdas`). The first scan, and so the fingerprint that 83c3b02 recorded, is unchanged. The tester's case passes.
 
 **What remains.** A read of any other field that can hold code, such as a list, still counts the whole initializer. So does a read of a constant, as on 83c3b02. The foreign state can then refuse a valid

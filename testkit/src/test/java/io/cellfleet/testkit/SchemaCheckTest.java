@@ -251,6 +251,8 @@ class SchemaCheckTest {
           enum K implements Opener { X { public void open(CellContext c) { Shop.openBookings(c); } } } | k.ordinal()
           enum K { X(c -> {}, c -> Shop.openBookings(c)); final Opener a, b; K(Opener a, Opener b) { this.a = a; this.b = b; } } | k.a.open(context)
           record K(long a) { void open(CellContext c) { Shop.openBookings(c); } } | k.a()
+          record K(long a) implements java.io.Serializable { void open(CellContext c) { Shop.openBookings(c); } } | k.a()
+          record K(long a) implements Comparable<K> { public int compareTo(K k) { return 0; } void open(CellContext c) { Shop.openBookings(c); } } | k.compareTo(k)
           """)
   void ignoresUncalledMethodOfADecodedType(String type, String statement) throws Exception {
     checkDeploys(
@@ -281,6 +283,9 @@ class SchemaCheckTest {
           enum K implements Opener { X { public void open(CellContext c) { c.openMap("x", Long.class, %s.class); } } } | Optional.of(context).ifPresent(((Opener) k)::open)
           enum K implements Consumer<CellContext> { X { public void accept(CellContext c) { c.openMap("x", Long.class, %s.class); } } } | Optional.of(context).ifPresent(k)
           interface Sink extends Consumer<CellContext> {} record K() implements Sink { public void accept(CellContext c) { c.openMap("x", Long.class, %s.class); } } | Optional.of(context).ifPresent(k)
+          record K() implements UnaryOperator<CellContext> { public CellContext apply(CellContext c) { return open(c); } CellContext open(CellContext c) { c.openMap("x", Long.class, %s.class); return c; } } | Optional.of(context).map(k.andThen(c -> c))
+          interface Sink extends Consumer<CellContext> { default void accept(CellContext c) { open(c); } void open(CellContext c); } record K() implements Sink { public void open(CellContext c) { c.openMap("x", Long.class, %s.class); } } | Optional.of(context).ifPresent(k)
+          enum K implements Supplier<Opener> { X(c -> c.openMap("x", Long.class, %s.class)); final Opener o; K(Opener o) { this.o = o; } public Opener get() { return o; } } | Optional.<Opener>empty().orElseGet(k).open(context)
           interface Base<T> { void open(T t); default void start(T t) { open(t); } } enum K implements Base<CellContext> { X { public void open(CellContext c) { c.openMap("x", Long.class, %s.class); } } } | k.start(context)
           """)
   void checksStateThatADecodedTypeOpens(String type, String statement) throws Exception {

@@ -109,9 +109,7 @@ final class CallGraph {
 
   private void addReachedMethods(DecodedClass decoded, Set<FieldKey> objectFields) {
     for (String name : decoded.instanceClasses()) {
-      if (decoded.hasExternalInterface()) {
-        addInstanceMethods(name);
-      }
+      addMethods(name, node -> decoded.externalMethodNames().contains(node.name));
       for (String supertype : decoded.supertypes()) {
         Set<String> signatures = calledSignaturesByOwner.get(supertype);
         addMethods(name, node -> signatures.contains(node.name + node.desc));

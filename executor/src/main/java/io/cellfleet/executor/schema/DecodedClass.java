@@ -2,9 +2,11 @@ package io.cellfleet.executor.schema;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.ClassNode;
 
@@ -13,13 +15,13 @@ import org.objectweb.asm.tree.ClassNode;
  *
  * @param instanceClasses the class, and those of its constants that have a body
  * @param supertypes the application's types through which the code can call such an instance
- * @param hasExternalInterface whether the JDK can call an instance through one of its interfaces
+ * @param externalMethodNames the methods that the JDK can call through one of its interfaces
  */
 record DecodedClass(
     List<String> instanceClasses,
     Set<String> supertypes,
     boolean isEnum,
-    boolean hasExternalInterface) {
+    Set<String> externalMethodNames) {
 
   static DecodedClass parseClass(String name, ClassLoader loader, ClassFiles classFiles) {
     List<ClassNode> hierarchy = classFiles.listHierarchy(loader, name);
@@ -37,6 +39,19 @@ record DecodedClass(
         instanceClasses,
         supertypes,
         isEnum,
-        hierarchy.stream().anyMatch(node -> !supertypes.containsAll(node.interfaces)));
+        hierarchy.stream()
+            .flatMap(node -> node.interfaces.stream())
+            .filter(interfaceName -> !supertypes.contains(interfaceName))
+            .flatMap(interfaceName -> listMethodNames(interfaceName, loader))
+            .collect(toSet()));
+  }
+
+  private static Stream<String> listMethodNames(String interfaceName, ClassLoader loader) {
+    try {
+      return Stream.of(Class.forName(interfaceName.replace('/', '.'), false, loader).getMethods())
+          .map(Method::getName);
+    } catch (ClassNotFoundException | LinkageError _) {
+      return Stream.empty(); // A library's class whose interface is absent has no instance.
+    }
   }
 }
