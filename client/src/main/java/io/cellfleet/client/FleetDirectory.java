@@ -44,6 +44,9 @@ final class FleetDirectory implements AutoCloseable {
    */
   static final Duration MAX_DATELESS_ANSWER_AGE = MAX_TABLE_AGE.multipliedBy(2);
 
+  /** One such refresh is common, because its source may just have stopped. */
+  private static final int MAX_REFRESHES_WITHOUT_LIVE_NODES = 2;
+
   private static final Failure NO_CURRENT_ANSWER =
       new Failure(
           FailureKind.NOT_SENT,
@@ -66,6 +69,11 @@ final class FleetDirectory implements AutoCloseable {
   private final boolean discoversNodes;
   private final AtomicBoolean mismatchSeen = new AtomicBoolean();
   private final AtomicBoolean fencedNodeSeen = new AtomicBoolean();
+
+  // Guarded by this.
+  private final OmittedNodes omittedNodes = new OmittedNodes();
+  private CompletableFuture<Void> omittedNodesFetch = completedFuture(null);
+  private long refreshCountSinceLiveNodes;
 
   /** The latest refresh. It has a failure only if no seed has answered yet. */
   private volatile CompletableFuture<Optional<Failure>> refresh = completedFuture(Optional.empty());
@@ -135,6 +143,10 @@ final class FleetDirectory implements AutoCloseable {
   private synchronized CompletableFuture<Optional<Failure>> startRefresh(Duration maxAge) {
     // Another refresh may have started or completed since the caller's check.
     if (refresh.isDone() && isTableOlderThan(maxAge)) {
+      refreshCountSinceLiveNodes++;
+      if (lacksLiveNodes() && omittedNodesFetch.isDone() && !routes.table().fleetId().isEmpty()) {
+        omittedNodesFetch = fetchTablesOfOmittedNodes();
+      }
       CompletableFuture<Optional<Failure>> fetch =
           seedAnswered
               ? (mismatchSeen.getAndSet(false) ? verifyFleetId() : refreshTable())
@@ -143,6 +155,32 @@ final class FleetDirectory implements AutoCloseable {
       refresh = fetch.whenComplete((_, _) -> lastRefreshNanos = System.nanoTime());
     }
     return refresh;
+  }
+
+  private boolean lacksLiveNodes() {
+    return refreshCountSinceLiveNodes > MAX_REFRESHES_WITHOUT_LIVE_NODES;
+  }
+
+  /** Runs beside the refreshes, because the address of a replaced node may be silent. */
+  private CompletableFuture<Void> fetchTablesOfOmittedNodes() {
+    return CompletableFuture.allOf(
+        omittedNodes.sampleAddresses().stream()
+            .map(address ->
+                fetcher
+                    .fetchRoutes(address, /* isDiscovered= */ true, routes.headers())
+                    .thenApply(fetcher::parseTable)
+                    .thenAccept(this::handleTableOfOmittedNode))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Another fleet may have taken the address, so its table must have the pinned id. */
+  private synchronized void handleTableOfOmittedNode(RouteTable table) {
+    if (lacksLiveNodes()
+        && table.hasLiveNodes()
+        && !table.fleetId().isEmpty()
+        && table.fleetId().equals(routes.table().fleetId())) {
+      adoptTable(table);
+    }
   }
 
   private boolean isTableOlderThan(Duration age) {
@@ -241,12 +279,18 @@ final class FleetDirectory implements AutoCloseable {
     return verifier.findOwnTable(routes).thenAccept(table -> table.ifPresent(this::adoptTable));
   }
 
-  private void adoptTable(RouteTable table) {
+  private synchronized void adoptTable(RouteTable table) {
     Map<Node, Endpoint> endpoints =
         table.nodes().isEmpty() || !discoversNodes
             ? routes.endpoints()
             : table.nodes().stream()
                 .collect(toUnmodifiableMap(node -> node, this::getOrCreateEndpoint));
+    if (!table.nodes().isEmpty()) {
+      omittedNodes.recordReplacement(routes.endpoints().keySet(), endpoints.keySet());
+    }
+    if (table.hasLiveNodes()) {
+      refreshCountSinceLiveNodes = 0;
+    }
     if (table.hasLiveLease()) {
       storeDate.recordDate(table.dateSeconds());
       lastAnswerNanos = System.nanoTime();

@@ -134,6 +134,10 @@ record RouteTable(
     return fleetId.isEmpty() && nodes.isEmpty();
   }
 
+  boolean hasLiveNodes() {
+    return hasLiveLease && !nodes.isEmpty();
+  }
+
   RouteTable withFleetId(String newFleetId) {
     return new RouteTable(
         newFleetId,
