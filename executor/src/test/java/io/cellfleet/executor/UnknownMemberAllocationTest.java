@@ -11,10 +11,12 @@ import io.cellfleet.executor.codec.RecordSources;
 import io.cellfleet.executor.codec.ValueCodec;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All that a read allocates while it decodes counts towards the call's allocation limit. */
 class UnknownMemberAllocationTest {
@@ -63,6 +65,28 @@ class UnknownMemberAllocationTest {
 
     assertThat(THREADS.getCurrentThreadAllocatedBytes() - startBytes)
         .isLessThan(access.startsWith("read") ? readBytes * 3 / 2 : readBytes / 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The write decodes the stored list again, and matches and parses each element",
+      withExceptions = AssertionError.class)
+  void removedFieldDoesNotMultiplyTheAllocationOfARewrite() {
+    ByteString json = encodeSales(SALE_COUNT);
+    long fullBytes = measureRewrite(json, FullSales.class, FullSales::items, FullSales::new);
+
+    assertThat(measureRewrite(json, Sales.class, Sales::items, Sales::new))
+        .isLessThan(2 * fullBytes);
+  }
+
+  private static <T, E> long measureRewrite(
+      ByteString json, Class<T> type, Function<T, List<E>> getter, Function<List<E>, T> factory) {
+    ValueCodec<T> codec = ValueCodec.forState(type);
+    RecordSources.StateView sources = new RecordSources().createView(ByteString.EMPTY, type);
+    long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+    T value = new StateAccessMeter().decodeState(codec, json, "sales", sources);
+    var _ = codec.encodeState(factory.apply(getter.apply(value)), json, sources);
+    return THREADS.getCurrentThreadAllocatedBytes() - startBytes;
   }
 
   private static ByteString encodeSales(int keyCount) {
