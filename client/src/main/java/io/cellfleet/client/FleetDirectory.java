@@ -68,7 +68,7 @@ final class FleetDirectory implements AutoCloseable {
   private final SeedSampler sampler;
   private final boolean discoversNodes;
   private final AtomicBoolean mismatchSeen = new AtomicBoolean();
-  private final AtomicBoolean fencedNodeSeen = new AtomicBoolean();
+  private final AtomicBoolean nodeWithoutLiveTableSeen = new AtomicBoolean();
 
   // Guarded by this.
   private final OmittedNodes omittedNodes = new OmittedNodes();
@@ -204,11 +204,11 @@ final class FleetDirectory implements AutoCloseable {
 
   /**
    * Asks a node, which spreads the load, unless the id has yet to be taken from a seed, or the
-   * previous node had no live lease: only a seed may know the nodes that have one.
+   * previous node had no table or no live lease: only a seed may know the current nodes.
    */
   private CompletableFuture<Void> refreshTable() {
     boolean pinned = !routes.table().fleetId().isEmpty();
-    boolean prefersSeed = fencedNodeSeen.getAndSet(false) || !pinned;
+    boolean prefersSeed = nodeWithoutLiveTableSeen.getAndSet(false) || !pinned;
     Collection<Endpoint> nodes = routes.endpoints().values();
     Endpoint source =
         Endpoint.selectReachable(prefersSeed ? seeds : nodes, _ -> true)
@@ -258,7 +258,7 @@ final class FleetDirectory implements AutoCloseable {
 
   private synchronized void handleRoutesOutcome(Endpoint source, Outcome outcome) {
     RouteTable table = fetcher.parseTable(outcome);
-    fencedNodeSeen.set(source.isDiscovered && !table.hasLiveLease());
+    nodeWithoutLiveTableSeen.set(source.isDiscovered && (table.isEmpty() || !table.hasLiveLease()));
     if (routes.table().fleetId().isEmpty() && !source.isDiscovered && !table.isEmpty()) {
       adoptTable(table);
     } else if (!table.isEmpty() && mayDescribePinnedFleet(table)) {
