@@ -15,6 +15,8 @@ run_haproxy_tcp() {
 
 run_haproxy_with_option() {
   cat >haproxy.cfg <<CONFIG
+global
+  tune.bufsize 65536
 defaults
   mode http
   timeout connect 5s

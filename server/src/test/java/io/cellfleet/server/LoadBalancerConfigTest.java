@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The example's load balancer configurations, in front of servers that only answer 200. */
 final class LoadBalancerConfigTest {
@@ -56,6 +57,26 @@ final class LoadBalancerConfigTest {
     String query = "x".repeat(RequestLimits.MAX_LINE_BYTES - "GET /? HTTP/1.1".length());
 
     assertThat(fetchResponse(startNginx(directory), "GET /?" + query, "").status()).isEqualTo(200);
+  }
+
+  @Test
+  void passesLongestRequestLineAndHeadersThroughHaproxy(@TempDir Path directory) throws Exception {
+    InetSocketAddress address = startLoadBalancer("haproxy", "run_haproxy", directory);
+    String query = "x".repeat(RequestLimits.MAX_LINE_BYTES - "GET /? HTTP/1.1".length());
+    String header = "Cookie: " + "x".repeat(16_000);
+
+    assertThat(fetchResponse(address, "GET /?" + query, "", header).status()).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail(value = "nginx validates the decoded path", withExceptions = AssertionError.class)
+  void passesEveryCellIdThroughNginx(@TempDir Path directory) throws Exception {
+    InetSocketAddress address = startNginx(directory);
+
+    for (String id : List.of("a%00b", "..%2F..%2F..%2F..%2Fx")) {
+      assertThat(fetchResponse(address, "GET /v1/cells/cart/" + id + "/getItem", "").status())
+          .isEqualTo(200);
+    }
   }
 
   @Test
