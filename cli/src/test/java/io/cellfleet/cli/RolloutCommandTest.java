@@ -564,6 +564,30 @@ class RolloutCommandTest {
     assertThat(result.exitCode()).as(result.stderr()).isZero();
   }
 
+  @Test
+  void rollbackOfResumedSurgeStopsSuccessorThatOnlyEarlierRunHasStarted() {
+    List<String> command =
+        server.createActionCommand((action, nodeId, version) -> {
+          actions.add(action + " " + nodeId);
+          if (action.equals("stop")) {
+            nodes.remove(nodeId);
+          } else if (Set.of("n2-v2", "n3-v2").contains(nodeId)) {
+            failCommand();
+          } else {
+            startNode(nodeId, version);
+          }
+        });
+    runRollout(command, "--surge=2");
+    assertThat(actions).contains("start n3-v2");
+    actions.clear();
+
+    CommandResult result = runRollout(command, "--surge=2", "--rollback");
+
+    assertOutcome(result, "Rolled back to v1");
+    assertThat(actions).contains("stop n3-v2").doesNotContain("start n3-v2", "stop n4-v2");
+    assertThat(listVersions()).hasSize(5).containsOnly("v1");
+  }
+
   /** A marker belongs to one command, so another command line stands for another machine. */
   @Test
   @ExpectedToFail(

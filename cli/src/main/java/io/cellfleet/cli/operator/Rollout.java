@@ -189,10 +189,16 @@ final class Rollout {
 
   /** Returns the successors that have replaced no node, including those that have not joined. */
   List<String> listUnusedSuccessors() {
-    return listReplacements(Phase.AWAITING_DRAIN, Phase.FAILED).stream()
-        .filter(replacement -> settings.surgeCount() > 0 && !replacement.hasReplacedNode(fleet))
-        .map(replacement -> replacement.successorId)
-        .toList();
+    Stream<String> ownIds =
+        listReplacements(Phase.AWAITING_DRAIN, Phase.FAILED).stream()
+            .filter(replacement -> settings.surgeCount() > 0 && !replacement.hasReplacedNode(fleet))
+            .map(replacement -> replacement.successorId);
+    Stream<String> earlierRunIds =
+        listReplacements(Phase.NEEDS_SUCCESSOR).stream()
+            .map(replacement -> replacement.successorId)
+            .filter(nodeId -> initialFleet.findNode(nodeId).isEmpty())
+            .filter(nodeId -> StartMarker.forNode(nodeId, settings.command()).hasFile());
+    return Stream.concat(ownIds, earlierRunIds).distinct().toList();
   }
 
   /** Returns the nodes of a surge whose {@code stop} command has failed. */

@@ -25,6 +25,10 @@ record StartMarker(Path file) {
                 .formatted(Hashing.sha256().hashString(identity, UTF_8))));
   }
 
+  boolean hasFile() {
+    return Files.exists(file);
+  }
+
   /** Returns false if an earlier run has left the file. */
   boolean createFile() throws IOException {
     try {
