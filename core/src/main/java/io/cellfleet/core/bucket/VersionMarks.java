@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.Parser;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.proto.VersionMark;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VersionMarks<T> {
   private static final String PREFIX = "versions/";
+
+  /** A mark that is unreadable for this long after the write of its object is replaced. */
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
+
   private static final Comparator<VersionMark> ORDER =
       Comparator.comparingInt(VersionMark::getState)
           .thenComparingLong(VersionMark::getGeneration)
@@ -47,14 +52,26 @@ public final class VersionMarks<T> {
   public CompletableFuture<Void> raiseMark(
       String key, CompletableFuture<T> stored, Priority priority) {
     CompletableFuture<Optional<Versioned<VersionMark>>> readMark = findMark(key, priority);
-    return stored.thenCompose(value ->
-        CorruptObjectException.recoverWith(
-            readMark.thenCompose(
-                mark -> writeMark(key, getVersion.apply(value), mark.orElse(null), priority)),
-            _ ->
-                bucket
-                    .deleteKeys(List.of(PREFIX + key))
-                    .thenCompose(_ -> raiseMark(key, stored, priority))));
+    return stored
+        .thenApply(getVersion)
+        .thenCompose(version ->
+            CorruptObjectException.recoverWith(
+                scope
+                    .limitWait(readMark.thenApply(_ -> true), READ_TIMEOUT, false)
+                    .thenCompose(isRead ->
+                        isRead
+                            ? readMark.thenCompose(
+                                mark -> writeMark(key, version, mark.orElse(null), priority))
+                            : replaceMark(key, version, priority)),
+                _ -> replaceMark(key, version, priority)));
+  }
+
+  private CompletableFuture<Void> replaceMark(String key, VersionMark version, Priority priority) {
+    return bucket
+        .deleteKeys(List.of(PREFIX + key))
+        .thenCompose(_ ->
+            CorruptObjectException.recoverWith(
+                writeMark(key, version, null, priority), _ -> replaceMark(key, version, priority)));
   }
 
   /**

@@ -71,9 +71,9 @@ public final class BucketBarrier implements OwnershipCheck {
     inFlightCount++;
     counters.increment(Counters.Event.BARRIER_READS);
     CompletableFuture<Void> check =
-        lease
-            .verifyIfExpired(
-                leases.readLease(lease.getIncarnation(), Priority.COMMIT), Priority.COMMIT)
+        leases
+            .readLease(lease.getIncarnation(), Priority.COMMIT)
+            .thenCompose(current -> lease.verifyIfExpired(current).thenApply(_ -> current))
             .thenAccept(current -> {
               if (current.value().getState() == LeaseState.LIVE) {
                 confirmedChecks.advanceTo(checkNumber);

@@ -2,6 +2,7 @@ package io.cellfleet.core.lease;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.cellfleet.core.async.Futures;
 import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.bucket.CasResult;
 import io.cellfleet.core.bucket.CorruptObjectException;
@@ -42,6 +43,7 @@ public final class LeaseKeeper {
   private Lease published = Lease.getDefaultInstance();
   private Lease marked = Lease.getDefaultInstance();
   private CompletableFuture<Void> markWrites = completedFuture(null);
+  private CompletableFuture<Void> verification = completedFuture(null);
   private @Nullable String etag;
   private long renewalStartNanos;
   private long renewalDateSeconds;
@@ -160,10 +162,9 @@ public final class LeaseKeeper {
     }
     long startNanos = scope.readNanos();
     long startDateSeconds = leases.getDateSeconds();
-    CompletableFuture<CasResult<Lease>> stored = leases.writeLease(draft, etag, Priority.LEASE);
     CompletableFuture<Void> write =
-        verifyIfExpired(stored.thenApply(CasResult::current), Priority.LEASE)
-            .thenCompose(_ -> stored)
+        leases
+            .writeLease(draft, etag, Priority.LEASE)
             .thenAccept(result -> {
               if (result instanceof CasResult.Conflict<Lease>) {
                 endIncarnation.accept("its lease is " + result.current().value().getState());
@@ -172,6 +173,8 @@ public final class LeaseKeeper {
               if (etag != null && scope.hasElapsed(renewalStartNanos, OVERDUE_AGE)) {
                 slowRenewalNanos = scope.readNanos();
               }
+              // Only reads wait for this: the logs of a recovered incarnation refuse its writes.
+              var _ = verifyIfExpired(result.current());
               markIfAdvanced(result.current().value());
               published = result.current().value();
               etag = result.current().etag();
@@ -186,9 +189,7 @@ public final class LeaseKeeper {
               }
               written.complete(null);
             });
-    scope.spawn(
-        CorruptObjectException.handleWith(
-            write, corruption -> endIncarnation.accept(corruption.getMessage())));
+    scope.spawn(endOnCorruption(write));
   }
 
   private void markIfAdvanced(Lease lease) {
@@ -202,21 +203,23 @@ public final class LeaseKeeper {
   }
 
   /**
-   * Returns the result of {@code request}, which reads or writes this lease. An expired lease may
-   * have been recovered and then put back with its ETag, so it is compared with its mark. After a
-   * suspension, only the date of the response shows the expiry.
+   * Completes unless {@code current}, which the store has just returned, has been recovered and
+   * then put back with its ETag. That takes an expiry, which after a suspension only the store's
+   * date shows.
    */
-  CompletableFuture<Versioned<Lease>> verifyIfExpired(
-      CompletableFuture<Versioned<Lease>> request, Priority priority) {
-    if (etag == null) {
-      return request;
+  CompletableFuture<Void> verifyIfExpired(Versioned<Lease> current) {
+    if (etag != null
+        && (!isLive() || leases.getDateSeconds() > renewalDateSeconds + TTL.toSeconds())) {
+      verification =
+          Futures.discardResult(
+              leases.verifyVersion(incarnation, completedFuture(current), Priority.OWNERSHIP));
+      scope.spawn(endOnCorruption(verification));
     }
-    long expiryDateSeconds = renewalDateSeconds + TTL.toSeconds();
-    return isLive()
-        ? request.thenCompose(_ ->
-            leases.getDateSeconds() > expiryDateSeconds
-                ? leases.verifyVersion(incarnation, request, priority)
-                : request)
-        : leases.verifyVersion(incarnation, request, priority);
+    return verification;
+  }
+
+  private CompletableFuture<Void> endOnCorruption(CompletableFuture<Void> operation) {
+    return CorruptObjectException.handleWith(
+        operation, corruption -> endIncarnation.accept(corruption.getMessage()));
   }
 }

@@ -9,6 +9,7 @@ import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.spi.StoreRequest;
@@ -313,6 +314,38 @@ class VersionMarksTest {
   }
 
   @Test
+  void drainsAndWritesMarksWhileTheyAreUnreadable() {
+    TestNode owner = startNode("owner");
+    Map<String, ByteString> earlierRecords = Map.copyOf(records);
+    assertThat(owner.sendRequest(buildCommand("id")).hasReply()).isTrue();
+    String leaseKey = LeaseStore.getKey(owner.getIncarnation());
+    failMarkReads(owner);
+
+    CompletableFuture<?> stopped = owner.node.stop();
+    fleet.runSeconds(30);
+
+    assertThat(stopped).isCompleted();
+    assertThat(decodeLease(leaseKey).getState()).isEqualTo(LeaseState.RETIRED);
+    owner.kill();
+    putObjects(earlierRecords);
+    assertEarlierVersion(startNode("reader").sendRequest(buildQuery("id")), "shards/");
+  }
+
+  @Test
+  void renewsExpiredLeaseWhileItsMarkIsUnreadable() {
+    TestNode owner = startNode("owner");
+    assertThat(owner.sendRequest(buildCommand("id")).hasReply()).isTrue();
+    owner.delayStoreRequests(Duration.ofSeconds(4), _ -> true);
+    fleet.runSeconds(4);
+    assertThat(owner.node.hasLiveLease()).isFalse();
+
+    failMarkReads(owner);
+    fleet.runSeconds(10);
+
+    assertThat(owner.sendRequest(buildCommand("id")).getReply().getVersion()).isEqualTo(2);
+  }
+
+  @Test
   void keepsLogsThatOnlyRepairedLeaseNames() {
     TestNode owner = startNode("owner");
     String key = LeaseStore.getKey(owner.getIncarnation());
@@ -375,6 +408,17 @@ class VersionMarksTest {
                   replace.key().startsWith("versions/" + keyPrefix);
               default -> false;
             });
+  }
+
+  private void failMarkReads(TestNode node) {
+    node.store =
+        (request, pool, timeout) ->
+            request instanceof StoreRequest.Get(String key) && key.startsWith("versions/")
+                ? environment
+                    .scope
+                    .sleep(Duration.ofMillis(50))
+                    .thenApply(_ -> new StoreResponse(new StoreResult.Throttled(), 0))
+                : environment.store.send(request, pool, timeout);
   }
 
   private boolean isHandoff(StoreRequest.Replace replace, TestNode source) {

@@ -108,7 +108,7 @@ class BucketBarrierTest {
     environment.loop.runFor(Duration.ofSeconds(5));
 
     assertThat(check.isDone()).isEqualTo(!isRecovered);
-    assertThat(endReasons).hasSize(isRecovered ? 1 : 0);
+    assertThat(endReasons.isEmpty()).isEqualTo(!isRecovered);
   }
 
   @Test
