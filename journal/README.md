@@ -111,10 +111,12 @@ that was known at that release.
 - [One alarm that exceeded a limit blocked its cell's later alarms](bug-alarm-behind-quarantine.md)
 - [The alarm scenario deployed a failing version without `allowRegressions`](bug-alarm-scenario-gate.md)
 - [Alarms that read the time after some work never fired](bug-alarm-time-livelock.md)
+- [The documented load balancers refused valid requests](bug-balancer-request-limits.md)
 - [Messages for one receiver stopped all alarms and messages of their node](bug-blocked-messages.md)
 - [Cells in use grew a node beyond its heap](bug-busy-cells-memory.md)
 - [Cell code stored its fallback after the JVM refused an allocation](bug-caught-heap-error.md)
 - [Two short pauses make a half-loaded node refuse requests](bug-consecutive-pauses.md)
+- [An acknowledged list of 1.6 MB could not be read](bug-constructor-garbage.md)
 - [The cells of a node that was cut off from its peers were unavailable for over 10 s](bug-cut-off-node.md)
 - [A node without its peers took shards back after its fence](bug-cut-off-rejoin.md)
 - [A dead peer's damaged lease isolated the survivor](bug-damaged-peer-lease.md)
@@ -132,8 +134,10 @@ that was known at that release.
 - [A drain dropped writes after the repair of an ownership record](bug-handoff-conflict.md)
 - [A handoff notice's date was ignored after a read of the bucket](bug-handoff-notice-date.md)
 - [HAProxy with TCP checks failed requests when two nodes restarted at once](bug-haproxy-concurrent-restarts.md)
+- [HAProxy with TCP checks failed requests while it still counted restarted nodes as down](bug-haproxy-late-rise.md)
 - [The heap guard quarantined correct cells for memory that others retained](bug-heap-blame.md)
 - [One cell's idempotency records crashed its owner and each next owner](bug-idempotency-record-memory.md)
+- [A shared record that implements an interface of the JDK hid a rename](bug-jdk-interface-methods.md)
 - [A command took effect after its 422](bug-key-reuse-delayed-forward.md)
 - [A lagging store `Date` at one node voided its idempotency records](bug-lagging-date-repeat.md)
 - [One large change ended a node with a small heap and a full cache](bug-large-change-memory.md)
@@ -148,8 +152,10 @@ that was known at that release.
 - [A write through a narrow record reverted the command's earlier write](bug-narrow-record-write.md)
 - [Refusals took seconds under overload](bug-overload-refusals.md)
 - [A fenced node reported ready](bug-ready-after-fence.md)
+- [After a field's removal, an append to a very large list times out](bug-removed-field-append.md)
 - [After a field's removal, one read of a large list quarantined its cell](bug-removed-field-read.md)
 - [After a field's removal, a command that read a large list could store no record](bug-removed-field-second-access.md)
+- [The schema check missed a rename in one of the classes that open a state](bug-rename-in-one-class.md)
 - [A repaired layer stayed damaged, and its alarms did not fire](bug-repaired-layer-alarms.md)
 - [A command took effect twice within 2 minutes of a replay](bug-replay-window.md)
 - [A call that retained its reads was never quarantined](bug-retained-reads.md)
@@ -157,6 +163,7 @@ that was known at that release.
 - [Elements that were stored in a second list got each other's newer fields](bug-shared-list-elements.md)
 - [The simulator took a fenced node for a voter](bug-simulator-minority-check.md)
 - [A slow clock extended the 10 s deadline](bug-slow-clock-deadline.md)
+- [A pause of the store suspended the correction for a slow clock](bug-slow-clock-store-pause.md)
 - [A cell that loaded slowly was evicted before its use](bug-slow-load-eviction.md)
 - [A shard with a large cell never moved over a slow peer link](bug-slow-peer-link-balance.md)
 - [A slow start failed requests behind nginx](bug-slow-start-refusals.md)
@@ -175,6 +182,7 @@ that was known at that release.
 - [An earlier version went unnoticed if its successor's writer crashed before the mark](bug-unmarked-version.md)
 - [One unready node stopped the cleanup of ended incarnations](bug-unready-node-erasure.md)
 - [An unpublished layer kept deleted bytes while nodes restarted in turn](bug-unswept-shards.md)
+- [The schema check missed state in a registry whose type does not name its objects](bug-untyped-registry.md)
 - [Checks that were weaker than the promises](bug-weakened-checks.md)
 
 ### Cell code and its schema
@@ -210,6 +218,7 @@ that was known at that release.
 - [A node without the store gave the client an old date, and commands failed on a healthy fleet](bug-client-frozen-date.md)
 - [A hedge delay that equals the attempt timeout did not disable hedges](bug-client-hedge-at-timeout.md)
 - [The Java client returned another request's result after a 1xx response](bug-client-interim-response.md)
+- [A node without its peers made Java clients forget every healthy node](bug-client-isolated-table.md)
 - [A running Java client followed a copy that was older than its tables](bug-client-lapsed-lease-version.md)
 - [The Java client sent commands without a deadline to upgraded nodes](bug-client-missing-date.md)
 - [A paused client sent an expired hedge](bug-client-paused-hedge.md)
@@ -217,6 +226,7 @@ that was known at that release.
 - [Behind a proxy that repeats a POST, an applied command was reported as not applied](bug-client-proxy-retry.md)
 - [A repeat reported an applied command as not applied](bug-client-repeat-not-applied.md)
 - [The documented repeat applied a command twice](bug-client-repeat-window.md)
+- [An idle Java client tried every replaced node before its working seed](bug-client-replaced-nodes.md)
 - [The Java client read 19.90 as 19](bug-client-result-coercion.md)
 - [A web server at a former node's address got the token](bug-client-reused-address.md)
 - [An idle Java client waited 2 s for each removed node](bug-client-sequential-refresh.md)
@@ -235,14 +245,17 @@ that was known at that release.
 - [A node that had rejoined and then stopped was shown as failed](bug-dashboard-rejoined-failure.md)
 - [Running nodes were shown as unreachable in a store outage](bug-dashboard-unreachable-in-outage.md)
 - [A drained node of an earlier version disabled the comparison](bug-gate-drained-baseline.md)
+- [The gate passes a version whose messages fail in both versions (open)](bug-gate-failing-messages.md)
 - [The gate passed a version whose handler rejected every message](bug-gate-handler-rejection.md)
 - [The gate's memory check blocked the rollback that it had caused](bug-gate-memory-rollback.md)
 - [The gate passed a version that lacked a heavily used method](bug-gate-missing-method.md)
+- [A new field left the gate without a baseline (partly open)](bug-gate-new-field-baseline.md)
 - [The gate stopped a correct version that added a field to an argument](bug-gate-new-field.md)
 - [The gate stopped a correct version that added a method](bug-gate-new-method.md)
 - [The gate passed a version that answered 429](bug-gate-overload.md)
 - [The gate opened for a bad version once the old nodes had rejoined](bug-gate-rejoined-baseline.md)
 - [A canary that needed 10 s to join was not observed](bug-gate-slow-join.md)
+- [One crash during a manual rollback put the bad version on every node](bug-manual-rollback-reverted.md)
 - ["Rolled back" was reported while a node went on to run the new version](bug-rollback-draining-node.md)
 - [A rollback waited for a gate that its own canary closed](bug-rollback-unready-canary.md)
 - [`rollout` never restarted a crashed node in a fleet of two](bug-rollout-crashed-last-node.md)
@@ -254,6 +267,7 @@ that was known at that release.
 - [A resumed surge succeeded with two nodes of one id](bug-surge-duplicate-successor.md)
 - [A surge exited with 0 while an old node still served](bug-surge-ineffective-stop.md)
 - [A resumed surge started extra nodes](bug-surge-resume-node-ids.md)
+- [The rollback of a resumed surge left a node of the new version](bug-surge-rollback-earlier-successor.md)
 - [A successor joined after "Rolled back"](bug-surge-rollback-late-successor.md)
 - [A surge took an unrelated node for a successor](bug-surge-successor-ids.md)
 - [A surge exited with 0 for a successor that it could not see](bug-surge-unverified-successor.md)
@@ -270,6 +284,7 @@ that was known at that release.
 - [A slow `export` reported damage in an intact fleet](bug-export-false-damage.md)
 - [`inspect` exited with 0 after a failed write of its output](bug-incomplete-output.md)
 - [Without a UTF-8 locale, non-ASCII arguments changed silently](bug-posix-locale.md)
+- [`restore --ca-certificate` could not read a bucket with a public certificate](bug-restore-bucket-authorities.md)
 - [A restore of cells that had grown ended their owner](bug-restore-grown-cells.md)
 - [A delayed request of an interrupted restore erased later writes](bug-restore-late-request.md)
 - [A restore bypassed the schema check](bug-restore-schema.md)

@@ -6,7 +6,7 @@
 
 **Cause.** The version that was put back had the ETag that the owner expected, so its renewal succeeded. A renewal never read the lease's mark.
 
-**Fix.** If the lease has expired by the node's clock or by the store's date, a renewal and the confirmation of a read also compare it with its mark. The renewal then ends the incarnation.
+**Fix.** If the lease has expired by the node's clock or by the store's date, the node compares it with its mark, and ends the incarnation if it is below. No read is confirmed by the lease until then.
 
 **Test.** `VersionMarksTest.recoveredOwnerAnswersNoQueryAfterItsLeaseIsPutBack`, and for a stopped clock `BucketBarrierTest.confirmsAfterSuspension…`. Each fails without its part of the fix.
 

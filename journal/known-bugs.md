@@ -11,7 +11,7 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 | K3 | A suspension stops both clocks of an entry node | **Fixed**: `NodeServerTest.runsNoRequestFromConnectionThatPredatesJumpOfStoreDate`. [No duplicate was reproduced](bug-suspended-entry-node.md) before the fix |
 | K4 | A command delayed for 2 minutes applies twice | **Fixed** with `Cell-Deadline`: `CallDeadlineTest`. **Impossible** without it, since a delayed copy [equals a new use of the key](bug-client-delayed-request.md): `DelayedRequestTest` |
 | K5 | Witness reads are stale | **Fixed** by [removing them](bug-suspended-witness.md): `ReadRevocationTest.neverConfirmsReadsAsWitness` |
-| K6 | The schema check misses renames | **Fixed** for a rename over two deploys: `SchemaCheckTest`. **Impossible** for swapped names, reflection and a missing `schema`, where the node has [the input of a valid deploy](bug-undeclared-removals.md) |
+| K6 | The schema check misses renames | **Fixed** for a rename over two deploys: `SchemaCheckTest`. **Impossible** for swapped names, reflection and a missing `schema`, where the node has [the input of a valid deploy](bug-undeclared-removals.md). For one of a state's several classes, it is fixed within one deploy, and **open** [over two, or to another class's name](bug-rename-in-one-class.md) |
 | K7 | A node of 9fe86a9 keeps its bugs | **Impossible**: a released binary cannot change, and it cannot replay a recorded rejection. It ends with the upgrade. `KnownFleetIssuesTest.appliesNoCommandAfterItsRejectionBesideNodeOfFirstRelease` gives a current node that release's lease |
 | K8 | Objects that are put back, and other undetected damage | **Fixed** for a [lease or ownership record](bug-earlier-version.md): `VersionMarksTest`. **Impossible** for an object with its mark, or a whole bucket, which then equals an earlier valid state: `KnownIssuesTest.detectsEarlierVersionOfOwnershipRecordWithoutItsMark`. The seal, checksum and memory cases have no test |
 | K9 | A wrong `Date` fires alarms early | **Impossible** without trusting another clock: a store that stays ahead gives the nodes the same input as clocks of theirs that are behind. `KnownIssuesTest.firesNoAlarmEarlyIfStoreDateStaysAhead` |
@@ -44,13 +44,13 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 | K36 | Leases and split records are never deleted | **No broken promise**: they hold no cell data, and a delayed create would revive a deleted one |
 | K37 | Service returns late after a cold start under load | **Open** on a busy machine, [as at 83c3b02](cold-start.md). `RetryBacklogTest` models it. The first node no longer claims nearly all shards: `ColdStartTest` |
 | K38 | Refusals take seconds under overload | **Fixed** by a [concurrency limit](bug-overload-refusals.md): `HttpOverloadTest`. `OverloadScenarios` passed 5 of 5 runs on a busy machine, at a third of its earlier capacity, and [one later run](one-machine-runs.md) |
-| K39 | A node without CPU time answers after over 10 s | **Open, not yet reproduced** |
+| K39 | A node without CPU time answers after over 10 s | **Open, reproduced.** Two nodes on one core had 7,000 connections each, which retried at once. Beside 0, 3 and 6 busy processes, the slowest answer took 8.4, 10.6 and 12.3 s, and 0, 147 and 3,995 took over 10 s. At 83c3b02 it took 11.6 and 18.0 s beside 3 and 6. The generator's lag stayed below 60 ms |
 | K40 | Slow recovery at a load average of 80 | **Open**, with retryable errors: failovers of `StagingScenarios` took [13-60 s](bug-weakened-checks.md) on shared cores. Among 60 nodes at such a load, the slowest write after a kill took 5.6 s |
 | K41 | Heap growth delays a recovery and a stop | **Fixed**: `HeapGrowthTest`. The scenario is still slow; see K68 |
 | K42 | Slow recovery of hundreds of simulated nodes | **Open** for a crash of all 200: [38 s of retryable errors](one-machine-runs.md). A crash of a third caused no error. 600 nodes were not run |
-| K43 | Writes of 12-17 s after faults on 60 machines | **Open, not yet reproduced** |
+| K43 | Writes of 12-17 s after faults on 60 machines | **Open, reproduced** with three of nine nodes on two cores, at 100 requests/s. Cut from their peers: 19.0 s, and their cells were served after 12-15 s. Lost: 12.4 s, which includes the client's timeout of 12 s; their cells were served after 3.3 s. Killed: 6.0 s. No promise was broken. Sixty machines were not run |
 | K44 | A slow clock extends the deadlines | **Fixed** for a request's wait for an owner, after the clock's [first slow minute](bug-slow-clock-deadline.md): `KnownFleetIssuesTest.answersWithinTenSecondsWithSlowClock`, in virtual time. **Open** for that minute, and for the 40 s of a stop |
-| K45 | Slow return to normal after an overload | **Open, not yet reproduced**; see `OverloadScenarios` |
+| K45 | Slow return to normal after an overload | **Open, reproduced.** Two nodes on one core got twice their 4,586 writes/s for 10 s, with retries. They served 311/s meanwhile, and were normal 80 s later; at 83c3b02, 560/s of 5,417 and 50 s. No answer took over 10 s, and no call exhausted 90 s. The generator shared a core with the store and lagged by up to 2 s, so the figures include its shortage, and do not rank the builds |
 | K46 | 503 for minutes after a jump of the `Date` | **Open**: `KnownFleetIssuesTest.servesCommandSoonAfterStoreDateHasMovedBack` and `givesCellTheTimeSoonAfterJumpOfStoreDate` |
 | K47 | Lasting 503 while two nodes see different dates | **Fixed** before 83c3b02. In virtual time the errors end after 80-90 s: `KnownFleetIssuesTest.givesCellsTheTimeWhileStoreDatesOfNodesStayApart`. Not run on real processes |
 | K48 | A broken link fails the requests that need it | **Open**, with retryable errors: `KnownFleetIssuesTest.servesRequestThatNeedsBrokenLink`. The takeovers of 7-8.5 s break no promise |
@@ -66,7 +66,7 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 | K58 | A node without `--app` keeps cells unavailable | **Fixed**: `ApplicationCheckTest.nodeWithoutApplicationDrainsWhenNodeWithOneJoins` |
 | K59 | A sudden throttle slows writes; a resumed node refuses its backlog | **No broken promise**: write p99 was 2.4 s, and the refusals are retryable |
 | K60 | Resident state briefly exceeds `--memory-limit` | **No broken promise**: the limit is documented as soft. Growth to twice the limit was a bug, and is [fixed](bug-busy-cells-memory.md) |
-| K61 | Unexplained late answers and missing alarms of early builds | **Open, not yet reproduced** |
+| K61 | Unexplained late answers and missing alarms of early builds | **Not measured.** It needs 600 nodes, and the other fleets are gone. The run of K43 had no late answer in 27,740 operations; no run checked alarms |
 | K62 | `OverloadScenarios` fails, outside CI | **Fixed** (K38). It is still outside CI |
 | K63 | CI ignores the scenarios' deadlines | **Fixed** for the 40 s of a drain. **Open** for the 10 s deadlines, lost leases and refusals, which a busy machine can cause |
 | K64 | CI runs 14 of 60 scenario methods | **Fixed** for upgrades, backups, copies, schemas and short partitions, which CI now runs. **Open** for the other takeovers, gateways, clocks, joins and the throttled drain |

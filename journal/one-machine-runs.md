@@ -5,19 +5,21 @@ These runs check the promises, not speed. Each ran once, beside other tests on a
 | Workload | Commit, cores | Steps | Result |
 | --- | --- | --- | --- |
 | `rumbold`: 60 nodes, 400,000 cells, 2,000 requests/s, nodes with the first-tier compiler only | 454ea96, 17 | Deploy, kill, pause | No violation in 2,518,930 operations. The deploy took 558 s with no refusal, and its longest drain 5.6 s |
+| The same again | 3d57e7c, 17 | Deploy, kill, pause, crash of all | No violation in 2,557,377 operations. The deploy took 576 s with no refusal, and its longest drain 2.4 s. One healthy node was fenced after the kill |
 | `memory`: 12 nodes filled to 95%, 1,200 requests/s | ab7449d, 8 | Deploy, kill, pause | No violation in 511,760 operations, so no late answer. No refusal in the deploy; longest drain 3.7 s |
 | `dense`: 3 nodes, 400,000 cells, 3,000 requests/s | 9af619e, 8 | Deploy | No violation in 1,594,843 operations. No refusal; longest drain 9.8 s |
 | Simulator: 200 nodes, 1,000 requests/s | ab7449d | Crash of all, then of a third | No wrong reply or false fence. After the crash of all, service returned after 38 s, with 17,946 retryable errors. That of a third had no error, and its slowest write took 1.9 s |
 
 The rates are 7-20% of those of the workloads, so these runs say nothing about the full rates.
 
-**Healthy nodes were fenced** twice among the 60: during the preload, and 1 s after the kill, each time by a vote that found the node unresponsive. The cores were saturated, so it may have been.
+**Healthy nodes were fenced** twice in the first run of the 60: during the preload, and 1 s after the kill, each time by a vote that found the node unresponsive. The cores were saturated, so it may have been.
 
 **Nodes were flagged as slow** 246 times among the 60 and 35 times among the 12, often 20 s after a start. In the lines that I read, their round trips were 2.5-5 times those of their peers.
 The deploys moved each cell 1.36 and 1.33 times. No shard returned to a recent owner in any step, so this is no ping-pong.
 
 **The reproducing scripts** of the bugs known at 83c3b02 all ran once more, 103 of them at 72829a4 and four up to 454ea96. Two failed, both on MinIO without its documented settings:
 [lease versions](bug-minio-lease-versions.md) and a partial upload. The README lists them.
+All 107 ran again at 21ca59f, on five shared cores: 104 passed, the same two failed, and `fleet_crash_recovery_oom` did not reach the rate that it needs for a verdict.
 
 ## Part of the fault suite
 
@@ -28,3 +30,5 @@ Of these, 55 passed, among them `OverloadScenarios`, the throttled drain, and th
 | --- | --- |
 | `JoinScenarios` | Service returned 11.2 s after the loss of all peers. An earlier run at 72829a4 took 10.8 s, of which the leases' expiry and the recovery took 5 s |
 | `ZombieScenarios.survivesPause`, 1 s, log writer | No vote fenced the node within that second. Service returned after 1.4 s. I did not find out why; observers with late timers abstain |
+
+The other 41 ran at 21ca59f on an idle machine, with six fleets, and all passed. The cold starts took 3.3 and 3.1 s, and the cuts from peers at most 2.5 s.

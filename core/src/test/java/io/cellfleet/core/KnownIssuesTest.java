@@ -53,6 +53,26 @@ class KnownIssuesTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
+  void claimsShardWhoseVersionMarkIsUnreadable() {
+    TestNode owner = startNodeWithShards();
+    checkState(owner.sendRequest(buildCommand("id")).hasReply());
+    owner.stop();
+    environment.store.handler =
+        request ->
+            request instanceof StoreRequest.Get(String key)
+                    && key.startsWith("versions/shards/")
+                    && objects.containsKey(key)
+                ? new StoreResult.Throttled()
+                : environment.store.applyRequest(request);
+
+    TestNode reader = fleet.startNode("reader");
+    fleet.runSeconds(60);
+
+    assertThat(reader.sendRequest(buildQuery("id")).hasReply()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void erasesDeletedCellWhileWholeFleetRestartsEveryTwoMinutes() {
     TestNode owner = startNodeWithShards();
     writeAndDeleteSecret(owner);
