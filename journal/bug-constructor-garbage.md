@@ -14,5 +14,5 @@ still apply during its decoding.
 **Test.** `StateAccessMeterTest.readsAcceptedValueWhoseConstructorsMakeMoreGarbageThanTheLimit`, which failed before. In the tester's case, 105,000 records are stored and read, also after two
 restarts, and the append to 120,000 gets `cell_value_too_large`.
 
-**Cost.** A read counts the commas of a value above about 115 KB; that time was not measured. A constructor that allocates without end during a read of a smaller value is stopped by the heap guard or after 3 s,
-instead of at the allocation limit.
+**Cost.** A read counts the commas of a value above about 115 KB; that time was not measured. The fix also lifted the limit from a constructor that allocates without end, which
+[needed a fix of its own](bug-looping-constructor.md).

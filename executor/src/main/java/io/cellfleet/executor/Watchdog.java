@@ -61,6 +61,8 @@ final class Watchdog {
     int continuationTicks;
     int cancelledTicks;
     long initialAllocatedBytes;
+    long constructorCallId;
+    long constructorInitialBytes;
     long requestedBytes;
     long lastProgressNanos;
   }
@@ -187,12 +189,32 @@ final class Watchdog {
     }
     long countedBytes =
         meter.getAccessMeter().computeCountedBytes(allocatedBytes, usage.initialAllocatedBytes);
-    if (countedBytes <= limits.maxAllocatedBytes()) {
+    long constructorBytes = measureConstructor(usage, worker, allocatedBytes);
+    if (Math.max(countedBytes, constructorBytes) <= limits.maxAllocatedBytes()) {
       return Optional.empty();
     }
     return Optional.of(
         Failure.CELL_MEMORY_EXCEEDED.createResult(
             "%s allocated more than %d bytes"
                 .formatted(invocation.formatMethod(), limits.maxAllocatedBytes())));
+  }
+
+  /**
+   * Returns what the running constructor of a decoded record has allocated since a tick first found
+   * it. Unlike the sum for a value, this was within the limit when a call created the record.
+   *
+   * @param allocatedBytes the worker's allocation, read before this call
+   */
+  private long measureConstructor(Usage usage, WorkerThread worker, long allocatedBytes) {
+    long callId = worker.getConstructorCallId();
+    if (callId == 0) {
+      return 0;
+    }
+    if (callId != usage.constructorCallId) {
+      usage.constructorCallId = callId;
+      usage.constructorInitialBytes = threads.getThreadAllocatedBytes(worker.threadId());
+      return 0;
+    }
+    return allocatedBytes - usage.constructorInitialBytes;
   }
 }

@@ -1,5 +1,7 @@
 package io.cellfleet.executor;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 /** A thread that runs cell code. Public only because instrumented application classes call it. */
 public final class WorkerThread extends Thread {
   private static final long STACK_BYTES = 1 << 20;
@@ -11,6 +13,11 @@ public final class WorkerThread extends Thread {
 
   /** Whether an error may have skipped the code that resets a library's {@code ThreadLocal}. */
   private boolean tainted;
+
+  /** Identifies the running call of a decoded record's constructor, and is 0 outside of one. */
+  private final AtomicLong constructorCallId = new AtomicLong();
+
+  private long constructorCallCount;
 
   /** Ends a worker, which its pool then replaces. */
   static final class RetirementError extends Error {
@@ -70,6 +77,17 @@ public final class WorkerThread extends Thread {
     if (currentThread() instanceof WorkerThread worker && caught instanceof Throwable thrown) {
       worker.heapGuard.inspectCaught(thrown);
     }
+  }
+
+  /** Called before and after the constructor of a record that is being decoded. */
+  public static void setConstructorRunning(boolean running) {
+    if (currentThread() instanceof WorkerThread worker) {
+      worker.constructorCallId.setRelease(running ? ++worker.constructorCallCount : 0);
+    }
+  }
+
+  long getConstructorCallId() {
+    return constructorCallId.get();
   }
 
   private void abortInvocation() {

@@ -134,6 +134,28 @@ class StateAccessMeterTest {
       return new Count(openAddresses().get().addresses().size());
     }
 
+    record Series(long step) {}
+
+    /** Its constructor makes up to 1 GiB of garbage, and lets the watchdog observe that. */
+    record CheckedSeries(long step) {
+      CheckedSeries {
+        for (int count = 0; step == 0 && count < 1024; count++) {
+          GARBAGE.set(new byte[1 << 20]);
+          LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+        }
+      }
+    }
+
+    @Command
+    public void storeSeries() {
+      context.openValue("series", Series.class, new Series(1)).set(new Series(0));
+    }
+
+    @Command
+    public CheckedSeries readSeries() {
+      return context.openValue("series", CheckedSeries.class, new CheckedSeries(1)).get();
+    }
+
     private StoredValue<Addresses> openAddresses() {
       return context.openValue("addresses", Addresses.class, new Addresses(List.of()));
     }
@@ -250,6 +272,15 @@ class StateAccessMeterTest {
           .contains("cell_value_too_large", "'addresses'");
 
       assertThat(host.callMethod("text/1/readAddresses", "")).isEqualTo("{'count':600}");
+    }
+  }
+
+  @Test
+  void stopsOneConstructorThatExceedsTheLimitInASmallValue() {
+    try (TestHost host = createHost(LIMIT_BYTES)) {
+      assertThat(host.callMethod("text/1/storeSeries", "")).isEqualTo("{}");
+
+      assertThat(host.callMethod("text/1/readSeries", "")).contains("cell_memory_exceeded");
     }
   }
 

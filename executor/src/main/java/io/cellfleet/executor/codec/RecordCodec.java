@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkNotNull;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.executor.WorkerThread;
 import io.cellfleet.executor.codec.RecordSources.StateView;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodType;
@@ -137,10 +138,13 @@ final class RecordCodec implements TypeCodec {
         values[member.getIndex()] = member.getMissingValue(source);
       }
     }
+    WorkerThread.setConstructorRunning(true);
     try {
       return Handles.invokeUnary(constructor, values);
     } catch (IllegalArgumentException e) {
       throw new DecodingException(Objects.requireNonNullElseGet(e.getMessage(), e::toString));
+    } finally {
+      WorkerThread.setConstructorRunning(false);
     }
   }
 
