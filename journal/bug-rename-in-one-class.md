@@ -19,5 +19,9 @@ the rename was refused after each upgrade, and it started with `@StoredAs`.
 With the counts in the fingerprint, a version that ran only on 83c3b02 would be checked as a new one, and could be refused in an upgrade or a rollback. Removing the other type's lambda from the scan
 has the same effect, since 83c3b02 included it. `refusesRenameOverTwoDeploysBesideAnotherClass` and `refusesRenameToAComponentOfAnotherClass` are expected to fail.
 
+An independent model tester of the schema check found that a class which the same deploy adds or removes can cancel the rename in the counts, so it is missed as before. States with computed names
+share one path, so replacing one by another can be refused as a rename, which 83c3b02 accepts. No fix was tried; `refusesRenameInADeployThatAddsAClass` and
+`acceptsReplacementOfAStateWithAComputedName` are expected to fail. The counts also refused a [returning field](bug-returning-field.md), and refuse [some backups](bug-restore-class-counts.md).
+
 **Cost.** A valid version that removes a member from one class, and adds another beside it, needs two deploys. `schema` has a new field, which the first upgraded node writes.
 A node of 83c3b02 erases it when it starts, until the next node of this release starts.

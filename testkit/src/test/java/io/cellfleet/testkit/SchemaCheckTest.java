@@ -36,6 +36,29 @@ class SchemaCheckTest {
       @Command public void run(U u) { %s; context.openMap("x", Long.class, Cart.class); }
       """;
 
+  /** Takes the members of a cache, and a lookup that the cell and another type's class make. */
+  private static final String SHARED_CACHE_TEMPLATE =
+      """
+      interface Opener { void open(CellContext c); }
+      record Booking(long a, long id) {}
+      record Cart(%%s) {}
+      static class Unit { %1$s }
+      static class Shop {
+        static final Unit UNIT = %2$s;
+        static final Opener BOOKINGS = c -> c.openMap("x", Long.class, Booking.class);
+        static void addTax() {}
+      }
+      void run() { %2$s; Shop.addTax(); context.openMap("x", Long.class, Cart.class); }
+      """;
+
+  /** Takes the statements that open one state with several classes. */
+  private static final String SEVERAL_CLASSES_TEMPLATE =
+      """
+      record C(long c) {} record AC(long a, long c) {} record BC(long b, long c) {} record ABC(long a, long b, long c) {}
+      @Command public void run() { %s; }
+      private void open(Class<?> type) { context.openMap("x", Long.class, type); }
+      """;
+
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -384,13 +407,47 @@ class SchemaCheckTest {
           open(AC.class); open(A.class) => open(AC.class); open(C.class) |
           """)
   void checksStateThatSeveralClassesOpen(String versions, String expectedError) throws Exception {
+    checkDeploys(SEVERAL_CLASSES_TEMPLATE, versions, expectedError);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The two changes cancel in the counts",
+      withExceptions = AssertionError.class)
+  void refusesRenameInADeployThatAddsAClass() throws Exception {
+    checkDeploys(
+        SEVERAL_CLASSES_TEMPLATE,
+        "open(AC.class); open(A.class) => open(BC.class); open(A.class); open(ABC.class)",
+        "c.x[Long].a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The replacement is taken for a rename",
+      withExceptions = AssertionError.class)
+  void acceptsReplacementOfAStateWithAComputedName() throws Exception {
     checkDeploys(
         """
-        record C(long c) {} record AC(long a, long c) {} record BC(long b, long c) {} record ABC(long a, long b, long c) {}
-        @Command public void run() { %s; }
-        private void open(Class<?> type) { context.openMap("x", Long.class, type); }
+        record AC(long a, long c) {}
+        @Command public void run() { open(AC.class); open(%s.class); }
+        private void open(Class<?> type) { context.openMap(type.getSimpleName(), Long.class, type); }
         """,
-        versions, expectedError);
+        "A => B", null);
+  }
+
+  @Test
+  void acceptsRemovedComponentThatReturnsInOneClass() throws Exception {
+    checkDeploys(
+        """
+        %s
+        void run() { context.openMap("x", Long.class, Order.class); context.openMap("x", Long.class, View.class); }
+        """,
+        """
+        record Order(long id, long a) {} record View(long id, long a) {}
+        => record Order(long id, long b) {} record View(long id) {} // @Replaces("c.x[Long].a")
+        => record Order(long id, long a, long b) {} record View(long id) {}
+        """,
+        null);
   }
 
   @Test
@@ -431,6 +488,36 @@ class SchemaCheckTest {
         "A => B", "[Long].a was removed");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          static Map<String, Unit> all = new HashMap<>(); static Unit of(String s) { return all.computeIfAbsent(s, k -> new Unit()); } | Unit.of("")
+          static Unit cache = new Unit(); Map<Object, Unit> all = new HashMap<>(); Unit get(int i, Locale l) { all.putIfAbsent(l, new Unit()); return all.get(l); } | Unit.cache.get(1, Locale.ROOT)
+          """)
+  void ignoresInitializerThatFillsASharedCache(String members, String lookup) throws Exception {
+    checkDeploys(
+        SHARED_CACHE_TEMPLATE.formatted(members, lookup),
+        "long a => long b",
+        "[Long].a was removed: to keep");
+    checkDeploys(
+        SHARED_CACHE_TEMPLATE.formatted(members, lookup), "long a => long id", "c.x[Long].a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The cache is taken for a registry of classes",
+      withExceptions = AssertionError.class)
+  void ignoresInitializerThatFillsASharedCacheByClass() throws Exception {
+    checkDeploys(
+        SHARED_CACHE_TEMPLATE.formatted(
+            "static Map<Object, Unit> all = new HashMap<>(); static Unit of(Class<?> t) { return all.computeIfAbsent(t, k -> new Unit()); }",
+            "Unit.of(String.class)"),
+        "long a => long id",
+        "c.x[Long].a");
+  }
+
   /** A row gives the members of the registry, the registration, and the lookup. */
   @ParameterizedTest
   @CsvSource(
@@ -443,6 +530,8 @@ class SchemaCheckTest {
           static Map<String, Object> all = new HashMap<>(); | R.all.put("", opener) | ((Opener) R.all.get(""))
           record Entry(Opener o) {} static List<Entry> all = new ArrayList<>(); static void add(Opener o) { all.add(new Entry(o)); } | R.add(opener) | R.all.get(0).o()
           static class G<T> { List<T> all = new ArrayList<>(); void add(T t) { all.add(t); } } static G<Opener> g = new G<>(); | R.g.add(opener) | R.g.all.get(0)
+          static Map<String, Object> all = new HashMap<>(); static Object add(String s, Object o) { return all.computeIfAbsent(s, k -> o); } | R.add("", opener) | ((Opener) R.all.get(""))
+          record Entry(Opener o) { Entry add() { all.add(this); return this; } } static List<Object> all = new ArrayList<>(); | new R.Entry(opener).add() | ((R.Entry) R.all.get(0)).o()
           static Object current; | R.current = opener | ((Opener) R.current)
           record Entry(Opener o) {} static Entry current; static void set(Opener o) { current = new Entry(o); } | R.set(opener) | R.current.o()
           """)

@@ -34,7 +34,9 @@ final class SchemaComparison {
         findRemoval(entry).ifPresent(problems::add);
       } else if (!replacedPaths.contains(path)) {
         findTypeChange(entry.getMember(), current).ifPresent(problems::add);
-        findRenameInOneClass(entry.getMember(), current).ifPresent(problems::add);
+        if (!entry.getRemoved()) {
+          findRenameInOneClass(entry.getMember(), current).ifPresent(problems::add);
+        }
       }
     }
     for (SchemaMember member : declared.values()) {

@@ -11,6 +11,7 @@ import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SchemaImportTest {
   private static final ApplicationSchema OLD_VERSION = createVersion("cents", "long").build();
@@ -66,10 +67,41 @@ class SchemaImportTest {
         .hasMessageContaining("account.cents is stored as long");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Without the version in between, the two changes are taken for a rename",
+      withExceptions = AssertionError.class)
+  void acceptsBackupFromBeforeARemovalInOneClassAndALaterAddition() {
+    ApplicationSchema first = createTwoClassVersion(2).build();
+    ApplicationSchema second = createTwoClassVersion(1).build();
+    ApplicationSchema third = second.toBuilder().addMembers(createComponent("tax", 1)).build();
+    var _ = recordVersions(first, second, third);
+    writeSchema(recordVersions(third));
+
+    assertThat(importBackup(recordVersions(first), third, false)).isCompleted();
+  }
+
+  private static ApplicationSchema.Builder createTwoClassVersion(int centsClassCount) {
+    return TestEnvironment.createConfig("account").schema().toBuilder()
+        .addMembers(createMember("order", "record").setClassCount(2))
+        .addMembers(createComponent("cents", centsClassCount));
+  }
+
+  private static SchemaMember.Builder createComponent(String name, int classCount) {
+    return createMember("order." + name, "long")
+        .setKind(SchemaMember.Kind.RECORD_COMPONENT)
+        .setClassCount(classCount);
+  }
+
   private CompletableFuture<Void> importBackup(ApplicationSchema version, boolean dryRun) {
+    return importBackup(BACKUP, version, dryRun);
+  }
+
+  private CompletableFuture<Void> importBackup(
+      RecordedSchema backup, ApplicationSchema version, boolean dryRun) {
     var imported =
         new SchemaImport(environment.createBucket(), version, () -> hasMixedAppVersions)
-            .importSchema(BACKUP, dryRun);
+            .importSchema(backup, dryRun);
     environment.loop.runFor(Duration.ofSeconds(5));
     return imported;
   }

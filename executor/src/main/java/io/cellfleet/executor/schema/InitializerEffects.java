@@ -28,9 +28,9 @@ import org.objectweb.asm.tree.analysis.SourceValue;
 /**
  * Finds the fields of other classes in which a static initializer can register an object: those
  * that it assigns, and those to whose collection it adds. An instance field counts only if its
- * class is the type of a static field that the initializer reads. An assignment that can be the
- * lazy initialization of a library counts only if the field's declared type names the type of an
- * object that the class itself creates. Not thread-safe.
+ * class is the type of a static field that the initializer reads. A modification that can be the
+ * lazy initialization or the cache of a library counts only if the field's declared type names the
+ * type of an object that the class itself creates. Not thread-safe.
  */
 final class InitializerEffects {
   /** Bounds the time for a library, each of whose initializers can reach most of its code. */
@@ -40,6 +40,11 @@ final class InitializerEffects {
       Pattern.compile("(add|put|offer|push|set|compute|merge)\\w*");
 
   private static final Pattern CLASS_IN_SIGNATURE = Pattern.compile("L([^;<]+)[;<]");
+
+  /** Matches a method that returns an object, and whose parameters cannot hold code or a class. */
+  private static final Pattern LOOKUP_DESCRIPTOR =
+      Pattern.compile(
+          "\\(([ZBCSIJFD]|Ljava/(lang/(String|Integer|Long)|util/(Locale|TimeZone|Currency)|time/\\w+);)*\\)L.*");
 
   record FieldKey(String owner, String name) {
     static FieldKey of(FieldInsnNode field) {
@@ -71,7 +76,8 @@ final class InitializerEffects {
                 .computeIfAbsent(method, InitializerEffects::listModifications)
                 .stream()
                 .filter(field ->
-                    !canBeLazyInitialization(method, field, className)
+                    !(canBeLazyInitialization(method, field, className)
+                            || isCacheInsertion(method, field, className))
                         || mentionsType(field, createdTypes)))
         .filter(field -> !field.owner.equals(className))
         .filter(field -> field.desc.startsWith("L") || mentionsType(field, createdTypes))
@@ -97,6 +103,19 @@ final class InitializerEffects {
                     instruction instanceof FieldInsnNode access
                         && !isAssignment(access)
                         && FieldKey.of(access).equals(FieldKey.of(field))));
+  }
+
+  /**
+   * Returns whether {@code field} is a collection that a lookup outside {@code className} fills. An
+   * instance method that fills a static collection may register its receiver.
+   */
+  private static boolean isCacheInsertion(
+      MethodCode method, FieldInsnNode field, String className) {
+    return !isAssignment(field)
+        && !method.owner().equals(className)
+        && LOOKUP_DESCRIPTOR.matcher(method.node().desc).matches()
+        && ((method.node().access & Opcodes.ACC_STATIC) != 0
+            || field.getOpcode() == Opcodes.GETFIELD);
   }
 
   private static boolean isAssignment(FieldInsnNode field) {
