@@ -59,6 +59,9 @@ public final class MethodStatistics {
     /** 0, or from the high bits: 1 + the serving time in ms, a latency bucket and an outcome. */
     final long[] slots = new long[SLOT_COUNT];
 
+    /** For each slot, the latest outcome other than an invalid argument or an overload. */
+    final @Nullable Outcome[] executedOutcomes = new Outcome[SLOT_COUNT];
+
     MethodRecord(CellRequest request) {
       type = request.getType();
       method = request.getMethod();
@@ -101,8 +104,11 @@ public final class MethodStatistics {
         return;
       }
       int bucket = Long.SIZE - Long.numberOfLeadingZeros(NANOSECONDS.toMillis(durationNanos));
-      record.slots[Math.floorMod(cellHash, SLOT_COUNT)] =
-          ((servingMillis + 1) << 16) | ((long) bucket << 8) | outcome.ordinal();
+      int index = Math.floorMod(cellHash, SLOT_COUNT);
+      record.slots[index] = ((servingMillis + 1) << 16) | ((long) bucket << 8) | outcome.ordinal();
+      if (outcome != Outcome.INVALID_ARGUMENT && outcome != Outcome.OVERLOAD) {
+        record.executedOutcomes[index] = outcome;
+      }
     }
   }
 
@@ -152,10 +158,16 @@ public final class MethodStatistics {
     int[] outcomeCounts = new int[Outcome.values().length];
     int[] latencyCounts = new int[Long.SIZE];
     int bucketCount = 0;
-    for (long slot : record.slots) {
+    int[] priorCounts = new int[Outcome.values().length];
+    for (int index = 0; index < SLOT_COUNT; index++) {
+      long slot = record.slots[index];
       long servingMillis = (slot >>> 16) - 1;
       if (servingMillis >= startMillis) {
         outcomeCounts[(byte) slot]++;
+        Outcome prior = record.executedOutcomes[index];
+        if ((byte) slot == Outcome.INVALID_ARGUMENT.ordinal() && prior != null) {
+          priorCounts[prior.ordinal()]++;
+        }
         // A version that lacks a method or a field answers at once, which is no latency baseline.
         if (servingMillis >= WARM_UP_PERIOD.toMillis()
             && (byte) slot != Outcome.FAILURE.ordinal()
@@ -179,6 +191,10 @@ public final class MethodStatistics {
                 + outcomeCounts[Outcome.INVALID_ARGUMENT.ordinal()])
         .setHandlerRejectionCount(outcomeCounts[Outcome.HANDLER_REJECTION.ordinal()])
         .setFailureCount(outcomeCounts[Outcome.FAILURE.ordinal()])
+        .setPriorSuccessCount(priorCounts[Outcome.SUCCESS.ordinal()])
+        .setPriorErrorCount(
+            priorCounts[Outcome.HANDLER_REJECTION.ordinal()]
+                + priorCounts[Outcome.FAILURE.ordinal()])
         .addAllLatencyCounts(Arrays.stream(latencyCounts, 0, bucketCount).boxed().toList())
         .build();
   }

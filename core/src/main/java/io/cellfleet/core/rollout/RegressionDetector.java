@@ -76,8 +76,8 @@ final class RegressionDetector {
 
     /**
      * A version that lacks a field of a message rejects it without running the handler. Those cells
-     * are omitted, which can leave no baseline, unless only the candidate's handler rejects and it
-     * never succeeds.
+     * are omitted, which can leave no baseline, unless the candidate's handler never succeeds, and
+     * the baseline's rejects or fails for at most half of the cells for which it has run.
      */
     Optional<String> compareHandlerRejections() {
       if (!baseline.stream().allMatch(MethodSample::hasHandlerRejectionCount)) {
@@ -87,9 +87,7 @@ final class RegressionDetector {
       ToIntFunction<MethodSample> counter = MethodSample::getHandlerRejectionCount;
       boolean rejectsAllOnlyInCandidate =
           candidate.stream().allMatch(sample -> countSuccesses(sample) == 0)
-              && baseline.stream()
-                  .allMatch(
-                      sample -> sample.getHandlerRejectionCount() + sample.getFailureCount() == 0);
+              && !isMajority(countHandlerErrors(baseline));
       return new MethodComparison(name, omitRejectedCells(candidate), omitRejectedCells(baseline))
           .compareRejections(symptom, counter)
           .or(() ->
@@ -165,6 +163,20 @@ final class RegressionDetector {
         - sample.getRejectionCount()
         - sample.getHandlerRejectionCount()
         - sample.getFailureCount();
+  }
+
+  /** A cell with an invalid argument counts by the handler's latest execution for it, if any. */
+  private static Proportion countHandlerErrors(List<MethodSample> samples) {
+    int errorCount = 0;
+    int successCount = 0;
+    for (MethodSample sample : samples) {
+      errorCount +=
+          sample.getHandlerRejectionCount()
+              + sample.getFailureCount()
+              + sample.getPriorErrorCount();
+      successCount += countSuccesses(sample) + sample.getPriorSuccessCount();
+    }
+    return new Proportion(errorCount, errorCount + successCount);
   }
 
   private static List<MethodSample> omitRejectedCells(List<MethodSample> samples) {

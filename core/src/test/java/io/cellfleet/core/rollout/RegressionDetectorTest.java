@@ -136,7 +136,16 @@ class RegressionDetectorTest {
   }
 
   @ParameterizedTest(name = "baseline has {0} successes, {1} rejections and {2} failures")
-  @CsvSource({"0, 0, 0, 1", "1, 0, 0, 1", "0, 1, 0, 0", "0, 0, 1, 0"})
+  @CsvSource({
+    "0, 0, 0, 1",
+    "1, 0, 0, 1",
+    "0, 1, 0, 0",
+    "0, 0, 1, 0",
+    "3, 1, 0, 1",
+    "3, 0, 1, 1",
+    "1, 1, 0, 1",
+    "1, 1, 1, 0"
+  })
   void reportsHandlerThatRejectsEveryMessageWithNewField(
       int successCount, int rejectionCount, int failureCount, int expectedCount) {
     CellRequest.Builder message =
@@ -154,6 +163,29 @@ class RegressionDetectorTest {
                 List.of(sampleWarmNode(message, error.build(), 1), withoutField)))
         .hasSize(expectedCount)
         .allMatch(reason -> reason.contains("rejects an alarm or message for 200 of 200"));
+  }
+
+  /** Only cell 0, which the old handler rejects, has received no message with the new field. */
+  @ParameterizedTest(name = "the old handler has rejected {0} of 200 cells")
+  @CsvSource({"10, 1", "100, 1", "101, 0", "200, 0"})
+  void judgesOldHandlerByResponsesBeforeInvalidArguments(int rejectionCount, int expectedCount) {
+    CellRequest.Builder message =
+        CellRequest.newBuilder().setDelivery(Delivery.getDefaultInstance());
+    MethodSample candidate = sampleWarmNode(message, buildReply(true), 1);
+    CellResponse.Builder error = CellResponse.newBuilder();
+    error.getErrorBuilder().setKind(ErrorKind.INVALID_ARGUMENT);
+    var baseline = new MethodStatistics(() -> 0);
+    for (int index = 0; index < 200; index++) {
+      baseline.recordResponse(message.build(), index, buildReply(index < rejectionCount), 0);
+      if (index > 0) {
+        baseline.recordResponse(message.build(), index, error.build(), 0);
+      }
+    }
+
+    assertThat(
+            RegressionDetector.findRegressions(
+                List.of(candidate), baseline.buildSamples(Duration.ofMinutes(1)).getMethodsList()))
+        .hasSize(expectedCount);
   }
 
   @Test
