@@ -1,4 +1,4 @@
-# One crash during a manual rollback put the bad version on every node
+# One crash during a manual rollback put the bad version on every node (partly open)
 
 **Found by** an independent model tester of the operator's tools. It was a regression of [an earlier fix](bug-rollout-resumed-crash.md).
 
@@ -16,3 +16,12 @@ The tester's script passes (1 run).
 
 **Cost.** Nodes of an earlier release report only the date of their lease. If all that remain have restarted or rejoined since the canary
 started, a resumed deploy counts as a rollback, and has neither protection. A run whose target no node has yet is unaffected.
+
+**What remains.** Another independent model tester restarted the last v1 node in a deploy of v2. That node has no peer from which to inherit
+a date, so v1 counts as newer. A manual rollback with `--rollback` that stops then still puts v2 on every node. And, as a regression of
+this fix, a resumed deploy that stops is not reverted, and a node whose restart has failed stays down.
+`revertsResumedDeployAfterLastOldNodeRestarts` and `doesNotRevertManualRollbackAfterLastOldNodeRestarts` are expected to fail.
+
+No fix was built. The nodes' dates equal those of a fleet of v2 with a canary of v1, so it needs an order of versions that outlives their
+nodes. The first fix stays: the regression needs that restart and says that nothing was reverted, whereas without the fix every
+manual rollback with `--rollback` that stopped spread the bad version.

@@ -12,4 +12,9 @@ The command printed "Rolled back to v1", but the second successor joined as a fi
 **Test.** `RolloutCommandTest.rollbackOfResumedSurgeStopsSuccessorThatOnlyEarlierRunHasStarted`, which failed before. The tester's
 script passes (1 run).
 
-**Cost.** A stale marker causes a `stop` of a node that is not running. A surge that is resumed on another machine has no markers.
+**A regression of the fix.** Another independent model tester's `stop` exited with 1 for a node that did not exist, so a stale marker made a
+complete rollback report a failure. The rollback now only prints that failure if the successor is not in the fleet, as a resumed surge tolerates it.
+`rollbackReportsFailedStopOfEarlierSuccessorOnlyIfItIsInFleet` failed before, and that tester's script passes (1 run).
+
+**Cost.** A stale marker causes a `stop` of a node that is not running. If that `stop` fails for a successor that is still starting, the
+successor can join after "Rolled back". A surge that is resumed on another machine has no markers.

@@ -588,6 +588,39 @@ class RolloutCommandTest {
     assertThat(listVersions()).hasSize(5).containsOnly("v1");
   }
 
+  @ParameterizedTest(name = "the successor joins: {0}")
+  @CsvSource({
+    "false, Rolled back to v1",
+    "true, 'The rollback failed: the stop command for n3-v2 exited'"
+  })
+  void rollbackReportsFailedStopOfEarlierSuccessorOnlyIfItIsInFleet(
+      boolean successorJoins, String expectedReason) {
+    List<String> command =
+        server.createActionCommand((action, nodeId, version) -> {
+          actions.add(action + " " + nodeId);
+          if (action.equals("stop") && nodeId.equals("n3-v2")) {
+            if (successorJoins) {
+              startNode(nodeId, version);
+            }
+            failCommand();
+          } else if (action.equals("stop")) {
+            nodes.remove(nodeId);
+          } else if (Set.of("n2-v2", "n3-v2").contains(nodeId)) {
+            failCommand();
+          } else {
+            startNode(nodeId, version);
+          }
+        });
+    runRollout(command, "--surge=2", "--node-ids=n1,n2,n3");
+    assertThat(actions).contains("start n3-v2");
+    actions.clear();
+
+    CommandResult result = runRollout(command, "--surge=2", "--node-ids=n2,n3", "--rollback");
+
+    assertThat(actions).contains("stop n3-v2").doesNotContain("start n3-v2");
+    assertOutcome(result, expectedReason);
+  }
+
   /** A marker belongs to one command, so another command line stands for another machine. */
   @Test
   @ExpectedToFail(
@@ -1043,6 +1076,41 @@ class RolloutCommandTest {
 
     assertOutcome(runRollout(command, "--to-version=v1", "--rollback"), expectedReason);
     assertThat(listVersions()).filteredOn("v2"::equals).hasSize(expectedCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A version whose only node has restarted counts as the newer one",
+      withExceptions = AssertionError.class)
+  void revertsResumedDeployAfterLastOldNodeRestarts() {
+    runFailingRolloutAfterLastOldNodeRestarts("v2", "restart n0 v2");
+
+    assertThat(listVersions()).containsOnly("v1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A version whose only node has restarted counts as the newer one",
+      withExceptions = AssertionError.class)
+  void doesNotRevertManualRollbackAfterLastOldNodeRestarts() {
+    runFailingRolloutAfterLastOldNodeRestarts("v1", "restart n1 v1");
+
+    assertThat(actions).doesNotContain("restart n0 v2");
+  }
+
+  /** The fleet ran v1 first, but n0 has restarted and had no peer from which to inherit a date. */
+  private void runFailingRolloutAfterLastOldNodeRestarts(String version, String failingAction) {
+    nodes.keySet().retainAll(Set.of("n0"));
+    nodes.get("n0").put("versionStartDateSeconds", 30);
+    for (String nodeId : List.of("n1", "n2")) {
+      startNode(nodeId, "v2");
+      nodes.get(nodeId).put("versionStartDateSeconds", 20);
+    }
+    runRollout(
+        createCommand(failingAction, RolloutCommandTest::failCommand),
+        "--to-version=" + version,
+        "--rollback");
+    checkState(actions.contains(failingAction), actions);
   }
 
   @Test

@@ -35,7 +35,15 @@ final class Rollback {
       List<String> failures = new ArrayList<>();
       for (String successorId : stopped.listUnusedSuccessors()) {
         // The command may fail for a successor that never started, which must not end the rollback.
-        stopNode(successorId, settings, client).ifPresent(failures::add);
+        // An earlier run's StartMarker can outlive its process, so that failure is only printed.
+        stopNode(successorId, settings, client)
+            .ifPresent(reason -> {
+              if (stopped.isAbsentEarlierSuccessor(successorId)) {
+                progressHandler.accept(successorId + ": not in the fleet, and " + reason);
+              } else {
+                failures.add(reason);
+              }
+            });
       }
       List<String> nodeIds = stopped.listChangedNodes();
       if (!nodeIds.isEmpty()) {

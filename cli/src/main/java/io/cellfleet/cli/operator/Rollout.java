@@ -201,6 +201,13 @@ final class Rollout {
     return Stream.concat(ownIds, earlierRunIds).distinct().toList();
   }
 
+  /** Returns whether only an earlier run has started {@code nodeId}, and it is not in the fleet. */
+  boolean isAbsentEarlierSuccessor(String nodeId) {
+    return listReplacements(Phase.NEEDS_SUCCESSOR).stream()
+            .anyMatch(replacement -> replacement.successorId.equals(nodeId))
+        && fetchFleetForRollback().findNode(nodeId).isEmpty();
+  }
+
   /** Returns the nodes of a surge whose {@code stop} command has failed. */
   List<String> listFailedStops() {
     return listReplacements(Phase.FAILED).stream()
