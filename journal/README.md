@@ -114,6 +114,7 @@ that was known at that release.
 - [The documented load balancers refused valid requests](bug-balancer-request-limits.md)
 - [Messages for one receiver stopped all alarms and messages of their node](bug-blocked-messages.md)
 - [Cells in use grew a node beyond its heap](bug-busy-cells-memory.md)
+- [A library's cache added another type's state to the schema](bug-cache-as-registry.md)
 - [Cell code stored its fallback after the JVM refused an allocation](bug-caught-heap-error.md)
 - [Two short pauses make a half-loaded node refuse requests](bug-consecutive-pauses.md)
 - [An acknowledged list of 1.6 MB could not be read](bug-constructor-garbage.md)
@@ -147,6 +148,7 @@ that was known at that release.
 - [A recovery read a log of unbounded size](bug-log-recovery-memory.md)
 - [A logger in a utility class hid a rename from the schema check](bug-logger-hides-rename.md)
 - [A recovery listed a long log page by page](bug-long-log-listing.md)
+- [A looping constructor filled the heap on every retry](bug-looping-constructor.md)
 - [Ordinary map keys made stored values unreadable](bug-map-key-collisions.md)
 - [Repeated reads reached the allocation limit sooner than on 83c3b02](bug-member-name-allocation.md)
 - [A write through a narrow record reverted the command's earlier write](bug-narrow-record-write.md)
@@ -159,6 +161,7 @@ that was known at that release.
 - [A repaired layer stayed damaged, and its alarms did not fire](bug-repaired-layer-alarms.md)
 - [A command took effect twice within 2 minutes of a replay](bug-replay-window.md)
 - [A call that retained its reads was never quarantined](bug-retained-reads.md)
+- [A removed field could not return in one of a state's classes](bug-returning-field.md)
 - [An earlier lease let a paused former owner serve stale reads](bug-revived-owner.md)
 - [Elements that were stored in a second list got each other's newer fields](bug-shared-list-elements.md)
 - [The simulator took a fenced node for a voter](bug-simulator-minority-check.md)
@@ -255,7 +258,7 @@ that was known at that release.
 - [The gate passed a version that answered 429](bug-gate-overload.md)
 - [The gate opened for a bad version once the old nodes had rejoined](bug-gate-rejoined-baseline.md)
 - [A canary that needed 10 s to join was not observed](bug-gate-slow-join.md)
-- [One crash during a manual rollback put the bad version on every node](bug-manual-rollback-reverted.md)
+- [One crash during a manual rollback put the bad version on every node (partly open)](bug-manual-rollback-reverted.md)
 - ["Rolled back" was reported while a node went on to run the new version](bug-rollback-draining-node.md)
 - [A rollback waited for a gate that its own canary closed](bug-rollback-unready-canary.md)
 - [`rollout` never restarted a crashed node in a fleet of two](bug-rollout-crashed-last-node.md)
@@ -285,6 +288,7 @@ that was known at that release.
 - [`inspect` exited with 0 after a failed write of its output](bug-incomplete-output.md)
 - [Without a UTF-8 locale, non-ASCII arguments changed silently](bug-posix-locale.md)
 - [`restore --ca-certificate` could not read a bucket with a public certificate](bug-restore-bucket-authorities.md)
+- [A new fleet refuses a backup from before two deploys (open)](bug-restore-class-counts.md)
 - [A restore of cells that had grown ended their owner](bug-restore-grown-cells.md)
 - [A delayed request of an interrupted restore erased later writes](bug-restore-late-request.md)
 - [A restore bypassed the schema check](bug-restore-schema.md)
