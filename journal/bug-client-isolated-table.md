@@ -10,11 +10,11 @@
 
 **Fix.** `OmittedNodes` keeps the addresses that tables drop. From the third consecutive refresh without a table of live nodes, the
 client also asks up to 8 of them in the background, and adopts a table that has the pinned fleet id, a live lease and nodes. Requests go to
-such a node only once a table lists it again, and its token check is that of any discovered node.
+such a node only once a table lists it again, and it gets the token [only after echoing the id](bug-client-omitted-address-token.md).
 With two of five nodes cut off, no call of those clients then failed in one run, and the slowest took 10.8 s. Three runs with one of four
 passed too, but the tester also saw that case pass without the fix.
 
-**Test.** `IsolatedNodeTest.returnsToOmittedNode…` fail without the fix. Its other two tests fail without the checks of the id and of the address.
+**Test.** `IsolatedNodeTest.returnsToOmittedNode…` fail without the fix. Two others fail without the checks of the id and of the address.
 
 **Cost.** While no node has a table of live nodes, as in a store outage, each refresh also contacts up to 8 former addresses.
 A client that has only ever had the cut-off node's table, or whose fleet has no id, still needs a working seed.

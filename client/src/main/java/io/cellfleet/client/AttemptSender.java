@@ -120,6 +120,7 @@ final class AttemptSender {
             .asString("")
             .equals(transmission.headers().get(FleetDirectory.FLEET_HEADER))
         : response.status() == 401
+            && !transmission.request().requiresFleetIdEcho
             && response.isFromNode()
             && body.path("code").asString("").equals("unauthorized");
   }

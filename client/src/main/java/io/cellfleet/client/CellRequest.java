@@ -30,8 +30,17 @@ public final class CellRequest {
   /** Replaces {@link ClientOptions#attemptTimeout}, unless it is null. */
   final @Nullable Duration attemptTimeout;
 
+  /** Whether a discovered address gets the token only after its ping has returned the fleet id. */
+  final boolean requiresFleetIdEcho;
+
   private CellRequest(String target, byte[] body, @Nullable String idempotencyKey) {
-    this(target, body, idempotencyKey, /* mayBeRepeat= */ false, /* attemptTimeout= */ null);
+    this(
+        target,
+        body,
+        idempotencyKey,
+        /* mayBeRepeat= */ false,
+        /* attemptTimeout= */ null,
+        /* requiresFleetIdEcho= */ false);
   }
 
   private CellRequest(
@@ -39,7 +48,9 @@ public final class CellRequest {
       byte[] body,
       @Nullable String idempotencyKey,
       boolean mayBeRepeat,
-      @Nullable Duration attemptTimeout) {
+      @Nullable Duration attemptTimeout,
+      boolean requiresFleetIdEcho) {
+    this.requiresFleetIdEcho = requiresFleetIdEcho;
     this.mayBeRepeat = mayBeRepeat;
     this.attemptTimeout = attemptTimeout;
     this.target = target;
@@ -87,7 +98,12 @@ public final class CellRequest {
                     encodeComponent("fleetId", previous.fleetId()),
                     encodeComponent("leaseVersion", previous.leaseVersion()));
     return new CellRequest(
-        path + query, new byte[0], null, /* mayBeRepeat= */ false, attemptTimeout);
+        path + query,
+        new byte[0],
+        null,
+        /* mayBeRepeat= */ false,
+        attemptTimeout,
+        /* requiresFleetIdEcho= */ false);
   }
 
   boolean isMethodCall() {
@@ -95,7 +111,13 @@ public final class CellRequest {
   }
 
   CellRequest copyAsPossibleRepeat() {
-    return new CellRequest(target, body, idempotencyKey, /* mayBeRepeat= */ true, attemptTimeout);
+    return new CellRequest(
+        target, body, idempotencyKey, /* mayBeRepeat= */ true, attemptTimeout, requiresFleetIdEcho);
+  }
+
+  CellRequest copyRequiringFleetIdEcho() {
+    return new CellRequest(
+        target, body, idempotencyKey, mayBeRepeat, attemptTimeout, /* requiresFleetIdEcho= */ true);
   }
 
   private static String formatPath(String type, String id, String method) {

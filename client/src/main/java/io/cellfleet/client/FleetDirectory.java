@@ -167,7 +167,7 @@ final class FleetDirectory implements AutoCloseable {
         omittedNodes.sampleAddresses().stream()
             .map(address ->
                 fetcher
-                    .fetchRoutes(address, /* isDiscovered= */ true, routes.headers())
+                    .fetchRoutesOfOmittedNode(address, routes.headers())
                     .thenApply(fetcher::parseTable)
                     .thenAccept(this::handleTableOfOmittedNode))
             .toArray(CompletableFuture<?>[]::new));

@@ -67,11 +67,11 @@ class IsolatedNodeTest {
     assertThat(healthy.requests).hasSize(1);
   }
 
-  /** A node of the first release refuses no request, whichever fleet it is meant for. */
+  /** A node of the first release refuses no id. A client without a token sends it no ping. */
   @Test
   void ignoresTableWithoutFleetIdAtOmittedAddress() {
-    healthy.fleetId = "";
-    healthy.previousFleetIds = null;
+    // Pings still succeed, so that this client gets the table too.
+    healthy.backendFleetId = _ -> "";
     stopServingCells();
     int routeRequestCount = healthy.routeRequestCount.get();
 
@@ -84,7 +84,17 @@ class IsolatedNodeTest {
 
   @Test
   void sendsNoTokenToWebServerAtOmittedAddress() {
-    healthy.replaceWithWebServer(FakeNode.Response.OK);
+    assertOmittedAddressGetsNoToken(FakeNode.Response.OK);
+  }
+
+  /** A node of the first release answers 401 to every fleet id. */
+  @Test
+  void sendsNoTokenToFirstReleaseOfAnotherFleetAtOmittedAddress() {
+    assertOmittedAddressGetsNoToken(FakeNode.Response.createProblem(401, "unauthorized"));
+  }
+
+  private void assertOmittedAddressGetsNoToken(FakeNode.Response response) {
+    healthy.replaceWithWebServer(response);
     stopServingCells();
 
     var _ = sendCommand();

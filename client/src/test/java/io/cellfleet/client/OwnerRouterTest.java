@@ -8,12 +8,15 @@ import com.sun.net.httpserver.Headers;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OwnerRouterTest {
   @AutoClose private final FakeNode seed = new FakeNode();
@@ -133,6 +136,31 @@ class OwnerRouterTest {
           .until(() -> {
             cell.sendCommand("addItem", Map.of(), Void.class);
             return nodeA.webServerRequests.size() >= 2;
+          });
+    }
+    assertThat(nodeA.webServerRequests).noneMatch(headers -> headers.containsKey("Authorization"));
+  }
+
+  /** Its 401 to every fleet id equals that of the fleet's own nodes of the second release. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void sendsNoTokenToFirstReleaseOfAnotherFleetAtListedAddress() {
+    setOwner("a", nodeA);
+    for (FakeNode node : List.of(seed, nodeA)) {
+      node.fleetId = "fleet";
+      node.previousFleetIds = Set.of();
+    }
+    try (FleetClient sender = FleetClient.builder(seed.getUrl()).apiToken("secret").build()) {
+      sendQueriesUntil(sender, () -> !nodeA.requests.isEmpty());
+
+      nodeA.replaceWithWebServer(FakeNode.Response.createProblem(401, "unauthorized"));
+
+      CellReference cell = sender.getCell("cart", "alice");
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> {
+            cell.sendQueryAsync("listItems", Void.class).exceptionally(_ -> null).join();
+            return nodeA.webServerRequests.size() >= 4;
           });
     }
     assertThat(nodeA.webServerRequests).noneMatch(headers -> headers.containsKey("Authorization"));
