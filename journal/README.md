@@ -224,6 +224,7 @@ that was known at that release.
 - [A node without its peers made Java clients forget every healthy node](bug-client-isolated-table.md)
 - [A running Java client followed a copy that was older than its tables](bug-client-lapsed-lease-version.md)
 - [The Java client sent commands without a deadline to upgraded nodes](bug-client-missing-date.md)
+- [Another fleet's node of the first release got the token](bug-client-omitted-address-token.md)
 - [A paused client sent an expired hedge](bug-client-paused-hedge.md)
 - [Behind a proxy whose default page has status 200, a command reached another fleet](bug-client-proxy-default-page.md)
 - [Behind a proxy that repeats a POST, an applied command was reported as not applied](bug-client-proxy-retry.md)

@@ -21,10 +21,14 @@ sealing was shared. That cost about 700 ms in 10 of 64 traces, and failed `Readi
 Of the 64 traces of that test's takeover, the median was 1,000 ms before these changes and is 1,120 ms, and the slowest 1,295 and 1,527 ms.
 
 **Four regressions** that an independent model tester of this fix found, none with a wrong answer. A checkpoint waited without end for a mark that MinIO could not read, until the node refused all commands.
-A drain took 38 s when only reads were throttled. A mark that is unreadable for 2 s after its object's write is now deleted and created again. The other two came from a
-[renewal that waited for a mark](bug-revived-owner.md); now only reads do. The tester's four scripts pass, and the two cases `…Unreadable` fail without these changes. No further tester has tried them.
+A drain took 38 s when only reads were throttled. If a mark is unreadable for 2 s after its object's write, the writer now goes on, and raises it in the background. The other two came from a
+[renewal that waited for a mark](bug-revived-owner.md); now only reads do. The tester's four scripts pass.
+
+**A failed attempt** deleted such a mark and created it again. A second tester showed that a delayed DELETE then removed a successor's marks, and that a drain waited for throttled deletes.
+`drainsWithoutChangingMarksWhileTheyAreUnreadable` fails with that attempt. No tester has tried its replacement.
 
 **What remains.** A reader cannot tell an unreadable mark from a high one, so a claim, a recovery and a sweep wait for it: `KnownIssuesTest.claimsShardWhoseVersionMarkIsUnreadable` is expected to fail.
-While a mark is being replaced, the object has none. The recovery of a large log omits, in memory, the batches that an unmarked lease has released. That matters only if the lease is put back during those seconds.
+After a pause, so do the queries that a node confirms by its lease. A writer that ends while its mark is unreadable leaves it behind: `KnownIssuesTest.detectsEarlierVersionIfWriterEnded…`.
+Waiting for it was the first attempt. The recovery of a large log omits, in memory, the batches that an unmarked lease has released. That matters only if the lease is put back during those seconds.
 
 **Cost.** One more round trip in each handoff's pause, claim and checkpoint, and two before a node uses a new shared log. While the store fails the writes of a shard's mark, that shard cannot change its owner.

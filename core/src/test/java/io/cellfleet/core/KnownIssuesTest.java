@@ -53,6 +53,21 @@ class KnownIssuesTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
+  void detectsEarlierVersionIfWriterEndedWhileItsMarkWasUnreadable() {
+    TestNode owner = startNodeWithShards();
+    Map<String, ByteString> earlierRecords = Map.copyOf(objects.subMap("shards/", "shards0"));
+    owner.delayStoreRequests(
+        Duration.ofDays(1),
+        request -> request instanceof StoreRequest.Get(String key) && key.startsWith("versions/"));
+    checkState(owner.sendRequest(buildCommand("id")).hasReply());
+    owner.stop();
+    objects.putAll(earlierRecords);
+
+    assertVersionOrDamage(1);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void claimsShardWhoseVersionMarkIsUnreadable() {
     TestNode owner = startNodeWithShards();
     checkState(owner.sendRequest(buildCommand("id")).hasReply());

@@ -1,5 +1,6 @@
 package io.cellfleet.core.bucket;
 
+import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Parser;
@@ -7,7 +8,9 @@ import io.cellfleet.core.async.TaskScope;
 import io.cellfleet.core.proto.VersionMark;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -19,12 +22,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a mark is written after the version that it names, and the object's versions only
  * increase. An object that is read after its mark and is below it is therefore damaged. Nothing
  * that only a later version can recover is acknowledged or discarded before that version has its
- * mark. A missing or corrupt mark proves nothing.
+ * mark, unless that is unreadable. A missing or corrupt mark proves nothing.
  */
 public final class VersionMarks<T> {
   private static final String PREFIX = "versions/";
 
-  /** A mark that is unreadable for this long after the write of its object is replaced. */
+  /**
+   * A writer goes on without its mark if that is unreadable for this long after the object's write.
+   */
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Comparator<VersionMark> ORDER =
@@ -37,6 +42,12 @@ public final class VersionMarks<T> {
   private final Parser<T> parser;
   private final Function<T, VersionMark> getVersion;
 
+  /**
+   * The reads that have timed out, by the key of their object. Later writes share their retries.
+   */
+  private final Map<String, CompletableFuture<Optional<Versioned<VersionMark>>>> slowReads =
+      new HashMap<>();
+
   public VersionMarks(
       TaskScope scope, Bucket bucket, Parser<T> parser, Function<T, VersionMark> getVersion) {
     this.scope = scope;
@@ -47,23 +58,35 @@ public final class VersionMarks<T> {
 
   /**
    * Completes once the mark names at least the result of {@code stored}, a value that the object
-   * with {@code key} has had. Reads the mark concurrently.
+   * with {@code key} has had. Reads the mark concurrently. If that read exceeds {@link
+   * #READ_TIMEOUT}, the mark is raised in the background.
    */
   public CompletableFuture<Void> raiseMark(
       String key, CompletableFuture<T> stored, Priority priority) {
-    CompletableFuture<Optional<Versioned<VersionMark>>> readMark = findMark(key, priority);
+    CompletableFuture<Optional<Versioned<VersionMark>>> readMark =
+        requireNonNullElseGet(slowReads.get(key), () -> findMark(key, priority));
     return stored
         .thenApply(getVersion)
-        .thenCompose(version ->
-            CorruptObjectException.recoverWith(
-                scope
-                    .limitWait(readMark.thenApply(_ -> true), READ_TIMEOUT, false)
-                    .thenCompose(isRead ->
-                        isRead
-                            ? readMark.thenCompose(
-                                mark -> writeMark(key, version, mark.orElse(null), priority))
-                            : replaceMark(key, version, priority)),
-                _ -> replaceMark(key, version, priority)));
+        .thenCompose(version -> {
+          CompletableFuture<Void> raised =
+              CorruptObjectException.recoverWith(
+                  readMark.thenCompose(
+                      mark -> writeMark(key, version, mark.orElse(null), priority)),
+                  _ -> replaceMark(key, version, priority));
+          return scope
+              .limitWait(readMark.handle((_, _) -> true), READ_TIMEOUT, false)
+              .thenCompose(isRead -> {
+                if (isRead) {
+                  return raised;
+                }
+                slowReads.put(key, readMark);
+                scope.spawn(
+                    readMark
+                        .handle((_, _) -> slowReads.remove(key, readMark))
+                        .thenCompose(_ -> raised));
+                return completedFuture(null);
+              });
+        });
   }
 
   private CompletableFuture<Void> replaceMark(String key, VersionMark version, Priority priority) {

@@ -314,20 +314,34 @@ class VersionMarksTest {
   }
 
   @Test
-  void drainsAndWritesMarksWhileTheyAreUnreadable() {
+  void drainsWithoutChangingMarksWhileTheyAreUnreadable() {
     TestNode owner = startNode("owner");
-    Map<String, ByteString> earlierRecords = Map.copyOf(records);
     assertThat(owner.sendRequest(buildCommand("id")).hasReply()).isTrue();
     String leaseKey = LeaseStore.getKey(owner.getIncarnation());
     failMarkReads(owner);
+    Map<String, ByteString> earlierMarks = Map.copyOf(marks);
 
     CompletableFuture<?> stopped = owner.node.stop();
     fleet.runSeconds(30);
 
     assertThat(stopped).isCompleted();
     assertThat(decodeLease(leaseKey).getState()).isEqualTo(LeaseState.RETIRED);
+    assertThat(marks).isEqualTo(earlierMarks);
+  }
+
+  @Test
+  void raisesMarkOnceItIsNoLongerUnreadable() {
+    TestNode owner = startNode("owner");
+    Map<String, ByteString> earlierRecords = Map.copyOf(records);
+    failMarkReads(owner);
+    assertThat(owner.sendRequest(buildCommand("id")).hasReply()).isTrue();
+    fleet.runSeconds(60);
+    owner.store = environment.store;
+    fleet.runSeconds(10);
     owner.kill();
+
     putObjects(earlierRecords);
+
     assertEarlierVersion(startNode("reader").sendRequest(buildQuery("id")), "shards/");
   }
 
