@@ -63,7 +63,7 @@ final class LedgerClients implements CheckedClients {
 
   private final FleetScenario scenario;
   private final Transport transport;
-  private final FleetClient client;
+  private volatile FleetClient client;
   private final List<LedgerHistory> histories =
       Stream.generate(LedgerHistory::new).limit(CELL_COUNT).toList();
   private final List<Queue<Request>> repeatsByClient =
@@ -72,6 +72,11 @@ final class LedgerClients implements CheckedClients {
   LedgerClients(FleetScenario scenario, Transport transport) {
     this.scenario = scenario;
     this.transport = transport;
+    createClient();
+  }
+
+  /** Later calls use a new client, as after a restart of the application. */
+  void createClient() {
     client =
         FleetClient.builder(
                 scenario.fleet.getNodes().stream()

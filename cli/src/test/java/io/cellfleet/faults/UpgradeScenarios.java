@@ -110,8 +110,9 @@ class UpgradeScenarios extends LedgerScenario {
   @ParameterizedTest
   @EnumSource
   void survivesLogWriterFaultsDuringUpgradeAndRollback(Release release) throws Exception {
+    List<LedgerClients> ledgers = startPreviousRelease(release);
     runFault(
-        startPreviousRelease(release),
+        ledgers,
         () -> {
           List<NodeMonitor> nodes = fleet.getNodes();
           var faults = new LogWriterFaults(this);
@@ -128,6 +129,8 @@ class UpgradeScenarios extends LedgerScenario {
           faults.killDuringPause(List.of(writer), 300, clients);
           fleet.getProcesses().killNodes(List.of(writer));
           startNodes(nodes, PREVIOUS);
+          // docs/java-client.md requires this after a restart of all nodes on an earlier release.
+          ledgers.forEach(LedgerClients::createClient);
           expectVersions(PREVIOUS, PREVIOUS, PREVIOUS, PREVIOUS);
         });
   }
