@@ -15,3 +15,19 @@ found no violation. No run refused a request in the steady or deploy step, or to
 
 The store and CPU columns are those of the steady step. A write takes about 70 ms longer at the median, which matches the second round
 trip of the [marks](bug-deleted-log-tail.md). Reads and CPU time are unchanged within the ranges. No fix was timed by itself, and nothing was tuned.
+
+## After the later fixes
+
+The same command ran alternately on 83c3b02 and be70a7d, again three times each on an idle VM. Each run checked about 500,000 operations, and had no violation, no refusal in the steady or
+deploy step, and no takeover from a healthy node.
+
+| Commit | Steady write p50; p99 | Deploy write p50; p99; p99.9 | Deploy read p99; p99.9 | Met a handoff, p50 | Deploy, s | Store writes/s; reads/s | CPU per request, µs | Slowest write after the kill; cell in the pause |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 83c3b02 | 49.8; 85.6 | 50.1; 87.5; 112.3 | 87.4; 111.2 | 103 | 47.0 | 283; 4 | 819 | 1,090; 1,041 |
+| be70a7d | 118.7; 188.8 | 119.9; 193.3; 298.5 | 89.5; 227.1 | 193 | 49.8 | 359; 28 | 881 | 847; 1,374 |
+| 83c3b02 | 48.3; 85.2 | 50.1; 86.7; 122.0 | 86.6; 111.4 | 108 | 46.8 | 303; 3 | 764 | 1,494; 996 |
+| be70a7d | 114.5; 184.3 | 119.3; 195.5; 266.8 | 91.5; 202.9 | 183 | 50.1 | 370; 29 | 868 | 1,904; 1,763 |
+| 83c3b02 | 48.9; 85.2 | 49.8; 86.1; 109.2 | 86.5; 109.3 | 100 | 46.0 | 290; 3 | 779 | 764; 1,145 |
+| be70a7d | 119.0; 191.5 | 120.3; 196.2; 291.6 | 91.9; 227.1 | 186 | 50.0 | 354; 28 | 869 | 1,889; 1,240 |
+
+The deploy's p99.9 has grown since 85d59ae, which matches the [wait for a version mark](bug-unmarked-version.md) in each handoff. CPU time per request is about 10% above that of 83c3b02.
