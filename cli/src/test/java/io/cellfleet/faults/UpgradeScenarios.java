@@ -129,8 +129,10 @@ class UpgradeScenarios extends LedgerScenario {
           faults.killDuringPause(List.of(writer), 300, clients);
           fleet.getProcesses().killNodes(List.of(writer));
           startNodes(nodes, PREVIOUS);
-          // docs/java-client.md requires this after a restart of all nodes on an earlier release.
-          ledgers.forEach(LedgerClients::createClient);
+          if (release == Release.SECOND) {
+            // This release cannot confirm its bucket, so docs/java-client.md requires a new client.
+            ledgers.forEach(LedgerClients::createClient);
+          }
           expectVersions(PREVIOUS, PREVIOUS, PREVIOUS, PREVIOUS);
         });
   }
