@@ -42,7 +42,7 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 | K34 | Fenced clients and sealed logs stay in memory | **No broken promise**: each is one small entry that ends with the incarnation. The first is needed to refuse that client, the second because the lease indexes logs by number |
 | K35 | A damaged lease stops the deletion of logs; a stopped `Date` keeps repeats | **Open**: `KnownIssuesTest.deletesLogsOfRetiredWriterWhileAnotherLeaseIsDamaged`. The second half is not yet reproduced |
 | K36 | Leases and split records are never deleted | **No broken promise**: they hold no cell data, and a delayed create would revive a deleted one |
-| K37 | Service returns late after a cold start under load | **Open** on a busy machine, [as at 83c3b02](cold-start.md). `RetryBacklogTest` models it. The first node no longer claims nearly all shards: `ColdStartTest` |
+| K37 | Service returns late after a cold start under load | **Open** on a busy machine, [as at 83c3b02](cold-start.md). `RetryBacklogTest` models it. The first node no longer claims nearly all shards: `ColdStartTest`. [Five later runs](one-machine-runs.md#the-whole-fault-suite) passed |
 | K38 | Refusals take seconds under overload | **Fixed** by a [concurrency limit](bug-overload-refusals.md): `HttpOverloadTest`. `OverloadScenarios` passed 5 of 5 runs on a busy machine, at a third of its earlier capacity, and [one later run](one-machine-runs.md) |
 | K39 | A node without CPU time answers after over 10 s | **Open, reproduced.** Two nodes on one core had 7,000 connections each, which retried at once. Beside 0, 3 and 6 busy processes, the slowest answer took 8.4, 10.6 and 12.3 s, and 0, 147 and 3,995 took over 10 s. At 83c3b02 it took 11.6 and 18.0 s beside 3 and 6. The generator's lag stayed below 60 ms |
 | K40 | Slow recovery at a load average of 80 | **Open**, with retryable errors: failovers of `StagingScenarios` took [13-60 s](bug-weakened-checks.md) on shared cores. Among 60 nodes at such a load, the slowest write after a kill took 5.6 s |

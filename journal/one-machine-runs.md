@@ -32,3 +32,23 @@ Of these, 55 passed, among them `OverloadScenarios`, the throttled drain, and th
 | `ZombieScenarios.survivesPause`, 1 s, log writer | No vote fenced the node within that second. Service returned after 1.4 s. I did not find out why; observers with late timers abstain |
 
 The other 41 ran at 21ca59f on an idle machine, with six fleets, and all passed. The cold starts took 3.3 and 3.1 s, and the cuts from peers at most 2.5 s.
+
+## The whole fault suite
+
+All scenarios and the soak ran at be70a7d, with their deadlines: seven fleets at a time on 32 cores, at a load average of about 55. A few short runs overlapped with them, so the machine was not wholly idle.
+**99 of 101 passed.** No history that was checked had a lost write or a wrong answer.
+
+| Failed | Check |
+| --- | --- |
+| `MemoryScenarios.keepsOwnershipStableThroughDeployAndCrash`, 120,000 cells | It exceeded its 15 minutes, because its start and preload took 844 s. Its history was not checked. I did not find out why, or compare with 83c3b02. With 60,000 cells it passed |
+| `UpgradeScenarios.survivesLogWriterFaultsDuringUpgradeAndRollback`, 83c3b02 | Its Java client refused the fleet after all nodes had restarted on that release, as the manual says it does. The scenario now creates a new client there, and passed its one run. A second reader found the old test wrong, and the new one as strict for documented behavior |
+
+- In the soak, the heap, the bucket and the failover time stayed within their bounds, and its 18 failovers took 0.9-1.8 s.
+- The cold start ran five times in both variants, and passed all: service returned 2.9-6.2 s after the join.
+- `OverloadScenarios` ran once, not five times, and passed.
+- `JoinScenarios` took 8.4 s, and a cut from all peers at most 2.5 s. The pause of 1 s was fenced.
+
+**The reproducing scripts** ran again between 74be06d and be70a7d, and 104 of 107 passed. The two on MinIO failed as before. `fleet_crash_recovery_oom` again missed its rate on the busy machine, so it has no verdict
+since 72829a4. `client_paused_hedge` passed only in a second run: in the first, its client process was gone after the pause, for a reason that I did not find.
+
+In a fresh clone of be70a7d, the README's `bin/cellfleet dev` served its three requests, and kept the cart over a restart.
