@@ -31,4 +31,4 @@ A drain took 38 s when only reads were throttled. If a mark is unreadable for 2 
 After a pause, so do the queries that a node confirms by its lease. A writer that ends while its mark is unreadable leaves it behind: `KnownIssuesTest.detectsEarlierVersionIfWriterEnded…`.
 Waiting for it was the first attempt. The recovery of a large log omits, in memory, the batches that an unmarked lease has released. That matters only if the lease is put back during those seconds.
 
-**Cost.** One more round trip in each handoff's pause, claim and checkpoint, and two before a node uses a new shared log. [The timing](fix-cost.md#after-the-later-fixes) shows it in a deploy's p99.9. While the store fails the writes of a shard's mark, that shard cannot change its owner.
+**Cost.** One more round trip in each handoff's pause, claim and checkpoint, and two before a node uses a new shared log. [The timing](fix-cost.md#after-the-later-fixes) shows it in a deploy's p99.9, and a drain on a throttled store [took 30.9 s](one-machine-runs.md#the-whole-fault-suite). While the store fails the writes of a shard's mark, that shard cannot change its owner.

@@ -46,6 +46,7 @@ All scenarios and the soak ran at be70a7d, with their deadlines: seven fleets at
 - In the soak, the heap, the bucket and the failover time stayed within their bounds, and its 18 failovers took 0.9-1.8 s.
 - The cold start ran five times in both variants, and passed all: service returned 2.9-6.2 s after the join.
 - `OverloadScenarios` ran once, not five times, and passed.
+- The longest drain on the throttled store took 30.9 s of its 40 s, against 15.6 s in an earlier run. Each handoff now [waits for a second write](bug-unmarked-version.md), which is the likely cause. Each figure is one run.
 - `JoinScenarios` took 8.4 s, and a cut from all peers at most 2.5 s. The pause of 1 s was fenced.
 
 **The reproducing scripts** ran again between 74be06d and be70a7d, and 104 of 107 passed. The two on MinIO failed as before. `fleet_crash_recovery_oom` again missed its rate on the busy machine, so it has no verdict
