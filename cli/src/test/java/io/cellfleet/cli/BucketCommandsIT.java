@@ -3,10 +3,10 @@ package io.cellfleet.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.faults.BucketClient;
 import java.io.File;
 import java.io.IOException;

@@ -1,11 +1,11 @@
 package io.cellfleet.core;
 
-import io.cellfleet.core.async.EventLoopMonitor;
-import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.health.ReadinessProbe;
-import io.cellfleet.core.membership.Membership;
-import io.cellfleet.core.placement.RolloutGate;
-import io.cellfleet.core.routing.Router;
+import io.cellfleet.core.base.async.EventLoopMonitor;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.cell.routing.Router;
+import io.cellfleet.core.cluster.health.ReadinessProbe;
+import io.cellfleet.core.cluster.membership.Membership;
+import io.cellfleet.core.operations.rollout.RolloutGate;
 import io.cellfleet.core.spi.PeerAddress;
 
 /**

@@ -1,11 +1,11 @@
 package io.cellfleet.core;
 
-import io.cellfleet.core.handoff.HandoffReceiver;
-import io.cellfleet.core.lease.LeaseKeeper;
-import io.cellfleet.core.membership.IsolationDetector;
-import io.cellfleet.core.ownership.OwnedShards;
-import io.cellfleet.core.recovery.ColdStart;
-import io.cellfleet.core.recovery.ShardClaimer;
+import io.cellfleet.core.cluster.membership.IsolationDetector;
+import io.cellfleet.core.shard.handoff.HandoffReceiver;
+import io.cellfleet.core.shard.ownership.OwnedShards;
+import io.cellfleet.core.shard.recovery.ColdStart;
+import io.cellfleet.core.shard.recovery.ShardClaimer;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
 
 /** Derives the {@link NodeState} from the incarnation's progress, its lease and its shards. */
 final class IncarnationState {

@@ -1,17 +1,17 @@
 package io.cellfleet.core;
 
-import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.bucket.DeletionQueue;
-import io.cellfleet.core.cell.AdmissionControl;
-import io.cellfleet.core.lease.LeaseKeeper;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.cell.execution.AdmissionControl;
+import io.cellfleet.core.cell.routing.Router;
+import io.cellfleet.core.cluster.membership.PeerClient;
+import io.cellfleet.core.cluster.membership.StatusExchange;
 import io.cellfleet.core.log.LogHost;
-import io.cellfleet.core.membership.PeerClient;
-import io.cellfleet.core.membership.StatusExchange;
-import io.cellfleet.core.ownership.OwnedShards;
-import io.cellfleet.core.placement.Drainer;
+import io.cellfleet.core.operations.placement.Drainer;
 import io.cellfleet.core.proto.LeaseState;
-import io.cellfleet.core.recovery.LogRecovery;
-import io.cellfleet.core.routing.Router;
+import io.cellfleet.core.shard.ownership.OwnedShards;
+import io.cellfleet.core.shard.recovery.LogRecovery;
+import io.cellfleet.core.storage.bucket.DeletionQueue;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

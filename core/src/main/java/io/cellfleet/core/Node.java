@@ -1,14 +1,14 @@
 package io.cellfleet.core;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.cell.routing.ClientRequest;
+import io.cellfleet.core.cell.routing.ClientResponse;
+import io.cellfleet.core.operations.rollout.GateDecision;
+import io.cellfleet.core.operations.rollout.GateQuery;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.proto.RecordedSchema;
-import io.cellfleet.core.rollout.GateDecision;
-import io.cellfleet.core.rollout.GateQuery;
-import io.cellfleet.core.routing.ClientRequest;
-import io.cellfleet.core.routing.ClientResponse;
 import io.cellfleet.core.spi.PeerAddress;
 import java.util.List;
 import java.util.Optional;

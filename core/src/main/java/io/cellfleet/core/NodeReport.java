@@ -1,6 +1,6 @@
 package io.cellfleet.core;
 
-import io.cellfleet.core.activity.MethodTotals;
+import io.cellfleet.core.shard.activity.MethodTotals;
 import java.util.List;
 import java.util.Map;
 

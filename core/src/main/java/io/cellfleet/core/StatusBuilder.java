@@ -1,20 +1,20 @@
 package io.cellfleet.core;
 
 import com.google.common.collect.Iterables;
-import io.cellfleet.core.activity.StartDates;
-import io.cellfleet.core.config.NodeConfig;
-import io.cellfleet.core.lease.LeaseKeeper;
+import io.cellfleet.core.base.config.NodeConfig;
+import io.cellfleet.core.base.time.StoreClock;
+import io.cellfleet.core.cluster.membership.IsolationDetector;
 import io.cellfleet.core.log.LogSelector;
-import io.cellfleet.core.membership.IsolationDetector;
-import io.cellfleet.core.memory.CellEvictor;
-import io.cellfleet.core.memory.MemoryBudget;
-import io.cellfleet.core.ownership.OwnedShards;
-import io.cellfleet.core.placement.BacklogCheck;
+import io.cellfleet.core.operations.rollout.BacklogCheck;
 import io.cellfleet.core.proto.NodeStatus;
-import io.cellfleet.core.recovery.ColdStart;
-import io.cellfleet.core.recovery.FailureDetector;
-import io.cellfleet.core.recovery.RecoveryFailures;
-import io.cellfleet.core.time.StoreClock;
+import io.cellfleet.core.shard.activity.StartDates;
+import io.cellfleet.core.shard.memory.CellEvictor;
+import io.cellfleet.core.shard.memory.MemoryBudget;
+import io.cellfleet.core.shard.ownership.OwnedShards;
+import io.cellfleet.core.shard.recovery.ColdStart;
+import io.cellfleet.core.shard.recovery.FailureDetector;
+import io.cellfleet.core.shard.recovery.RecoveryFailures;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
 
 /** Builds the status that an incarnation exchanges with its peers. */
 final class StatusBuilder {

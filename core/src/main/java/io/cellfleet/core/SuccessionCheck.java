@@ -2,9 +2,9 @@ package io.cellfleet.core;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.cellfleet.core.bucket.CorruptObjectException;
-import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.lease.LeaseStore;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;

@@ -1,5 +1,6 @@
 package io.cellfleet.core;
 
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,7 +14,7 @@ import com.tngtech.archunit.core.domain.JavaMethodCall;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
-import io.cellfleet.core.async.TaskScope;
+import io.cellfleet.core.base.async.TaskScope;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -30,13 +31,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Keeps the core deterministic: time, concurrency, I/O and randomness come only from {@code
- * NodeEnvironment}, so that one simulator seed gives one execution.
+ * Enforces the order of the core's areas, and keeps the core deterministic: time, concurrency, I/O
+ * and randomness come only from {@code NodeEnvironment}, so that one simulator seed gives one
+ * execution.
  */
 class ArchitectureTest {
   private static final JavaClasses CORE_CLASSES =
@@ -44,6 +47,10 @@ class ArchitectureTest {
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .withImportOption(location -> !location.contains("/io/cellfleet/core/proto/"))
           .importPackages("io.cellfleet.core");
+
+  /** The areas of the core, from the lowest. The root package is above all of them. */
+  private static final List<String> AREAS =
+      List.of("spi", "base", "storage", "cluster", "log", "shard", "cell", "operations");
 
   /** Each pattern matches a prefix of a member's full name, such as {@code a.B.method(int)}. */
   enum ForbiddenApi {
@@ -130,6 +137,39 @@ class ArchitectureTest {
                         && call.getTargetOwner().isEquivalentTo(TaskScope.class)
                         && call.getName().matches("repeat.*|schedule.*")))
         .check(CORE_CLASSES);
+  }
+
+  @Test
+  void areasDependOnlyOnEarlierAreas() {
+    for (int index = 0; index < AREAS.size(); index++) {
+      String[] laterPackages =
+          Stream.concat(
+                  AREAS.stream().skip(index + 1).map(ArchitectureTest::getPackagePattern),
+                  Stream.of("io.cellfleet.core"))
+              .toArray(String[]::new);
+      noClasses()
+          .that()
+          .resideInAPackage(getPackagePattern(AREAS.get(index)))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(laterPackages)
+          .check(CORE_CLASSES);
+    }
+  }
+
+  @Test
+  void everyPackageBelongsToAnArea() {
+    classes()
+        .that()
+        .resideOutsideOfPackage("io.cellfleet.core")
+        .should()
+        .resideInAnyPackage(
+            AREAS.stream().map(ArchitectureTest::getPackagePattern).toArray(String[]::new))
+        .check(CORE_CLASSES);
+  }
+
+  private static String getPackagePattern(String area) {
+    return "io.cellfleet.core." + area + "..";
   }
 
   @Test

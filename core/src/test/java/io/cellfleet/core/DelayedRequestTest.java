@@ -3,9 +3,9 @@ package io.cellfleet.core;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellfleet.core.cell.routing.ClientRequest;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
-import io.cellfleet.core.routing.ClientRequest;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;

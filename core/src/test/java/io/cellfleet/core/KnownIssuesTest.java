@@ -6,15 +6,15 @@ import static io.cellfleet.core.testing.TestFleet.buildQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
-import io.cellfleet.core.state.Alarms;
-import io.cellfleet.core.state.Transaction;
+import io.cellfleet.core.storage.lease.LeaseStore;
+import io.cellfleet.core.storage.state.Alarms;
+import io.cellfleet.core.storage.state.Transaction;
 import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;

@@ -3,10 +3,10 @@ package io.cellfleet.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.cellfleet.core.bucket.Priority;
-import io.cellfleet.core.lease.LeaseKeeper;
-import io.cellfleet.core.lease.LeaseStore;
 import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
+import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cellfleet.api.Cell;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.CellRequest;
-import io.cellfleet.core.schema.SchemaHistory;
+import io.cellfleet.core.storage.schema.SchemaHistory;
 import io.cellfleet.executor.schema.ClassFiles;
 import io.cellfleet.executor.schema.SchemaBuilder;
 import io.cellfleet.executor.schema.TriggerTarget;

@@ -10,7 +10,7 @@ import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.CommandSequence;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
-import io.cellfleet.core.state.Transaction;
+import io.cellfleet.core.storage.state.Transaction;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;

@@ -6,7 +6,7 @@ import static com.google.common.base.Preconditions.checkNotNull;
 import com.google.protobuf.ByteString;
 import io.cellfleet.api.InvalidArgumentException;
 import io.cellfleet.core.proto.CellRequest;
-import io.cellfleet.core.state.Transaction;
+import io.cellfleet.core.storage.state.Transaction;
 import io.cellfleet.executor.codec.ArgumentCodec;
 import io.cellfleet.executor.codec.Handles;
 import io.cellfleet.executor.codec.Naming;

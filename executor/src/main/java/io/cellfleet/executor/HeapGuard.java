@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * worker can allocate hundreds of megabytes between two ticks.
  *
  * <p>Invariant: a call is stopped only if the reserve is still in use after a full collection or a
- * timeout. Its cell is blamed only if its end frees {@link #BLAME_BYTES} more than other calls can
- * account for. Each worker owns one instance.
+ * timeout. Its cell is blamed only if its end frees {@link #ATTRIBUTION_THRESHOLD_BYTES} more than
+ * other calls can account for. Each worker owns one instance.
  */
 final class HeapGuard {
   /** The heap is full, but not through this call, which may therefore be repeated. */
@@ -31,7 +31,7 @@ final class HeapGuard {
       Math.max(HEAP_BYTES / 16, Math.min(48 << 20, HEAP_BYTES / 8));
 
   /** A call that retains this much of a full heap is defective. */
-  private static final long BLAME_BYTES = HEAP_BYTES / 8;
+  private static final long ATTRIBUTION_THRESHOLD_BYTES = HEAP_BYTES / 8;
 
   /** The number of checks between two samples of the worker's allocation, while that is low. */
   private static final int MAX_SAMPLE_INTERVAL = 32;
@@ -150,7 +150,7 @@ final class HeapGuard {
 
   /**
    * Returns whether the call, which has ended with an {@link OutOfMemoryError}, has retained or
-   * requested {@link #BLAME_BYTES}. May run a full collection.
+   * requested {@link #ATTRIBUTION_THRESHOLD_BYTES}. May run a full collection.
    *
    * @param sharedBytes the memory of the node's results, which may have been freed meanwhile
    */
@@ -158,7 +158,7 @@ final class HeapGuard {
     try {
       // The JVM's own error means that the call's request would have taken the reserve.
       long peakBytes = usedBytesAtFailure > 0 ? usedBytesAtFailure : HEAP_BYTES - RESERVE_BYTES;
-      long maxRemainingBytes = peakBytes - sharedBytes - BLAME_BYTES;
+      long maxRemainingBytes = peakBytes - sharedBytes - ATTRIBUTION_THRESHOLD_BYTES;
       if (account.getOtherBytes() > maxRemainingBytes) {
         return false;
       }
@@ -252,7 +252,7 @@ final class HeapGuard {
 
   /** {@code callBytes} includes garbage, so only the end of the call shows what it retains. */
   private @Nullable OutOfMemoryError collectGarbage(long callBytes) {
-    if (callBytes < BLAME_BYTES) {
+    if (callBytes < ATTRIBUTION_THRESHOLD_BYTES) {
       System.gc();
       return isReserveInUse() ? new SharedShortageError() : null;
     }

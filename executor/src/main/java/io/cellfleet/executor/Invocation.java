@@ -1,6 +1,6 @@
 package io.cellfleet.executor;
 
-import io.cellfleet.core.cell.SystemCommands;
+import io.cellfleet.core.cell.execution.SystemCommands;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.ExecutionResult;
 import java.util.Optional;

@@ -3,7 +3,7 @@ package io.cellfleet.executor;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.StateSnapshot;
-import io.cellfleet.core.state.Table;
+import io.cellfleet.core.storage.state.Table;
 import io.cellfleet.executor.codec.Json;
 import java.util.Iterator;
 import java.util.Map;

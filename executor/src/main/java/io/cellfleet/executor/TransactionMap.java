@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkNotNull;
 
 import com.google.protobuf.ByteString;
 import io.cellfleet.api.StoredMap;
-import io.cellfleet.core.state.Transaction;
+import io.cellfleet.core.storage.state.Transaction;
 import io.cellfleet.executor.codec.RecordSources;
 import io.cellfleet.executor.codec.ValueCodec;
 import java.util.ArrayList;

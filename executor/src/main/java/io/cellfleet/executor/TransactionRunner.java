@@ -6,7 +6,7 @@ import io.cellfleet.api.RejectionException;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
-import io.cellfleet.core.state.Transaction;
+import io.cellfleet.core.storage.state.Transaction;
 import io.cellfleet.executor.codec.Json;
 import java.util.Optional;
 import java.util.function.BiConsumer;

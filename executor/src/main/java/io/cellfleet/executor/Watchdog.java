@@ -3,7 +3,7 @@ package io.cellfleet.executor;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.ThreadMXBean;
-import io.cellfleet.core.async.PendingList;
+import io.cellfleet.core.base.async.PendingList;
 import io.cellfleet.core.spi.ExecutionResult;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;

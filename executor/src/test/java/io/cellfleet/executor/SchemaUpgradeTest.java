@@ -10,7 +10,7 @@ import io.cellfleet.api.Handler;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.SchemaMember;
-import io.cellfleet.core.schema.SchemaHistory;
+import io.cellfleet.core.storage.schema.SchemaHistory;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -6,7 +6,7 @@ import io.cellfleet.api.CellContext;
 import io.cellfleet.api.StoredMap;
 import io.cellfleet.api.StoredValue;
 import io.cellfleet.core.proto.CellRequest;
-import io.cellfleet.core.state.Transaction;
+import io.cellfleet.core.storage.state.Transaction;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

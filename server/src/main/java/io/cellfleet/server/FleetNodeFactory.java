@@ -1,7 +1,7 @@
 package io.cellfleet.server;
 
 import io.cellfleet.core.FleetNode;
-import io.cellfleet.core.config.NodeConfig;
+import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.spi.Heap;
 import io.cellfleet.core.spi.NodeEnvironment;

@@ -21,7 +21,7 @@ import io.cellfleet.server.http.CellApi;
 import io.cellfleet.server.http.HttpApi;
 import io.cellfleet.server.http.HttpLimits;
 import io.cellfleet.server.http.HttpServer;
-import io.cellfleet.server.http.ReadinessCheck;
+import io.cellfleet.server.http.ReadinessEndpoint;
 import io.cellfleet.server.http.RefusalLog;
 import io.cellfleet.server.metrics.NodeMetrics;
 import io.cellfleet.server.peer.PeerServer;
@@ -88,8 +88,8 @@ public final class NodeServer implements AutoCloseable {
   private final PortReservation cellPort;
   private final PortReservation.ServerFactory<HttpServer> cellServerFactory;
   private final RefusalLog refusalLog;
-  private final ReadinessCheck adminReadiness;
-  private final ReadinessCheck cellReadiness;
+  private final ReadinessEndpoint adminReadiness;
+  private final ReadinessEndpoint cellReadiness;
 
   // The event loop owns these two.
   private @Nullable HttpServer cellServer;
@@ -152,7 +152,7 @@ public final class NodeServer implements AutoCloseable {
             (_, _, _) -> {});
 
     adminReadiness = adminApi.getReadinessCheck();
-    cellReadiness = new ReadinessCheck(nodeFuture);
+    cellReadiness = new ReadinessEndpoint(nodeFuture);
     refusalLog =
         new RefusalLog(
             loop,

@@ -4,7 +4,7 @@ import static io.cellfleet.server.testing.RawHttpClient.fetchResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.examples.Inventory;
 import io.cellfleet.executor.Application;
 import io.cellfleet.server.eventloop.PauseDetector;

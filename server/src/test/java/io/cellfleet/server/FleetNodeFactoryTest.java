@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpServer;
-import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.s3.BucketLocation;

@@ -1,13 +1,13 @@
 package io.cellfleet.simulator;
 
-import io.cellfleet.core.async.Futures;
-import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.backup.Backup;
-import io.cellfleet.core.backup.BackupException;
-import io.cellfleet.core.bucket.CorruptObjectException;
+import io.cellfleet.core.base.async.Futures;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.operations.backup.Backup;
+import io.cellfleet.core.operations.backup.BackupException;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
-import io.cellfleet.core.state.CellState;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.simulator.environment.EventLoop;
 import io.cellfleet.simulator.environment.Host;
 import io.cellfleet.simulator.environment.Nanos;

@@ -2,15 +2,15 @@ package io.cellfleet.simulator;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
-import io.cellfleet.core.async.Counters;
-import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.ownership.ShardId;
-import io.cellfleet.core.recovery.BucketReader;
+import io.cellfleet.core.base.async.Counters;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
-import io.cellfleet.core.state.CellState;
-import io.cellfleet.core.time.StoreClock;
+import io.cellfleet.core.storage.ownership.ShardId;
+import io.cellfleet.core.storage.reader.BucketReader;
+import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.simulator.environment.Bucket;
 import io.cellfleet.simulator.environment.EventLoop;
 import io.cellfleet.simulator.environment.EventQueue;
@@ -89,7 +89,9 @@ final class StoredCells {
     return new TaskScope(environment, environment.invariantViolationHandler());
   }
 
-  static io.cellfleet.core.bucket.Bucket createClient(TaskScope scope, SimulatedStore store) {
-    return new io.cellfleet.core.bucket.Bucket(scope, store, new StoreClock(scope), new Counters());
+  static io.cellfleet.core.storage.bucket.Bucket createClient(
+      TaskScope scope, SimulatedStore store) {
+    return new io.cellfleet.core.storage.bucket.Bucket(
+        scope, store, new StoreClock(scope), new Counters());
   }
 }

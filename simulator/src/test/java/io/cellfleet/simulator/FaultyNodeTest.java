@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellfleet.core.Node;
 import io.cellfleet.core.NodeReport;
-import io.cellfleet.core.config.NodeConfig;
+import io.cellfleet.core.base.config.NodeConfig;
+import io.cellfleet.core.operations.rollout.GateDecision;
+import io.cellfleet.core.operations.rollout.GateQuery;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
-import io.cellfleet.core.rollout.GateDecision;
-import io.cellfleet.core.rollout.GateQuery;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.PeerResult;

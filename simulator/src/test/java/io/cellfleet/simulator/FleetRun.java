@@ -1,7 +1,7 @@
 package io.cellfleet.simulator;
 
 import io.cellfleet.core.FleetNode;
-import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.simulator.environment.EventQueue;
 import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.NodeProcess;

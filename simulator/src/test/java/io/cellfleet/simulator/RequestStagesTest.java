@@ -2,13 +2,13 @@ package io.cellfleet.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellfleet.core.config.NodeConfig;
+import io.cellfleet.core.base.config.NodeConfig;
+import io.cellfleet.core.base.trace.Stage;
+import io.cellfleet.core.base.trace.StageDurations;
+import io.cellfleet.core.cell.routing.ClientRequest;
+import io.cellfleet.core.cell.routing.ClientResponse;
 import io.cellfleet.core.proto.CellResponse;
-import io.cellfleet.core.routing.ClientRequest;
-import io.cellfleet.core.routing.ClientResponse;
 import io.cellfleet.core.spi.NodeEnvironment;
-import io.cellfleet.core.trace.Stage;
-import io.cellfleet.core.trace.StageDurations;
 import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.NodeProcess;
 import io.cellfleet.simulator.history.CellName;

@@ -3,11 +3,11 @@ package io.cellfleet.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellfleet.core.Node;
+import io.cellfleet.core.operations.rollout.GateDecision;
+import io.cellfleet.core.operations.rollout.GateQuery;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.ErrorKind;
-import io.cellfleet.core.rollout.GateDecision;
-import io.cellfleet.core.rollout.GateQuery;
 import io.cellfleet.simulator.environment.NodeProcess;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -3,7 +3,7 @@ package io.cellfleet.simulator;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.FleetNode;
 import io.cellfleet.core.Node;
-import io.cellfleet.core.config.NodeConfig;
+import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.ExecutionResult;

@@ -33,7 +33,7 @@ public final class BulkTransfer {
   private final CellPopulation population;
   private final RecordingClient client;
   private final int[] cellIndexes;
-  private final ConcurrencyLimit concurrency;
+  private final OverloadShedder concurrency;
   private final Consumer<String> progress;
 
   public BulkTransfer(
@@ -52,7 +52,7 @@ public final class BulkTransfer {
     this.client = client;
     cellIndexes =
         IntStream.range(0, population.getCellCount()).filter(partition::containsCell).toArray();
-    concurrency = new ConcurrencyLimit(maxConcurrency);
+    concurrency = new OverloadShedder(maxConcurrency);
   }
 
   /** Returns one generator's share of 32 to 128 requests per node. */

@@ -26,7 +26,7 @@ import tools.jackson.databind.node.MissingNode;
  */
 public final class AdminClient {
   /** Whether the next node may be drained, and if not, why. */
-  record RolloutGate(boolean open, List<String> reasons, List<String> regressions) {}
+  public record RolloutGate(boolean open, List<String> reasons, List<String> regressions) {}
 
   private static final Supplier<HttpClient> DEFAULT_HTTP_CLIENT =
       Suppliers.memoize(HttpClient::newHttpClient);
@@ -73,7 +73,7 @@ public final class AdminClient {
   }
 
   /** Waits until the node owns no shard, and returns its report. */
-  JsonNode drainNode() {
+  public JsonNode drainNode() {
     return parseResult(sendRequest("POST", "/v1/node/drain"), "nodeId");
   }
 
@@ -100,7 +100,7 @@ public final class AdminClient {
     return sendRequest(method, path, Map.of(), HttpRequest.BodyPublishers.noBody());
   }
 
-  HttpResponse<String> sendRequest(
+  public HttpResponse<String> sendRequest(
       String method, String path, Map<String, String> headers, HttpRequest.BodyPublisher body) {
     URI url = URI.create(baseUrl + path);
     HttpRequest.Builder request =
@@ -131,7 +131,7 @@ public final class AdminClient {
     }
   }
 
-  static JsonNode parseResult(HttpResponse<String> response, String requiredMember) {
+  public static JsonNode parseResult(HttpResponse<String> response, String requiredMember) {
     JsonNode body = parseBody(response);
     if (response.statusCode() != 200 || !body.has(requiredMember)) {
       throw createResponseException(response);
@@ -139,7 +139,7 @@ public final class AdminClient {
     return body;
   }
 
-  static JsonNode parseBody(HttpResponse<String> response) {
+  public static JsonNode parseBody(HttpResponse<String> response) {
     try {
       return JsonMapper.shared().readTree(response.body());
     } catch (JacksonException _) {

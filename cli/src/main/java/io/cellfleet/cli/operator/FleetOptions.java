@@ -8,7 +8,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The flags of the commands that read the whole fleet through any of its nodes. */
-final class FleetOptions {
+public final class FleetOptions {
   @Option(
       names = "--admin",
       paramLabel = "HOST:PORT",
@@ -29,7 +29,7 @@ final class FleetOptions {
 
   @Mixin private OperatorOptions options;
 
-  FleetReader createClient() {
+  public FleetReader createClient() {
     return new FleetReader(options.createClients(adminUrls, timeout));
   }
 }

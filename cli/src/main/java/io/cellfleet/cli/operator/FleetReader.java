@@ -8,7 +8,7 @@ import java.util.Collections;
 import java.util.List;
 
 /** Reads the fleet through one of several nodes, and prefers one that is ready. Not thread-safe. */
-final class FleetReader {
+public final class FleetReader {
   /** The first client is the one that gave the latest view. */
   private final List<AdminClient> clients;
 
@@ -17,7 +17,7 @@ final class FleetReader {
   }
 
   /** Throws {@link CommandException} if no node answers. */
-  FleetView getFleet() {
+  public FleetView getFleet() {
     FleetView view = null;
     List<String> errors = new ArrayList<>();
     for (AdminClient client : List.copyOf(clients)) {
@@ -37,12 +37,12 @@ final class FleetReader {
     return view;
   }
 
-  PortProbe createPortProbe() {
+  public PortProbe createPortProbe() {
     return clients.getFirst().createPortProbe();
   }
 
   /** Asks the node that gave the latest view. A gate that cannot be read is reported as closed. */
-  RolloutGate getRolloutGate(int maxUnavailable, String parameters) {
+  public RolloutGate getRolloutGate(int maxUnavailable, String parameters) {
     try {
       return clients.getFirst().getRolloutGate(maxUnavailable, parameters);
     } catch (CommandException failure) {

@@ -11,11 +11,12 @@ import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** The body of {@code GET /v1/fleet}, with the nodes in the natural order of their ids. */
-record FleetView(String servedBy, List<Node> nodes, List<Failure> failures, List<String> problems) {
+public record FleetView(
+    String servedBy, List<Node> nodes, List<Failure> failures, List<String> problems) {
   private static final Pattern NUMBER = Pattern.compile("\\d+");
 
   /** One incarnation. After a crash, a node id can have two until the earlier one is fenced. */
-  record Node(
+  public record Node(
       String nodeId,
       String incarnation,
       String state,
@@ -32,7 +33,7 @@ record FleetView(String servedBy, List<Node> nodes, List<Failure> failures, List
       Map<String, Long> counters,
       JsonNode hotCells,
       JsonNode recentMoves) {
-    Node {
+    public Node {
       // Earlier releases omit it.
       cellUrl = Strings.nullToEmpty(cellUrl);
       // So do unreachable nodes. The gate also substitutes the date of the lease.
@@ -40,34 +41,34 @@ record FleetView(String servedBy, List<Node> nodes, List<Failure> failures, List
           Objects.requireNonNullElse(versionStartDateSeconds, startDateSeconds);
     }
 
-    boolean isReady() {
+    public boolean isReady() {
       return state.equals("ready");
     }
 
-    boolean isStarting() {
+    public boolean isStarting() {
       return state.equals("starting");
     }
 
-    boolean isReachable() {
+    public boolean isReachable() {
       return !state.equals("unreachable");
     }
 
     /** Returns whether the node is draining or drained, which only a restart reverses. */
-    boolean isLeaving() {
+    public boolean isLeaving() {
       return state.equals("draining") || state.equals("drained");
     }
 
-    long getGauge(String name) {
+    public long getGauge(String name) {
       return gauges.getOrDefault(name, 0L);
     }
 
-    long getCounter(String name) {
+    public long getCounter(String name) {
       return counters.getOrDefault(name, 0L);
     }
   }
 
   /** The latest failure of a node id. */
-  record Failure(
+  public record Failure(
       String nodeId,
       String incarnation,
       String appVersion,
@@ -76,11 +77,11 @@ record FleetView(String servedBy, List<Node> nodes, List<Failure> failures, List
       long failureDateSeconds,
       boolean rejoined) {}
 
-  FleetView(String servedBy, List<Node> nodes) {
+  public FleetView(String servedBy, List<Node> nodes) {
     this(servedBy, nodes, List.of(), List.of());
   }
 
-  FleetView {
+  public FleetView {
     // A node of the first release sends neither member.
     failures = Objects.requireNonNullElse(failures, List.of());
     problems = Objects.requireNonNullElse(problems, List.of());
@@ -93,29 +94,29 @@ record FleetView(String servedBy, List<Node> nodes, List<Failure> failures, List
   }
 
   /** Returns the latest incarnation of {@code nodeId}. */
-  Optional<Node> findNode(String nodeId) {
+  public Optional<Node> findNode(String nodeId) {
     return nodes.reversed().stream().filter(node -> node.nodeId().equals(nodeId)).findFirst();
   }
 
-  Optional<Node> findIncarnation(String incarnation) {
+  public Optional<Node> findIncarnation(String incarnation) {
     return nodes.stream().filter(node -> node.incarnation().equals(incarnation)).findFirst();
   }
 
-  boolean isReady(String nodeId) {
+  public boolean isReady(String nodeId) {
     return findNode(nodeId).filter(Node::isReady).isPresent();
   }
 
   /** A node that is not ready may know only a part of the fleet, or reach only a part. */
-  boolean isServedByReadyNode() {
+  public boolean isServedByReadyNode() {
     return isReady(servedBy);
   }
 
-  boolean isServedByLeavingNode() {
+  public boolean isServedByLeavingNode() {
     return findNode(servedBy).filter(Node::isLeaving).isPresent();
   }
 
   /** Returns whether {@code nodeId} is neither stopped nor drained. */
-  boolean isInService(String nodeId) {
+  public boolean isInService(String nodeId) {
     return findNode(nodeId).filter(node -> !node.state().equals("drained")).isPresent();
   }
 
@@ -123,7 +124,7 @@ record FleetView(String servedBy, List<Node> nodes, List<Failure> failures, List
    * Returns whether the fleet runs {@code version} and has begun to run another one since, so that
    * a rollout to {@code version} is a rollback.
    */
-  boolean hasNewerVersion(String version) {
+  public boolean hasNewerVersion(String version) {
     Map<String, Long> datesByVersion =
         nodes.stream()
             .filter(node -> !node.appVersion().isEmpty())

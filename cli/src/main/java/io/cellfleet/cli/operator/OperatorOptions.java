@@ -15,8 +15,8 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The flags shared by the commands that call the admin API. */
-final class OperatorOptions {
-  static final String DEFAULT_ADMIN_ADDRESS = "127.0.0.1:8280";
+public final class OperatorOptions {
+  public static final String DEFAULT_ADMIN_ADDRESS = "127.0.0.1:8280";
 
   @Option(
       names = "--admin-token",
@@ -27,11 +27,11 @@ final class OperatorOptions {
 
   @Mixin private TrustOptions trust;
 
-  TrustOptions getTrust() {
+  public TrustOptions getTrust() {
     return trust;
   }
 
-  List<AdminClient> createClients(List<URI> adminUrls, Duration timeout) {
+  public List<AdminClient> createClients(List<URI> adminUrls, Duration timeout) {
     HttpClient.Builder builder = HttpClient.newBuilder();
     Optional<TrustManagerFactory> trustManagers = trust.loadTrustManagers();
     if (trustManagers.isPresent()) {

@@ -9,7 +9,7 @@ import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The {@code --json} flag, and the output that depends on it. */
-final class Output {
+public final class Output {
   /** ASCII survives every encoding of stdout. */
   private static final JsonMapper JSON =
       JsonMapper.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build();
@@ -26,34 +26,34 @@ final class Output {
   /**
    * Prints {@code result} as one line of JSON if {@code --json} is set, and {@code text} otherwise.
    */
-  void printResult(Object result, String text) {
+  public void printResult(Object result, String text) {
     command.commandLine().getOut().println(json ? formatJson(result) : text);
   }
 
   /** Prints a line that is no part of the JSON output: with {@code --json} it goes to stderr. */
-  void printProgress(String text) {
+  public void printProgress(String text) {
     (json ? command.commandLine().getErr() : command.commandLine().getOut()).println(text);
   }
 
   /** Returns whether a write to stdout has failed, as when {@code head} has exited. */
-  boolean isClosed() {
+  public boolean isClosed() {
     return System.out.checkError();
   }
 
-  boolean isJson() {
+  public boolean isJson() {
     return json;
   }
 
   /** Quotes {@code text} if it has control characters, which a terminal would interpret. */
-  static String escapeText(String text) {
+  public static String escapeText(String text) {
     return text.chars().anyMatch(Character::isISOControl) ? JSON.writeValueAsString(text) : text;
   }
 
-  static String formatJson(Object value) {
+  public static String formatJson(Object value) {
     return JSON.writeValueAsString(value);
   }
 
-  static String formatBytes(long bytes) {
+  public static String formatBytes(long bytes) {
     int exponent = (Long.SIZE - 1 - Long.numberOfLeadingZeros(bytes | 1)) / 10;
     return exponent == 0
         ? bytes + " B"

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Checks a node through its cell port. It sends no token. */
-final class PortProbe {
+public final class PortProbe {
   private final HttpClient httpClient;
 
   PortProbe(HttpClient httpClient) {
@@ -21,7 +21,7 @@ final class PortProbe {
    * Returns why the node is not known to be ready. The node takes the request for a load balancer's
    * health check. A 4xx passes, since that is how a release without this route answers.
    */
-  Optional<String> checkReadiness(String cellUrl, Duration timeout) {
+  public Optional<String> checkReadiness(String cellUrl, Duration timeout) {
     if (cellUrl.isEmpty()) {
       return Optional.of("the last view of the fleet has no cellUrl for it");
     }

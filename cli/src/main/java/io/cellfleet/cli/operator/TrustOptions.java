@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The {@code --ca-certificate} flag. */
-final class TrustOptions {
+public final class TrustOptions {
   @Option(
       names = "--ca-certificate",
       paramLabel = "FILE",
@@ -33,7 +33,7 @@ final class TrustOptions {
    * Also trusts the JDK's certificate authorities, as a node does for its bucket, because the flag
    * may be set only for the admin API or for another store.
    */
-  Optional<TrustManagerFactory> loadBucketTrustManagers() {
+  public Optional<TrustManagerFactory> loadBucketTrustManagers() {
     return loadTrustManagers(/* includeJdkAuthorities= */ true);
   }
 

@@ -1,4 +1,4 @@
-/** The commands that observe, deploy and diagnose a fleet, through its admin API or its bucket. */
+/** What the operator's commands share: the admin API's client, trust options and output. */
 @NullMarked
 package io.cellfleet.cli.operator;
 

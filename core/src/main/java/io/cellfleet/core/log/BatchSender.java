@@ -1,14 +1,14 @@
 package io.cellfleet.core.log;
 
-import io.cellfleet.core.async.CoalescingTask;
-import io.cellfleet.core.async.Counters;
-import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.bucket.Bucket;
-import io.cellfleet.core.lease.LeaseKeeper;
+import io.cellfleet.core.base.async.CoalescingTask;
+import io.cellfleet.core.base.async.Counters;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.trace.CommitTiming;
 import io.cellfleet.core.proto.AppendRequest;
 import io.cellfleet.core.proto.LogBatch;
 import io.cellfleet.core.proto.LogDescriptor;
-import io.cellfleet.core.trace.CommitTiming;
+import io.cellfleet.core.storage.bucket.Bucket;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

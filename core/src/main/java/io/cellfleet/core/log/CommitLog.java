@@ -1,12 +1,12 @@
 package io.cellfleet.core.log;
 
-import io.cellfleet.core.async.CoalescingTask;
-import io.cellfleet.core.async.Counters;
-import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.async.Watermark;
+import io.cellfleet.core.base.async.CoalescingTask;
+import io.cellfleet.core.base.async.Counters;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.async.Watermark;
+import io.cellfleet.core.base.trace.CommitTiming;
 import io.cellfleet.core.proto.LogBatch;
 import io.cellfleet.core.proto.LogRecord;
-import io.cellfleet.core.trace.CommitTiming;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;

@@ -3,12 +3,14 @@ package io.cellfleet.core.log;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
-import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.bucket.DeletionQueue;
-import io.cellfleet.core.lease.LeaseKeeper;
+import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.proto.LogBatch;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogRecord;
+import io.cellfleet.core.storage.bucket.DeletionQueue;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
+import io.cellfleet.core.storage.segment.LogKeys;
+import io.cellfleet.core.storage.segment.WrittenLogs;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -143,7 +145,7 @@ final class HostedLog {
    * Publishes the highest possible floor, and then deletes the slots below it. The floor's own slot
    * stays, so that a listing still bounds the floor if the lease is lost.
    */
-  void truncate() {
+  void truncateLog() {
     if (erased) {
       return;
     }

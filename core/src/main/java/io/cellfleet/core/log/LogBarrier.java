@@ -3,9 +3,9 @@ package io.cellfleet.core.log;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
-import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.lease.BucketBarrier;
-import io.cellfleet.core.lease.OwnershipCheck;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.storage.lease.BucketBarrier;
+import io.cellfleet.core.storage.lease.OwnershipCheck;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

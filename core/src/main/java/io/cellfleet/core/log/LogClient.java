@@ -2,9 +2,9 @@ package io.cellfleet.core.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.cellfleet.core.membership.Member;
-import io.cellfleet.core.membership.Membership;
-import io.cellfleet.core.membership.PeerClient;
+import io.cellfleet.core.cluster.membership.Member;
+import io.cellfleet.core.cluster.membership.Membership;
+import io.cellfleet.core.cluster.membership.PeerClient;
 import io.cellfleet.core.proto.AppendRequest;
 import io.cellfleet.core.proto.AppendResponse;
 import io.cellfleet.core.proto.LogDescriptor;

@@ -2,16 +2,11 @@ package io.cellfleet.core.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.cellfleet.core.async.Counters;
-import io.cellfleet.core.async.Futures;
-import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.bucket.Bucket;
-import io.cellfleet.core.bucket.CorruptObjectException;
-import io.cellfleet.core.bucket.DeletionQueue;
-import io.cellfleet.core.bucket.Priority;
-import io.cellfleet.core.lease.LeaseKeeper;
-import io.cellfleet.core.lease.LeaseStore;
-import io.cellfleet.core.membership.Membership;
+import io.cellfleet.core.base.async.Counters;
+import io.cellfleet.core.base.async.Futures;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.trace.CommitTiming;
+import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.proto.AppendRequest;
 import io.cellfleet.core.proto.AppendResponse;
 import io.cellfleet.core.proto.Lease;
@@ -19,7 +14,13 @@ import io.cellfleet.core.proto.LogBatch;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.WrittenLog;
-import io.cellfleet.core.trace.CommitTiming;
+import io.cellfleet.core.storage.bucket.Bucket;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.bucket.DeletionQueue;
+import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
+import io.cellfleet.core.storage.lease.LeaseStore;
+import io.cellfleet.core.storage.segment.WrittenLogs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -105,7 +106,7 @@ public final class LogHost {
   }
 
   public void startTimers() {
-    scope.repeat(TRUNCATION_INTERVAL, () -> logs.forEach(HostedLog::truncate));
+    scope.repeat(TRUNCATION_INTERVAL, () -> logs.forEach(HostedLog::truncateLog));
     scope.repeatSequentially(
         RELEASE_TIMEOUT.dividedBy(2), () -> Futures.runAll(logs, this::releaseLaggingClients));
   }

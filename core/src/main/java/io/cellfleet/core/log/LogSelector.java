@@ -2,14 +2,14 @@ package io.cellfleet.core.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.cellfleet.core.async.Futures;
-import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.lease.LeaseKeeper;
-import io.cellfleet.core.membership.Member;
-import io.cellfleet.core.membership.Membership;
+import io.cellfleet.core.base.async.Futures;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.cluster.membership.Member;
+import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LogBatch;
 import io.cellfleet.core.proto.LogDescriptor;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;

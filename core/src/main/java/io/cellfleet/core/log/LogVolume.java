@@ -1,7 +1,7 @@
 package io.cellfleet.core.log;
 
-import io.cellfleet.core.layer.LayerStore;
 import io.cellfleet.core.proto.LogRecord;
+import io.cellfleet.core.storage.layer.LayerStore;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;

@@ -3,21 +3,23 @@ package io.cellfleet.core.log;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.cellfleet.core.async.CoalescingTask;
-import io.cellfleet.core.async.Futures;
-import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.async.Watermark;
-import io.cellfleet.core.bucket.Bucket;
-import io.cellfleet.core.bucket.CasResult;
-import io.cellfleet.core.bucket.CorruptObjectException;
-import io.cellfleet.core.bucket.DeletionQueue;
-import io.cellfleet.core.bucket.Frames;
-import io.cellfleet.core.bucket.Priority;
-import io.cellfleet.core.lease.LeaseKeeper;
+import io.cellfleet.core.base.async.CoalescingTask;
+import io.cellfleet.core.base.async.Futures;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.async.Watermark;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogMark;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.core.storage.bucket.Bucket;
+import io.cellfleet.core.storage.bucket.CasResult;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.bucket.DeletionQueue;
+import io.cellfleet.core.storage.bucket.Frames;
+import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
+import io.cellfleet.core.storage.segment.LogKeys;
+import io.cellfleet.core.storage.segment.WrittenLogs;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * the slot of each acknowledged record. Several marks take turns, so that a slow PUT delays nobody.
  * They are replaced by a new set now and then, which bounds the versions of each key.
  */
-final class MarkWriter {
+public final class MarkWriter {
   private static final int MARKS_PER_SET = 8;
   private static final int WRITES_PER_SET = 2_048;
 

@@ -3,17 +3,18 @@ package io.cellfleet.core.log;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
-import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.bucket.DeletionQueue;
-import io.cellfleet.core.bucket.Priority;
-import io.cellfleet.core.layer.LayerStore;
-import io.cellfleet.core.layer.LogRecords;
-import io.cellfleet.core.lease.LeaseKeeper;
-import io.cellfleet.core.membership.Membership;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.RollUp;
+import io.cellfleet.core.storage.bucket.DeletionQueue;
+import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.layer.LayerStore;
+import io.cellfleet.core.storage.layer.LogRecords;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
+import io.cellfleet.core.storage.segment.LogKeys;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -93,7 +94,7 @@ public final class RollUpWriter {
 
   /** Deletes a result of {@link #writeLargeChange} that no record references. */
   public void discardLargeChange(Layer reference) {
-    deletions.add(reference.getKey());
+    deletions.enqueueLayer(reference.getKey());
   }
 
   void addCommittedRecord(LogRecord record) {
@@ -140,7 +141,7 @@ public final class RollUpWriter {
               Stream.concat(retained.stream(), added.stream())
                   .mapToLong(rollUp -> LayerStore.countBytes(rollUp.getLayer()))
                   .sum();
-          obsolete.forEach(rollUp -> deletions.add(rollUp.getLayer().getKey()));
+          obsolete.forEach(rollUp -> deletions.enqueueLayer(rollUp.getLayer().getKey()));
           while (!referenceRecords.isEmpty()
               && referenceRecords.element().getSequence() <= baseSequence) {
             discardLargeChange(referenceRecords.remove().getReference());

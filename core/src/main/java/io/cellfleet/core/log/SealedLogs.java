@@ -2,18 +2,21 @@ package io.cellfleet.core.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.cellfleet.core.async.ConcurrencyLimiter;
-import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.bucket.Bucket;
-import io.cellfleet.core.bucket.Priority;
-import io.cellfleet.core.lease.LeaseStore;
-import io.cellfleet.core.membership.Member;
-import io.cellfleet.core.membership.Membership;
-import io.cellfleet.core.membership.PeerClient;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.async.WeightedSemaphore;
+import io.cellfleet.core.cluster.membership.Member;
+import io.cellfleet.core.cluster.membership.Membership;
+import io.cellfleet.core.cluster.membership.PeerClient;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.SealedLogQuery;
+import io.cellfleet.core.storage.bucket.Bucket;
+import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.lease.LeaseStore;
+import io.cellfleet.core.storage.segment.LogContent;
+import io.cellfleet.core.storage.segment.LogReader;
+import io.cellfleet.core.storage.segment.LogSealer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -36,7 +39,7 @@ public final class SealedLogs {
   private final PeerClient peers;
   private final Map<LogDescriptor, CompletableFuture<LogContent>> contents = new HashMap<>();
 
-  private final ConcurrencyLimiter readLimiter = LogReader.createLimiter();
+  private final WeightedSemaphore readLimiter = LogReader.createLimiter();
 
   public SealedLogs(
       TaskScope scope, Bucket bucket, LeaseStore leases, Membership membership, PeerClient peers) {

@@ -1,13 +1,13 @@
 package io.cellfleet.core.log;
 
 import com.google.common.collect.Comparators;
-import io.cellfleet.core.config.NodeConfig;
-import io.cellfleet.core.membership.CapacityWeight;
-import io.cellfleet.core.membership.Member;
-import io.cellfleet.core.membership.Membership;
-import io.cellfleet.core.membership.StatusExchange;
+import io.cellfleet.core.base.config.NodeConfig;
+import io.cellfleet.core.base.time.StoreClock;
+import io.cellfleet.core.cluster.membership.CapacityWeight;
+import io.cellfleet.core.cluster.membership.Member;
+import io.cellfleet.core.cluster.membership.Membership;
+import io.cellfleet.core.cluster.membership.StatusExchange;
 import io.cellfleet.core.proto.Lease;
-import io.cellfleet.core.time.StoreClock;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

@@ -2,12 +2,8 @@ package io.cellfleet.core.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellfleet.core.async.Counters;
-import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.bucket.Bucket;
-import io.cellfleet.core.bucket.DeletionQueue;
-import io.cellfleet.core.lease.LeaseKeeper;
-import io.cellfleet.core.lease.LeaseStore;
+import io.cellfleet.core.base.async.Counters;
+import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LogBatch;
@@ -16,6 +12,10 @@ import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.WrittenLog;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.core.storage.bucket.Bucket;
+import io.cellfleet.core.storage.bucket.DeletionQueue;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
+import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -51,7 +51,7 @@ class HostedLogTest {
                 Duration.ZERO,
                 () -> {}),
             new MarkWriter(scope, bucket, lease, deletions, descriptor, () -> Duration.ZERO));
-    scope.repeat(Duration.ofMillis(500), log::truncate);
+    scope.repeat(Duration.ofMillis(500), log::truncateLog);
     environment.store.handler =
         request ->
             request instanceof StoreRequest.Create

@@ -1,12 +1,12 @@
 package io.cellfleet.core.testing;
 
 import io.cellfleet.core.FleetNode;
-import io.cellfleet.core.async.Counters;
-import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.bucket.Bucket;
-import io.cellfleet.core.cell.CellErrors;
-import io.cellfleet.core.config.NodeConfig;
-import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.base.async.Counters;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.config.NodeConfig;
+import io.cellfleet.core.base.config.Tuning;
+import io.cellfleet.core.base.time.StoreClock;
+import io.cellfleet.core.cell.execution.CellErrors;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
@@ -15,7 +15,7 @@ import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerResult;
-import io.cellfleet.core.time.StoreClock;
+import io.cellfleet.core.storage.bucket.Bucket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

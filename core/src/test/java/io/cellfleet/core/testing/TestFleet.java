@@ -4,8 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.FleetNode;
-import io.cellfleet.core.async.TaskScope;
-import io.cellfleet.core.bucket.Frames;
+import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.PeerRequest;
@@ -21,6 +20,7 @@ import io.cellfleet.core.spi.Scheduler;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
+import io.cellfleet.core.storage.bucket.Frames;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

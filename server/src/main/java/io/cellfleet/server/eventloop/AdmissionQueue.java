@@ -1,6 +1,6 @@
 package io.cellfleet.server.eventloop;
 
-import io.cellfleet.core.cell.RequestDeadline;
+import io.cellfleet.core.cell.execution.RequestDeadline;
 import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.spi.Scheduler;
 import java.time.Duration;
@@ -12,8 +12,7 @@ import java.util.function.LongConsumer;
 
 /**
  * The one queue in which requests for cells, from clients or forwarded by peers, wait for the event
- * loop. It refuses them for lack of CPU time, as {@link ConcurrencyLimit} does before they reach
- * it.
+ * loop. It refuses them for lack of CPU time, as {@link OverloadShedder} does before they reach it.
  *
  * <p>Each iteration of the event loop starts requests for only a short time slice. Heartbeats, log
  * appends, timers and the requests in progress therefore come first, and all excess load shows as

@@ -5,9 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.Node;
 import io.cellfleet.core.NodeReport;
+import io.cellfleet.core.operations.rollout.GateDecision;
+import io.cellfleet.core.operations.rollout.GateQuery;
 import io.cellfleet.core.proto.NodeDescription;
-import io.cellfleet.core.rollout.GateDecision;
-import io.cellfleet.core.rollout.GateQuery;
 import io.cellfleet.core.spi.Scheduler;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -33,7 +33,7 @@ public final class AdminApi implements HttpApi {
   private final Future<Node> nodeFuture;
   private final Function<NodeReport, String> metricsFormatter;
   private final Scheduler scheduler;
-  private final ReadinessCheck readiness;
+  private final ReadinessEndpoint readiness;
   private final BearerToken token;
   private final BearerToken metricsToken;
   private final Dashboard dashboard;
@@ -47,7 +47,7 @@ public final class AdminApi implements HttpApi {
       BearerToken metricsToken,
       Dashboard dashboard) {
     this.nodeFuture = nodeFuture;
-    this.readiness = new ReadinessCheck(nodeFuture);
+    this.readiness = new ReadinessEndpoint(nodeFuture);
     this.metricsFormatter = metricsFormatter;
     this.scheduler = scheduler;
     this.token = token;
@@ -55,7 +55,7 @@ public final class AdminApi implements HttpApi {
     this.dashboard = dashboard;
   }
 
-  public ReadinessCheck getReadinessCheck() {
+  public ReadinessEndpoint getReadinessCheck() {
     return readiness;
   }
 
@@ -182,7 +182,7 @@ public final class AdminApi implements HttpApi {
   }
 
   private static FullHttpResponse describeNotReady(String state) {
-    return ReadinessCheck.describeNotReady(state).toResponse();
+    return ReadinessEndpoint.describeNotReady(state).toResponse();
   }
 
   private static FullHttpResponse createOk(String contentType, String body) {

@@ -2,9 +2,9 @@ package io.cellfleet.server.http;
 
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.AdmissionQueue;
-import io.cellfleet.server.eventloop.ConcurrencyLimit;
 import io.cellfleet.server.eventloop.FatalErrors;
 import io.cellfleet.server.eventloop.NodeEventLoop;
+import io.cellfleet.server.eventloop.OverloadShedder;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.concurrent.Executor;
@@ -39,7 +39,7 @@ record DispatchedCall(
       NodeEventLoop.runOnLoop(server.loop.getNettyLoop(), this::start);
       return;
     }
-    ConcurrencyLimit.Permit permit =
+    OverloadShedder.Permit permit =
         server.admissionQueue.isFull() ? null : server.concurrencyLimit.tryAcquire();
     if (permit == null) {
       responseHandler.accept(OVERLOAD_RESPONSE.retain());

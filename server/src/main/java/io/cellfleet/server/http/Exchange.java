@@ -117,7 +117,7 @@ final class Exchange {
     }
     long missingBytes = uriBytes + receivedBytes - acquiredBytes;
     if (missingBytes > 0) {
-      if ((expectedBytes > receivedBytes && !budget.hasRoomFor(0, uriBytes + expectedBytes))
+      if ((expectedBytes > receivedBytes && !budget.hasCapacityFor(0, uriBytes + expectedBytes))
           || !budget.tryAcquire(1 - acquiredRequests, missingBytes)) {
         refuse(budget.describeOverload());
         return false;

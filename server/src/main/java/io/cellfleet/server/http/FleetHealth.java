@@ -1,8 +1,8 @@
 package io.cellfleet.server.http;
 
-import io.cellfleet.core.activity.FailureHistory;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.proto.NodeFailure;
+import io.cellfleet.core.shard.activity.FailureHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

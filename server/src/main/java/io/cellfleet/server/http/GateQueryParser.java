@@ -2,7 +2,7 @@ package io.cellfleet.server.http;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.cellfleet.core.rollout.GateQuery;
+import io.cellfleet.core.operations.rollout.GateQuery;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.HashMap;
 import java.util.Map;

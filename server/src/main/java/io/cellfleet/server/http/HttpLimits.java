@@ -1,7 +1,7 @@
 package io.cellfleet.server.http;
 
-import io.cellfleet.core.cell.RequestDeadline;
-import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.base.config.Tuning;
+import io.cellfleet.core.cell.execution.RequestDeadline;
 import io.cellfleet.executor.RequestLimits;
 import io.cellfleet.server.eventloop.ConnectionLimits;
 import java.time.Duration;

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.AdmissionQueue;
-import io.cellfleet.server.eventloop.ConcurrencyLimit;
 import io.cellfleet.server.eventloop.LagProbe;
 import io.cellfleet.server.eventloop.Listener;
 import io.cellfleet.server.eventloop.NodeEventLoop;
+import io.cellfleet.server.eventloop.OverloadShedder;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.eventloop.TlsChannels;
 import io.netty.channel.Channel;
@@ -52,7 +52,7 @@ public final class HttpServer {
   final Observer observer;
   final NodeEventLoop loop;
   final AdmissionQueue admissionQueue;
-  final ConcurrencyLimit concurrencyLimit = new ConcurrencyLimit(System::nanoTime);
+  final OverloadShedder concurrencyLimit = new OverloadShedder(System::nanoTime);
 
   private final HttpApi api;
 

@@ -12,13 +12,13 @@ final class RequestBudget {
     this.limits = limits;
   }
 
-  synchronized boolean hasRoomFor(int requests, long bytes) {
+  synchronized boolean hasCapacityFor(int requests, long bytes) {
     return requestCount + requests <= limits.maxRequestsInProgress()
         && byteCount + bytes <= limits.maxBytesInProgress();
   }
 
   synchronized boolean tryAcquire(int requests, long bytes) {
-    if (!hasRoomFor(requests, bytes)) {
+    if (!hasCapacityFor(requests, bytes)) {
       return false;
     }
     requestCount += requests;

@@ -5,13 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.cellfleet.core.Node;
-import io.cellfleet.core.async.Futures;
-import io.cellfleet.core.bucket.CorruptObjectException;
-import io.cellfleet.core.cell.CellErrors;
+import io.cellfleet.core.base.async.Futures;
+import io.cellfleet.core.cell.execution.CellErrors;
+import io.cellfleet.core.cell.routing.ClientRequest;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.RecordedSchema;
-import io.cellfleet.core.routing.ClientRequest;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpRequest;

@@ -2,7 +2,7 @@ package io.cellfleet.server.metrics;
 
 import static io.cellfleet.server.metrics.MetricDefinition.PREFIX;
 
-import io.cellfleet.core.activity.MethodTotals;
+import io.cellfleet.core.shard.activity.MethodTotals;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;

@@ -3,7 +3,7 @@ package io.cellfleet.server.metrics;
 import static io.cellfleet.server.metrics.MetricDefinition.PREFIX;
 
 import io.cellfleet.core.NodeReport;
-import io.cellfleet.core.trace.StageDurations;
+import io.cellfleet.core.base.trace.StageDurations;
 import io.cellfleet.server.http.RequestLabels;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;

@@ -3,8 +3,8 @@ package io.cellfleet.server.metrics;
 import static io.cellfleet.server.metrics.MetricDefinition.PREFIX;
 import static java.util.Objects.requireNonNull;
 
-import io.cellfleet.core.trace.Stage;
-import io.cellfleet.core.trace.StageDurations;
+import io.cellfleet.core.base.trace.Stage;
+import io.cellfleet.core.base.trace.StageDurations;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;

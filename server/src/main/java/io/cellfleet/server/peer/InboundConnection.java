@@ -2,7 +2,7 @@ package io.cellfleet.server.peer;
 
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.Node;
-import io.cellfleet.core.routing.ForwardMessages;
+import io.cellfleet.core.cell.routing.ForwardMessages;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.AdmissionQueue;

@@ -1,8 +1,8 @@
 package io.cellfleet.server.trace;
 
 import com.google.common.collect.EvictingQueue;
-import io.cellfleet.core.trace.Stage;
-import io.cellfleet.core.trace.StageDurations;
+import io.cellfleet.core.base.trace.Stage;
+import io.cellfleet.core.base.trace.StageDurations;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Queue;

@@ -2,12 +2,12 @@ package io.cellfleet.server.trace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cellfleet.core.base.trace.Stage;
+import io.cellfleet.core.base.trace.StageDurations;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.RequestStages;
 import io.cellfleet.core.spi.JvmMonitor;
-import io.cellfleet.core.trace.Stage;
-import io.cellfleet.core.trace.StageDurations;
 import java.net.URLEncoder;
 
 /**

@@ -1,11 +1,11 @@
 package io.cellfleet.server.trace;
 
+import io.cellfleet.core.base.trace.Stage;
+import io.cellfleet.core.base.trace.StageDurations;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.spi.JvmMonitor;
 import io.cellfleet.core.spi.Scheduler;
-import io.cellfleet.core.trace.Stage;
-import io.cellfleet.core.trace.StageDurations;
 import java.util.Optional;
 
 /**

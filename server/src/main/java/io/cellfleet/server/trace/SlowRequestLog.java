@@ -1,10 +1,10 @@
 package io.cellfleet.server.trace;
 
 import com.google.common.net.UrlEscapers;
+import io.cellfleet.core.base.trace.Stage;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.JvmMonitor;
 import io.cellfleet.core.spi.Scheduler;
-import io.cellfleet.core.trace.Stage;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -2,8 +2,8 @@ package io.cellfleet.server.warmup;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.cellfleet.core.config.NodeConfig;
-import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.base.config.NodeConfig;
+import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.executor.Application;
 import io.cellfleet.server.FleetNodeFactory;

@@ -40,19 +40,19 @@ final class RetryBacklogTest {
 
   /** Each refused request is sent again in the next tick. */
   private long countUnservedBacklog(int newRequestsPerSecond) {
-    var limit = new ConcurrencyLimit(() -> nowNanos);
+    var limit = new OverloadShedder(() -> nowNanos);
     LongConsumer lagObserver = limit.createLagObserver();
     lagObserver.accept(TICK_NANOS);
     var random = new Random(1);
     List<Boolean> backlogFlags = new ArrayList<>(Collections.nCopies(BACKLOG_SIZE, true));
-    Queue<ConcurrencyLimit.Permit> inProgress = new ArrayDeque<>();
+    Queue<OverloadShedder.Permit> inProgress = new ArrayDeque<>();
     for (int tick = 0; tick < 10 * TICKS_PER_SECOND; tick++) {
       nowNanos += TICK_NANOS;
       lagObserver.accept(TICK_NANOS);
       backlogFlags.addAll(Collections.nCopies(newRequestsPerSecond / TICKS_PER_SECOND, false));
       Collections.shuffle(backlogFlags, random);
       backlogFlags.removeIf(_ -> {
-        ConcurrencyLimit.Permit permit = limit.tryAcquire();
+        OverloadShedder.Permit permit = limit.tryAcquire();
         return permit != null && inProgress.add(permit);
       });
       for (int index = 0; index < SERVED_PER_TICK && !inProgress.isEmpty(); index++) {

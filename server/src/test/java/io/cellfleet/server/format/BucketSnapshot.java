@@ -2,11 +2,11 @@ package io.cellfleet.server.format;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
-import io.cellfleet.core.bucket.Frames;
-import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.storage.bucket.Frames;
+import io.cellfleet.core.storage.ownership.OwnershipStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

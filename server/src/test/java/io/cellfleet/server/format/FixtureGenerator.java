@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
-import io.cellfleet.core.bucket.Bucket;
-import io.cellfleet.core.config.Tuning;
-import io.cellfleet.core.ownership.ShardId;
+import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.core.proto.BackupRequest;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.spi.StoreRequest;
-import io.cellfleet.core.state.CellId;
+import io.cellfleet.core.storage.bucket.Bucket;
+import io.cellfleet.core.storage.ownership.ShardId;
+import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.server.testing.RawHttpClient.Response;
 import java.io.IOException;
 import java.nio.file.Files;

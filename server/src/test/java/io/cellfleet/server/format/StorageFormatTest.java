@@ -8,8 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.cellfleet.core.bucket.Frames;
-import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.core.proto.BackupRequest;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.Lease;
@@ -19,6 +18,7 @@ import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.RecordBlock;
 import io.cellfleet.core.proto.Segment;
+import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.server.testing.RawHttpClient.Response;
 import java.io.IOException;
 import java.time.Duration;

@@ -3,8 +3,8 @@ package io.cellfleet.server.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellfleet.core.trace.Stage;
-import io.cellfleet.core.trace.StageDurations;
+import io.cellfleet.core.base.trace.Stage;
+import io.cellfleet.core.base.trace.StageDurations;
 import io.cellfleet.server.testing.FakeNode;
 import io.cellfleet.server.testing.RawHttpClient;
 import io.cellfleet.server.testing.RawHttpClient.Response;

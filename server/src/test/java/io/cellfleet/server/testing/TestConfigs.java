@@ -2,8 +2,8 @@ package io.cellfleet.server.testing;
 
 import static io.cellfleet.server.testing.RawHttpClient.ANY_PORT;
 
-import io.cellfleet.core.config.NodeConfig;
-import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.base.config.NodeConfig;
+import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.server.BoundPorts;
 import io.cellfleet.server.ServerConfig;

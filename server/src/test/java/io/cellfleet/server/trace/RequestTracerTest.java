@@ -3,13 +3,13 @@ package io.cellfleet.server.trace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.base.trace.Stage;
+import io.cellfleet.core.base.trace.StageDurations;
 import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.RequestStages;
 import io.cellfleet.core.spi.JvmMonitor;
-import io.cellfleet.core.trace.Stage;
-import io.cellfleet.core.trace.StageDurations;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import java.lang.ref.WeakReference;
 import java.util.Optional;

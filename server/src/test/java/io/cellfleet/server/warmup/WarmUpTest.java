@@ -8,7 +8,7 @@ import io.cellfleet.api.Cell;
 import io.cellfleet.api.CellContext;
 import io.cellfleet.api.Command;
 import io.cellfleet.core.spi.ExecutionResult;
-import io.cellfleet.core.state.CellState;
+import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.executor.Application;
 import io.cellfleet.executor.TransactionRunner;
 import io.cellfleet.store.FaultSettings;

@@ -1,7 +1,7 @@
 package io.cellfleet.simulator.environment;
 
 import io.cellfleet.core.Node;
-import io.cellfleet.core.config.NodeConfig;
+import io.cellfleet.core.base.config.NodeConfig;
 import java.util.Optional;
 import java.util.function.Function;
 

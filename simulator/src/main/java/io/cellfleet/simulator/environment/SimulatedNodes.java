@@ -1,11 +1,11 @@
 package io.cellfleet.simulator.environment;
 
 import io.cellfleet.core.Node;
-import io.cellfleet.core.config.NodeConfig;
-import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.base.config.NodeConfig;
+import io.cellfleet.core.base.config.Tuning;
+import io.cellfleet.core.operations.rollout.GateDecision;
+import io.cellfleet.core.operations.rollout.GateQuery;
 import io.cellfleet.core.proto.ApplicationSchema;
-import io.cellfleet.core.rollout.GateDecision;
-import io.cellfleet.core.rollout.GateQuery;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.spi.PeerResult;
 import java.time.Duration;

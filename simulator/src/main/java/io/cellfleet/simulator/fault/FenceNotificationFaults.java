@@ -1,9 +1,9 @@
 package io.cellfleet.simulator.fault;
 
-import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.simulator.environment.FaultKind;
 import io.cellfleet.simulator.environment.Messages;
 import io.cellfleet.simulator.environment.NodeProcess;

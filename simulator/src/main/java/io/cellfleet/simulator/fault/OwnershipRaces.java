@@ -8,10 +8,10 @@ import static io.cellfleet.simulator.environment.Choice.RETURNED_SHARD;
 import static io.cellfleet.simulator.environment.Choice.STALLED_RECOVERY;
 import static io.cellfleet.simulator.environment.Choice.SUCCESSIVE_DRAINS;
 
-import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.simulator.environment.Choice;
 import io.cellfleet.simulator.environment.FaultKind;
 import io.cellfleet.simulator.environment.Nanos;

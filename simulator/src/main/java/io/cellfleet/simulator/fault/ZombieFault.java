@@ -10,12 +10,12 @@ import static io.cellfleet.simulator.environment.Choice.RACING_RECOVERER_CLOCK;
 import static io.cellfleet.simulator.environment.Choice.STOPPED_WRITER_CLOCK;
 import static io.cellfleet.simulator.environment.Choice.WRITER_CHANGE;
 
-import io.cellfleet.core.bucket.Frames;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.simulator.environment.Choice;
 import io.cellfleet.simulator.environment.FaultKind;
 import io.cellfleet.simulator.environment.Host;

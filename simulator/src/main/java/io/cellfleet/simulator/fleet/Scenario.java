@@ -1,8 +1,8 @@
 package io.cellfleet.simulator.fleet;
 
 import com.google.common.collect.ImmutableMap;
-import io.cellfleet.core.config.MessageLimits;
-import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.base.config.MessageLimits;
+import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.simulator.environment.Choice;
 import io.cellfleet.simulator.environment.FaultKind;
 import io.cellfleet.simulator.environment.Nanos;

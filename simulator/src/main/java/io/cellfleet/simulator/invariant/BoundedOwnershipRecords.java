@@ -1,11 +1,11 @@
 package io.cellfleet.simulator.invariant;
 
-import io.cellfleet.core.bucket.Frames;
-import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.core.storage.bucket.Frames;
+import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.simulator.environment.NodeProcess;
 import io.cellfleet.simulator.fleet.FleetInvariant;
 import io.cellfleet.simulator.history.InvariantViolation;

@@ -2,11 +2,11 @@ package io.cellfleet.simulator.invariant;
 
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.NodeReport;
-import io.cellfleet.core.bucket.Frames;
-import io.cellfleet.core.ownership.OwnershipStore;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.core.storage.bucket.Frames;
+import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.simulator.environment.Bucket;
 import io.cellfleet.simulator.environment.EventQueue;
 import io.cellfleet.simulator.environment.FaultKind.Category;

@@ -1,8 +1,8 @@
 package io.cellfleet.simulator.invariant;
 
-import io.cellfleet.core.lease.LeaseKeeper;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
 import io.cellfleet.simulator.environment.FaultKind.Category;
 import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.NodeProcess;

@@ -2,7 +2,7 @@ package io.cellfleet.simulator.messaging;
 
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
-import io.cellfleet.core.state.CellState;
+import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.simulator.history.InvariantViolation;
 import java.util.ArrayDeque;
 import java.util.BitSet;

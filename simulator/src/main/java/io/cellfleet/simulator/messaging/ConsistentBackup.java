@@ -1,10 +1,10 @@
 package io.cellfleet.simulator.messaging;
 
 import io.cellfleet.core.proto.OutboxEntry;
-import io.cellfleet.core.state.CellId;
-import io.cellfleet.core.state.CellState;
-import io.cellfleet.core.state.Inbox;
-import io.cellfleet.core.state.Outbox;
+import io.cellfleet.core.storage.state.CellId;
+import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.Inbox;
+import io.cellfleet.core.storage.state.Outbox;
 import io.cellfleet.simulator.history.InvariantViolation;
 import java.util.HashSet;
 import java.util.List;

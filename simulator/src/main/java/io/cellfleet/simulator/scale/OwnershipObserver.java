@@ -1,12 +1,12 @@
 package io.cellfleet.simulator.scale;
 
 import com.google.protobuf.ByteString;
-import io.cellfleet.core.bucket.Frames;
-import io.cellfleet.core.ownership.OwnershipStore;
-import io.cellfleet.core.ownership.ShardId;
-import io.cellfleet.core.ownership.ShardOwner;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.spi.Clock;
+import io.cellfleet.core.storage.bucket.Frames;
+import io.cellfleet.core.storage.ownership.OwnershipStore;
+import io.cellfleet.core.storage.ownership.ShardId;
+import io.cellfleet.core.storage.ownership.ShardOwner;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,6 +1,6 @@
 package io.cellfleet.simulator.scale;
 
-import io.cellfleet.core.config.Tuning;
+import io.cellfleet.core.base.config.Tuning;
 import picocli.CommandLine.Option;
 
 /** The parameters of a run. They do not change once the command line is parsed. */

@@ -1,7 +1,5 @@
 package io.cellfleet.simulator.scale;
 
-import io.cellfleet.core.bucket.Frames;
-import io.cellfleet.core.ownership.ShardId;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.OwnershipRecord;
@@ -9,6 +7,8 @@ import io.cellfleet.core.proto.Segment;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.core.storage.bucket.Frames;
+import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.simulator.environment.Bucket;
 import io.cellfleet.simulator.environment.Nanos;
 import java.util.HexFormat;

@@ -1,5 +1,0 @@
-/** What a node has been doing, for operators. No decision of the protocol depends on it. */
-@NullMarked
-package io.cellfleet.core.activity;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,41 @@
+package io.cellfleet.core.base.async;
+
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/** Runs a task soon after it is requested, once for all requests so far, at a bounded rate. */
+public final class CoalescingTask {
+  private final TaskScope scope;
+  private final Supplier<Duration> minInterval;
+  private final Runnable task;
+  private boolean scheduled;
+  private long lastDueNanos;
+
+  public CoalescingTask(TaskScope scope, Duration minInterval, Runnable task) {
+    this(scope, () -> minInterval, task);
+  }
+
+  public CoalescingTask(TaskScope scope, Supplier<Duration> minInterval, Runnable task) {
+    this.scope = scope;
+    this.minInterval = minInterval;
+    this.task = task;
+  }
+
+  public void requestRun() {
+    if (scheduled) {
+      return;
+    }
+    scheduled = true;
+    long intervalNanos = minInterval.get().toNanos();
+    long dueNanos = Math.max(scope.readNanos(), lastDueNanos + intervalNanos);
+    scope.scheduleAfter(
+        lastDueNanos,
+        Duration.ofNanos(intervalNanos),
+        () -> {
+          scheduled = false;
+          // Late timers do not lower the rate, and a stall causes no burst.
+          lastDueNanos = Math.max(dueNanos, scope.readNanos() - intervalNanos / 2);
+          task.run();
+        });
+  }
+}

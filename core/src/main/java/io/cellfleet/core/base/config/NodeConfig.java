@@ -1,0 +1,41 @@
+package io.cellfleet.core.base.config;
+
+import io.cellfleet.core.proto.ApplicationSchema;
+import java.time.Duration;
+
+/**
+ * The settings of one node.
+ *
+ * @param peerHost the host that peers connect to
+ * @param cellUrl the base URL at which clients reach this node
+ * @param schema the application's stored schema; empty for the default, the examples
+ * @param memoryLimitBytes the bound on resident cell state
+ * @param commitInterval the minimum time between the PUTs of a shared log; a longer one costs less
+ *     and commits later
+ */
+public record NodeConfig(
+    String nodeId,
+    String peerHost,
+    int peerPort,
+    String cellUrl,
+    String appVersion,
+    ApplicationSchema schema,
+    String zone,
+    long memoryLimitBytes,
+    Duration commitInterval,
+    Tuning tuning) {
+  /**
+   * Returns the backlog at which commands are refused. It bounds the work of a drain or a recovery.
+   */
+  public long getMaxUncheckpointedBytes() {
+    return Math.clamp(memoryLimitBytes / 4, 16L << 20, 96L << 20);
+  }
+
+  /**
+   * Returns the size of one cell's recent idempotency records at which its commands are refused. A
+   * new owner permits twice as much in all, and a merge holds that up to three more times.
+   */
+  public long getMaxReplyBytes() {
+    return Math.clamp(memoryLimitBytes / 8, 16L << 20, 192L << 20);
+  }
+}

@@ -1,0 +1,5 @@
+/** A node's settings. */
+@NullMarked
+package io.cellfleet.core.base.config;
+
+import org.jspecify.annotations.NullMarked;

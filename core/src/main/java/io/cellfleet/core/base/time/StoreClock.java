@@ -1,0 +1,185 @@
+package io.cellfleet.core.base.time;
+
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.proto.CellRequest;
+import java.time.Duration;
+
+/**
+ * Estimates the store's time from its {@code Date} headers, as an earliest and a latest time.
+ *
+ * <p>A header proves that the time was within its second at some instant between the request and
+ * the response. The node's clocks carry that interval forward, and each further header narrows it.
+ *
+ * <p>If the headers jump, the node cannot tell whether the store or its own clocks are wrong. It
+ * therefore keeps two intervals: {@code reported} follows the headers, and {@code trusted}
+ * continues from before the jump. The bounds span both, until the headers return or the jump is
+ * confirmed by the wall clock, by a peer or by its duration.
+ *
+ * <p>Invariant: if the headers are right, the earliest time is never ahead, whatever the node's
+ * clocks do, and the latest time never precedes the start of a store request that has been
+ * answered. It is not behind at all, unless both of the node's clocks have lost time.
+ *
+ * <p>Not thread-safe. The node's event loop owns the instance, which outlives incarnations.
+ */
+public final class StoreClock {
+  /** Clocks that differ by at most this agree. The servers of one store can differ too. */
+  static final long TOLERANCE_SECONDS = 5;
+
+  /** Ticks are headers with a new second. Unlike a duration, their count ignores a pause. */
+  private static final int JUMP_CONFIRMATION_TICKS = 90;
+
+  /** After this many ticks that contradict {@code dateSeconds}, it decreases. */
+  private static final int DATE_DECREASE_TICKS = 8;
+
+  private final TaskScope scope;
+  private final ClockRateEstimator rateEstimator = new ClockRateEstimator();
+
+  /** The instant that the intervals describe. */
+  private ClockReading responseReading;
+
+  private TimeInterval reported = TimeInterval.ofSecond(0);
+  private TimeInterval trusted = reported;
+
+  /** Spans {@code trusted} and all that was reported since the two last agreed. */
+  private TimeInterval bounds = reported;
+
+  /** The highest header that {@code reported} is based on, or 0 before the first. */
+  private long headerSeconds;
+
+  private long readingCount;
+  private long latestRequestNumber;
+  private long ticksSinceJump;
+  private long dateSeconds;
+  private int ticksBelowDate;
+
+  public StoreClock(TaskScope scope) {
+    this.scope = scope;
+    this.responseReading = readLocalClocks();
+  }
+
+  public ClockReading readLocalClocks() {
+    return new ClockReading(
+        ++readingCount, scope.readNanos() / 1_000, scope.readWallMillis() * 1_000);
+  }
+
+  /**
+   * Returns the highest recent date that this node has seen, in a header or a handoff. It follows a
+   * jump without confirmation, so nodes agree on it even while it is wrong.
+   */
+  public long getDateSeconds() {
+    return dateSeconds;
+  }
+
+  /** Shortens {@code timeout} by as much as the monotonic clock is known to run slow. */
+  public Duration scaleToMonotonicClock(Duration timeout) {
+    return Duration.ofNanos((long) (timeout.toNanos() * rateEstimator.getRate()));
+  }
+
+  /** Returns a time that has passed. */
+  public long getEarliestSeconds() {
+    return Math.min(headerSeconds, bounds.getMinSeconds());
+  }
+
+  /** Returns a time that has not passed. */
+  public long getLatestSeconds() {
+    return Math.max(headerSeconds + 1, extrapolateMaxSeconds(bounds));
+  }
+
+  /**
+   * Returns whether either of the node's clocks shows that the latest header is outdated, as after
+   * a suspension. A prompt response of the store ends that.
+   */
+  public boolean isStale() {
+    return headerSeconds != 0
+        && extrapolateMaxSeconds(reported) - headerSeconds > TOLERANCE_SECONDS;
+  }
+
+  /**
+   * Returns {@code request} with this node's bounds in place of its entry node's date.
+   *
+   * @param dateChecked whether the store has answered a request that was sent after {@code request}
+   *     arrived. Only then is the latest time certain not to precede that arrival.
+   */
+  public CellRequest stampRequest(CellRequest request, boolean dateChecked) {
+    return request.toBuilder()
+        .setEarliestDateSeconds(getEarliestSeconds())
+        .setDateSeconds(getLatestSeconds())
+        .setDateUnconfirmed(!dateChecked || hasUnconfirmedJump())
+        .build();
+  }
+
+  /**
+   * Records the header of a response that has just arrived.
+   *
+   * @param seconds the {@code Date}, or 0 if the response has none
+   * @param requestReading the result of {@link #readLocalClocks} before the request was sent
+   */
+  public void observeHeader(long seconds, ClockReading requestReading) {
+    if (seconds == 0) {
+      return;
+    }
+    advanceTo(seconds);
+    // A response that a later request has overtaken may predate a jump.
+    if (requestReading.number() < latestRequestNumber) {
+      return;
+    }
+    latestRequestNumber = requestReading.number();
+
+    ClockReading now = readLocalClocks();
+    rateEstimator.observeHeader(seconds, requestReading, now);
+    TimeInterval elapsed = now.measureSince(responseReading);
+    responseReading = now;
+    reported = reported.plus(elapsed);
+    trusted = trusted.plus(elapsed);
+
+    var headerAge = new TimeInterval(0, now.measureSince(requestReading).maxMicros());
+    TimeInterval sample = TimeInterval.ofSecond(seconds).plus(headerAge);
+    if (headerSeconds == 0) {
+      reported = sample;
+      trusted = sample;
+    }
+    int tickCount = seconds > headerSeconds ? 1 : 0;
+    ticksSinceJump = reported.isWithin(TOLERANCE_SECONDS, sample) ? ticksSinceJump + tickCount : 0;
+    headerSeconds = reported.isWithin(0, sample) ? Math.max(headerSeconds, seconds) : seconds;
+    reported = reported.refineWith(sample);
+    if (!hasUnconfirmedJump() || matchesWallClock() || ticksSinceJump > JUMP_CONFIRMATION_TICKS) {
+      trusted = trusted.refineWith(reported);
+      bounds = reported;
+    } else {
+      bounds = bounds.plus(elapsed).spanWith(reported);
+    }
+
+    // One header from the future must not stop the date until the time has caught up.
+    ticksBelowDate = reported.getMaxSeconds() < dateSeconds ? ticksBelowDate + tickCount : 0;
+    if (ticksBelowDate >= DATE_DECREASE_TICKS) {
+      dateSeconds = headerSeconds;
+    }
+  }
+
+  /** Raises {@link #getDateSeconds} to a date that a peer has seen. The bounds do not change. */
+  public void advanceTo(long observedDateSeconds) {
+    dateSeconds = Math.max(dateSeconds, observedDateSeconds);
+  }
+
+  /** Confirms a jump forwards if a peer's earliest time is closer to its end than to its start. */
+  public void confirmJump(long peerEarliestSeconds) {
+    if (Math.abs(reported.getMinSeconds() - peerEarliestSeconds)
+        < peerEarliestSeconds - trusted.getMaxSeconds()) {
+      trusted = reported;
+      bounds = reported;
+    }
+  }
+
+  private boolean hasUnconfirmedJump() {
+    return !trusted.isWithin(TOLERANCE_SECONDS, reported);
+  }
+
+  private boolean matchesWallClock() {
+    long wallMicros = responseReading.wallMicros();
+    return reported.isWithin(TOLERANCE_SECONDS, new TimeInterval(wallMicros, wallMicros));
+  }
+
+  private long extrapolateMaxSeconds(TimeInterval interval) {
+    return interval.plus(readLocalClocks().measureSince(responseReading)).getMaxSeconds();
+  }
+}

@@ -1,5 +1,0 @@
-/** Access to the bucket: keys, framing, retries, conditional writes and the request budget. */
-@NullMarked
-package io.cellfleet.core.bucket;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,115 @@
+package io.cellfleet.core.cell.execution;
+
+import io.cellfleet.core.base.config.NodeConfig;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.shard.activity.ActivityMonitor;
+import io.cellfleet.core.shard.memory.MemoryBudget;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Bounds the memory and the log backlog of the work that an owner has accepted. */
+public final class AdmissionControl {
+  private static final int MAX_INVOCATIONS = 20_000;
+
+  private final BacklogBudget backlog;
+
+  private final MemoryBudget memory;
+  private final ActivityMonitor activity;
+  private final long maxArgumentBytes;
+  private int invocationCount;
+  private long argumentBytes;
+
+  public AdmissionControl(
+      NodeConfig config, BacklogBudget backlog, MemoryBudget memory, ActivityMonitor activity) {
+    this.memory = memory;
+    this.activity = activity;
+    this.backlog = backlog;
+
+    this.maxArgumentBytes = config.getMaxUncheckpointedBytes() / 2;
+  }
+
+  public int getInvocationCount() {
+    return invocationCount;
+  }
+
+  /** Counts {@code invocation} until it is answered, or refuses it and returns false. */
+  boolean admitInvocation(Invocation invocation, boolean queueFull) {
+    String exhausted = findExhaustedResource(invocation.request(), queueFull);
+    if (exhausted != null) {
+      CellResponse refusal = CellErrors.buildOverloadResponse(exhausted);
+      activity.countResponse(refusal);
+      activity.recordResponse(
+          invocation.request(),
+          invocation.attempt().getCellHash(),
+          refusal,
+          invocation.arrivalNanos());
+      invocation.refuseRequest(refusal);
+      return false;
+    }
+    long bytes = countArgumentBytes(invocation.request());
+    invocationCount++;
+
+    argumentBytes += bytes;
+    var _ =
+        invocation
+            .response()
+            .thenAccept(answer -> {
+              activity.countResponse(answer.getResponse());
+              invocationCount--;
+
+              activity.recordRequest(
+                  invocation.cellId(),
+                  invocation.request().getCommand(),
+                  invocation.arrivalNanos());
+              argumentBytes -= bytes;
+              activity.recordResponse(
+                  invocation.request(),
+                  invocation.attempt().getCellHash(),
+                  answer.getResponse(),
+                  invocation.arrivalNanos());
+            });
+    return true;
+  }
+
+  /**
+   * Runs {@code append}, which logs or drops the change of {@code invocation}, with {@code
+   * changeBytes} of the backlog reserved. Refuses the invocation if they do not fit.
+   */
+  CompletableFuture<Void> admitChange(
+      Invocation invocation, int changeBytes, Supplier<CompletableFuture<Void>> append) {
+    String exhausted = backlog.findExhaustedResource(changeBytes);
+    if (exhausted != null) {
+      invocation.refuseRequest(CellErrors.buildOverloadResponse(exhausted));
+      return CompletableFuture.completedFuture(null);
+    }
+    return backlog.runWithReservation(
+        changeBytes, () -> memory.runAfterEviction(changeBytes, append));
+  }
+
+  void retainVersion(long sequence, long copiedBytes) {
+    backlog.retainVersion(sequence, copiedBytes);
+  }
+
+  /** The argument of a restore is a whole cell, which may exceed the limit by itself. */
+  private long countArgumentBytes(CellRequest request) {
+    return Math.min(request.getArgument().size(), maxArgumentBytes / 4);
+  }
+
+  private @Nullable String findExhaustedResource(CellRequest request, boolean queueFull) {
+
+    if (invocationCount >= MAX_INVOCATIONS) {
+      return "requests in progress";
+    } else if (!request.getCommand()) {
+      return null;
+    } else if (argumentBytes + countArgumentBytes(request) > maxArgumentBytes) {
+      return "request bytes in progress";
+    } else if (memory.isExhausted()) {
+      return "memory for cells in use";
+    } else if (queueFull) {
+      return "queued commands for this cell";
+    }
+    return backlog.findExhaustedResource(0);
+  }
+}

@@ -1,0 +1,112 @@
+package io.cellfleet.core.cell.execution;
+
+import io.cellfleet.core.base.async.CallbackBatcher;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.config.NodeConfig;
+import io.cellfleet.core.log.CommitLog;
+import io.cellfleet.core.log.RollUpWriter;
+import io.cellfleet.core.shard.ownership.OwnedShards;
+import io.cellfleet.core.shard.ownership.Shard;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the changes that no checkpoint covers, and with them the work of a drain or a recovery.
+ *
+ * <p>Invariant: a change is counted from before its upload until its checkpoint. It may take only
+ * half of the free budget, so a burst of large changes leaves room for small ones. A change of any
+ * size is admitted while half of the budget is free, so the backlog never exceeds the greater of
+ * the budget, and half of it plus one change.
+ */
+public final class BacklogBudget {
+  private static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
+
+  /** A measurement visits every shard, which is too slow to repeat for each command. */
+  private static final Duration MEASUREMENT_INTERVAL = Duration.ofMillis(20);
+
+  private final TaskScope scope;
+  private final OwnedShards shards;
+  private final CommitLog commitLog;
+  private final RollUpWriter rollUps;
+  private final CallbackBatcher commits;
+  private final long budgetBytes;
+
+  /** The admitted changes that are not yet logged. */
+  private long reservedBytes;
+
+  /** The last measurement, plus every reservation that has ended since. */
+  private long loggedBytes;
+
+  private long measurementNanos;
+
+  /** The pages that only the uncommitted versions of cells hold. */
+  private long versionBytes;
+
+  public BacklogBudget(
+      TaskScope scope,
+      NodeConfig config,
+      OwnedShards shards,
+      CommitLog commitLog,
+      RollUpWriter rollUps) {
+    this.scope = scope;
+    this.shards = shards;
+    this.commitLog = commitLog;
+    this.rollUps = rollUps;
+    this.commits = new CallbackBatcher(scope);
+    this.budgetBytes = config.getMaxUncheckpointedBytes();
+  }
+
+  /** Returns whether there is no room for the inline changes of a further shard. */
+  public boolean isFull() {
+    return shards.sumOverShards(Shard::getUncheckpointedBytes) >= budgetBytes;
+  }
+
+  /**
+   * Returns the name of a limit that leaves no room for a change of {@code changeBytes}, if any.
+   */
+  @Nullable String findExhaustedResource(long changeBytes) {
+    if (commitLog.getPendingBytes() >= MAX_UNCOMMITTED_BYTES) {
+      return "uncommitted bytes";
+    }
+    if (versionBytes >= budgetBytes) {
+      return "memory for uncommitted versions";
+    }
+    // Checkpoints alone do not shorten a recovery: the lease must also have dropped the records.
+    if (commitLog.getPendingBytes() + rollUps.getRetainedBytes() >= budgetBytes) {
+      return "log bytes";
+    }
+    long freeBytes = budgetBytes - reservedBytes - estimateLoggedBytes();
+    return freeBytes < Math.min(2 * changeBytes, budgetBytes / 2) ? "uncheckpointed bytes" : null;
+  }
+
+  /** Counts {@code changeBytes} from now on. {@code append} logs the change, or drops it. */
+  CompletableFuture<Void> runWithReservation(
+      long changeBytes, Supplier<CompletableFuture<Void>> append) {
+    reservedBytes += changeBytes;
+    return append
+        .get()
+        .thenRun(() -> {
+          reservedBytes -= changeBytes;
+          loggedBytes += changeBytes;
+        });
+  }
+
+  /** Counts {@code copiedBytes} until the record with {@code sequence} is committed. */
+  void retainVersion(long sequence, long copiedBytes) {
+    versionBytes += copiedBytes;
+    commits.runAfter(commitLog.awaitCommit(sequence), () -> versionBytes -= copiedBytes);
+  }
+
+  private long estimateLoggedBytes() {
+    if (scope.hasElapsed(measurementNanos, MEASUREMENT_INTERVAL)) {
+      measurementNanos = scope.readNanos();
+      loggedBytes =
+          Math.max(
+              shards.sumOverShards(Shard::getUncheckpointedBytes),
+              commitLog.countBytesFrom(shards.getFirstUncheckpointedSequence()));
+    }
+    return loggedBytes;
+  }
+}

@@ -1,0 +1,58 @@
+package io.cellfleet.core.cell.execution;
+
+import io.cellfleet.core.proto.CellError;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
+
+/** Builds error responses. */
+public final class CellErrors {
+  /** Cell code has read the time, although its request has {@code date_unconfirmed}. */
+  public static final String TIME_UNAVAILABLE_CODE = "time_unavailable";
+
+  /** Cell code has not run, because an earlier call exceeded a limit. */
+  public static final String QUARANTINED_CODE = "cell_quarantined";
+
+  static final String MESSAGE_OUT_OF_ORDER_CODE = "message_out_of_order";
+
+  /** Replaces a query's result that does not fit the node's memory for results. */
+  public static final CellResponse QUERY_RESULT_DISCARDED =
+      buildResponse(
+          ErrorKind.OVERLOADED,
+          "overloaded",
+          "This node has reached its limit of result bytes in progress");
+
+  /** The same for a command, which has already run and therefore must not be refused. */
+  public static final CellResponse COMMAND_RESULT_DISCARDED =
+      buildResponse(
+          ErrorKind.OUTCOME_UNKNOWN,
+          "outcome_unknown",
+          "A node had no memory for the command's result; retry it with the same Idempotency-Key");
+
+  static final CellResponse KEY_REUSED =
+      buildResponse(
+          ErrorKind.KEY_REUSED,
+          "idempotency_key_reused",
+          "The Idempotency-Key was already used on this cell with another method or body");
+
+  private CellErrors() {}
+
+  public static CellResponse buildResponse(ErrorKind kind, String code, String detail) {
+    return CellResponse.newBuilder()
+        .setError(CellError.newBuilder().setKind(kind).setCode(code).setDetail(detail))
+        .build();
+  }
+
+  static CellResponse buildOverloadResponse(String resource) {
+    return buildResponse(
+        ErrorKind.OVERLOADED,
+        "overloaded",
+        "The cell's owner has reached its limit of " + resource);
+  }
+
+  public static CellResponse buildCorruptionResponse(CorruptObjectException corruption) {
+    return corruption.isUnreadable()
+        ? buildResponse(ErrorKind.UNAVAILABLE, "object_unreadable", corruption.getMessage())
+        : buildResponse(ErrorKind.DATA_CORRUPT, "data_corrupt", corruption.getMessage());
+  }
+}

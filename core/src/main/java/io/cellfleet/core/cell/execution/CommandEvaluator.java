@@ -1,0 +1,118 @@
+package io.cellfleet.core.cell.execution;
+
+import io.cellfleet.core.base.config.NodeConfig;
+import io.cellfleet.core.proto.CellChange;
+import io.cellfleet.core.proto.CellError;
+import io.cellfleet.core.proto.CellReply;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.storage.state.CellLimits;
+import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.IdempotencyRecords;
+import io.cellfleet.core.storage.state.IdempotencyRecords.IdempotencyRecord;
+import java.util.Optional;
+
+/**
+ * The pure steps of a command before and after its cell code: the idempotency lookup, the change,
+ * the new state and its limits. Immutable, so that workers run them instead of the event loop.
+ *
+ * <p>A client's command that returns or rejects is logged even if it wrote nothing, because only
+ * its idempotency record stops a delayed attempt from running on a later state.
+ *
+ * @param horizonDateSeconds idempotency records from before this date have expired
+ * @param retentionStartSeconds records from before this date are old by the store's date alone
+ * @param stampSeconds the date of new idempotency records
+ */
+record CommandEvaluator(
+    NodeConfig config,
+    long horizonDateSeconds,
+    long retentionStartSeconds,
+    long stampSeconds,
+    boolean hasOlderRevision) {
+  private static final CommandOutcome TOO_MANY_RECORDS =
+      new CommandOutcome.Refusal(
+          CellErrors.buildOverloadResponse("idempotency records for this cell"));
+
+  /** Returns the outcome of a command that must not run on {@code appliedState}. */
+  Optional<CommandOutcome> findEarlyOutcome(Invocation invocation, CellState appliedState) {
+    CellState state = appliedState.expireReplies(horizonDateSeconds);
+    if (!SystemCommands.isSystemCommand(invocation.request())) {
+      Optional<IdempotencyRecord> record =
+          IdempotencyRecords.findRecord(state, invocation.request());
+      if (record.isPresent()) {
+        // A renewal copies the reply, so a large one first needs memory for its replay.
+        return Optional.of(
+            record.get().reply().getBody().size() > config.tuning().largeRecordBytes()
+                ? new CommandOutcome.Repeat(record.get())
+                : evaluateRepeat(invocation, state, record.get()));
+      }
+    }
+    return hasRoomForRecord(state) ? Optional.empty() : Optional.of(TOO_MANY_RECORDS);
+  }
+
+  /**
+   * A client may repeat a key for 2 minutes after any answer, a replay included. So a replay renews
+   * a record that would expire before a new one.
+   */
+  CommandOutcome evaluateRepeat(Invocation invocation, CellState state, IdempotencyRecord record) {
+    if (!record.expiresBefore(stampSeconds) || !invocation.isRepeatOf(record.reply())) {
+      return new CommandOutcome.Repeat(record);
+    }
+    CellChange change = state.createRenewal(invocation.cellId(), record, stampSeconds);
+    return new CommandOutcome.Renewal(record, change, state.applyChange(change), stampSeconds);
+  }
+
+  /**
+   * An incarnation that starts without a peer expires no record for as long as the retention lasts.
+   * Meanwhile it has room for the previous owner's records beside its own.
+   */
+  private boolean hasRoomForRecord(CellState state) {
+    long limitBytes = config.getMaxReplyBytes();
+    long totalBytes = state.replies().getEncodedBytes();
+    return totalBytes < limitBytes
+        || (totalBytes < 2 * limitBytes
+            && IdempotencyRecords.countBytesSince(state, retentionStartSeconds) < limitBytes);
+  }
+
+  /**
+   * Returns the outcome of a command whose cell code had {@code result} on {@code appliedState}.
+   */
+  CommandOutcome evaluateResult(
+      Invocation invocation, CellState appliedState, ExecutionResult result) {
+    if (!(result instanceof ExecutionResult.Answered answered
+        && needsRecord(invocation, answered))) {
+      return new CommandOutcome.Observation(
+          result, invocation.buildResponse(config.nodeId(), result, appliedState.version()));
+    }
+    CellState state = appliedState.expireReplies(horizonDateSeconds);
+    CellChange change =
+        state.createChange(invocation.cellId(), invocation.request(), answered, stampSeconds);
+    CellState newState = state.applyChange(change);
+    Optional<CellError> violation =
+        CellLimits.findViolation(
+            config.tuning(), invocation.request(), state.data(), newState.data());
+    if (violation.isPresent()) {
+      return new CommandOutcome.Observation(
+          result, CellResponse.newBuilder().setError(violation.get()).build());
+    }
+    var _ = change.getSerializedSize(); // Memoized for the event loop.
+    CellReply.Builder reply =
+        invocation.buildReply(config.nodeId(), answered, newState.version()).setRecorded(true);
+    return new CommandOutcome.Write(
+        result, CellResponse.newBuilder().setReply(reply).build(), change, newState, stampSeconds);
+  }
+
+  private boolean needsRecord(Invocation invocation, ExecutionResult.Answered result) {
+    if (!result.mutations().isEmpty()) {
+      return true;
+    }
+    // A system command checks the state for its own repeats, and its record would count as a
+    // receipt.
+    if (invocation.attempt().getSoleAttempt()
+        || SystemCommands.isSystemCommand(invocation.request())) {
+      return false;
+    }
+    // An owner of the older revision ignores a recorded rejection, which would thus not be final.
+    return result instanceof ExecutionResult.Returned || !hasOlderRevision;
+  }
+}

@@ -1,0 +1,146 @@
+package io.cellfleet.core.cell.execution;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.proto.CellError;
+import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.spi.CellExecutor;
+import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.storage.state.ApplicationState;
+import io.cellfleet.core.storage.state.CellState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The waiting commands of one cell. The first one is running.
+ *
+ * <p>A round trip to a worker thread takes far longer than a typical command, and would cap a busy
+ * cell's rate. So the commands behind the first run in the same trip, each on the state that its
+ * predecessors would leave. Cell code is a pure function, so such a result is valid if the
+ * command's turn finds the generation and the state that it assumed, and is dropped otherwise.
+ */
+final class CommandQueue {
+  private static final int MAX_BATCH_COMMANDS = 512;
+  private static final int MAX_COMMANDS = 4_096;
+  private static final Duration MAX_WAIT = Duration.ofSeconds(3);
+
+  private final Queue<Invocation> invocations = new ArrayDeque<>(2);
+
+  /** The outcomes of a prefix of {@code invocations}. */
+  private final Queue<SpeculativeCommands.SpeculativeOutcome> speculativeOutcomes =
+      new ArrayDeque<>(1);
+
+  /**
+   * How long the latest command to start had waited, since {@link #handlerTimeoutNanos} at most.
+   */
+  private long latestWaitNanos;
+
+  /**
+   * When a handler last failed after more than {@link #MAX_WAIT}. The executor quarantines it, so
+   * the wait behind it does not predict the wait of further commands.
+   */
+  private long handlerTimeoutNanos;
+
+  int getSize() {
+    return invocations.size();
+  }
+
+  /**
+   * Returns whether a further command would probably expire in the queue, with an unknown outcome
+   * for its client.
+   */
+  boolean isFull() {
+    return invocations.size() >= MAX_COMMANDS || latestWaitNanos > MAX_WAIT.toNanos();
+  }
+
+  void addCommand(Invocation invocation) {
+    invocations.add(invocation);
+  }
+
+  Invocation getFirst() {
+    return invocations.element();
+  }
+
+  void removeFirst() {
+    invocations.remove();
+    speculativeOutcomes.poll();
+  }
+
+  /** Returns the outcome of the first command on {@code state}. */
+  @SuppressWarnings("ReferenceEquality") // An equal state only costs another execution.
+  CompletableFuture<CommandOutcome> executeFirst(
+      CellState state,
+      CommandEvaluator evaluator,
+      TaskScope scope,
+      CellExecutor executor,
+      DateCheck dateCheck) {
+    Invocation first = getFirst();
+    long startNanos = scope.readNanos();
+    latestWaitNanos = startNanos - Math.max(first.arrivalNanos(), handlerTimeoutNanos);
+    SpeculativeCommands.SpeculativeOutcome speculative = speculativeOutcomes.peek();
+    if (speculative != null && speculative.assumedState() == state) {
+      return completedFuture(speculative.outcome());
+    }
+    speculativeOutcomes.clear();
+    if (first.request().getRestore()) {
+      return scope.compute(() ->
+          evaluator
+              .findEarlyOutcome(first, state)
+              .orElseGet(() ->
+                  new CommandOutcome.Unevaluated(
+                      ApplicationState.computeReplacement(
+                          state.data(), first.request().getArgument()))));
+    }
+    if (SystemCommands.isSystemCommand(first.request())) {
+      Optional<CommandOutcome> refusal = evaluator.findEarlyOutcome(first, state);
+      if (refusal.isPresent()) {
+        return completedFuture(refusal.get());
+      }
+      return scope
+          .bind(() -> SystemCommands.execute(dateCheck.stampRequest(first), state, executor))
+          .thenApply(result -> {
+            if (result instanceof ExecutionResult.Failed(CellError error)
+                && error.getKind() == ErrorKind.CELL_FAILED
+                && scope.hasElapsed(startNanos, MAX_WAIT)) {
+              handlerTimeoutNanos = scope.readNanos();
+            }
+            return new CommandOutcome.Unevaluated(result);
+          });
+    }
+    var commands = new SpeculativeCommands(evaluator, listBatch(), state, dateCheck);
+    return scope
+        .bind(() -> executor.executeCommands(commands))
+        .thenApply(result -> {
+          if (!(result instanceof ExecutionResult.Failed)) {
+            speculativeOutcomes.addAll(commands.listOutcomes());
+          }
+          // A repeat gets its reply even if the executor refuses the cell.
+          return speculativeOutcomes.isEmpty()
+              ? evaluator
+                  .findEarlyOutcome(first, state)
+                  .orElse(new CommandOutcome.Unevaluated(result))
+              : speculativeOutcomes.element().outcome();
+        });
+  }
+
+  private List<Invocation> listBatch() {
+    long generation = getFirst().attempt().getGeneration();
+    List<Invocation> batch = new ArrayList<>(Math.min(invocations.size(), MAX_BATCH_COMMANDS));
+    for (Invocation invocation : invocations) {
+      if (batch.size() == MAX_BATCH_COMMANDS
+          || invocation.attempt().getGeneration() != generation
+          || invocation.request().getRestore()
+          || SystemCommands.isSystemCommand(invocation.request())) {
+        break;
+      }
+      batch.add(invocation);
+    }
+    return batch;
+  }
+}

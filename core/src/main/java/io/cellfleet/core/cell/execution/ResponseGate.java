@@ -1,0 +1,80 @@
+package io.cellfleet.core.cell.execution;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cellfleet.core.base.async.CallbackBatcher;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.trace.Stage;
+import io.cellfleet.core.log.CommitLog;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.ForwardResponse;
+import io.cellfleet.core.proto.RequestStages;
+import io.cellfleet.core.shard.ownership.ResidentCell;
+import io.cellfleet.core.storage.lease.OwnershipCheck;
+
+/**
+ * Holds every response that depends on a cell's state until it is safe to send.
+ *
+ * <p>Invariant: a response leaves only after every record that it could reveal is committed, and
+ * after proof that no successor had taken over when the request arrived. For a write, its own
+ * commit is that proof. Any other response needs an ownership check that started after the request
+ * arrived.
+ */
+public final class ResponseGate {
+  private final CallbackBatcher commits;
+  private final CallbackBatcher confirmations;
+  private final CommitLog commitLog;
+  private final OwnershipCheck ownershipCheck;
+
+  public ResponseGate(TaskScope scope, CommitLog commitLog, OwnershipCheck ownershipCheck) {
+    this.commits = new CallbackBatcher(scope);
+    this.confirmations = new CallbackBatcher(scope);
+    this.commitLog = commitLog;
+    this.ownershipCheck = ownershipCheck;
+  }
+
+  /** Acknowledges the write that was logged at {@code sequence}. */
+  void releaseWrite(
+      Invocation invocation, long sequence, ResidentCell cell, ForwardResponse.Builder answer) {
+    commits.runAfter(
+        commitLog.awaitCommit(sequence),
+        () -> {
+          cell.advanceCommittedState(sequence);
+          sendResponse(
+              invocation,
+              answer.setRecorded(true),
+              invocation.timer().finishWrite(commitLog.getLatestTiming()));
+        });
+  }
+
+  /** Repeats the reply of an earlier write, found in the state at {@code observedSequence}. */
+  void releaseRepeat(Invocation invocation, long observedSequence, ForwardResponse.Builder answer) {
+    sendAfterConfirmation(invocation, observedSequence, answer.setRecorded(true));
+  }
+
+  /** Answers a request that wrote nothing and saw the state at {@code observedSequence}. */
+  void releaseObservation(Invocation invocation, long observedSequence, CellResponse response) {
+    sendAfterConfirmation(
+        invocation, observedSequence, ForwardResponse.newBuilder().setResponse(response));
+  }
+
+  private void sendAfterConfirmation(
+      Invocation invocation, long observedSequence, ForwardResponse.Builder answer) {
+    invocation.timer().startStage(Stage.READ_CHECK);
+    // A date check is also an ownership check that started after the request arrived.
+    confirmations.runAfter(
+        invocation.dateChecked() ? completedFuture(null) : ownershipCheck.confirmOwnership(),
+        () ->
+            commits.runAfter(
+                commitLog.awaitCommit(observedSequence),
+                () -> sendResponse(invocation, answer, invocation.timer().finishAttempt())));
+  }
+
+  private static void sendResponse(
+      Invocation invocation, ForwardResponse.Builder answer, RequestStages stages) {
+    invocation
+        .response()
+        .complete(
+            answer.setGeneration(invocation.attempt().getGeneration()).setStages(stages).build());
+  }
+}

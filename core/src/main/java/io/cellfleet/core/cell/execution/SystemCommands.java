@@ -1,0 +1,122 @@
+package io.cellfleet.core.cell.execution;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.Alarm;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.spi.CellExecutor;
+import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.storage.state.Alarms;
+import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.Inbox;
+import io.cellfleet.core.storage.state.Outbox;
+import io.cellfleet.core.storage.state.Transaction;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Executes the commands that the runtime issues for alarms and messages.
+ *
+ * <p>Invariant: the check that an alarm or message is still outstanding, the write that consumes it
+ * and the writes of its handler are one transaction. Such a command can therefore be sent any
+ * number of times, by any node.
+ */
+public final class SystemCommands {
+  private static final Logger logger = LoggerFactory.getLogger(SystemCommands.class);
+
+  private SystemCommands() {}
+
+  public static boolean isSystemCommand(CellRequest request) {
+    return request.getTriggerCase() != CellRequest.TriggerCase.TRIGGER_NOT_SET;
+  }
+
+  public static CompletableFuture<ExecutionResult> execute(
+      CellRequest request, CellState state, CellExecutor executor) {
+    var transaction = new Transaction(state.data());
+    transaction.allowWrites();
+    String key = request.getIdempotencyKey();
+    switch (request.getTriggerCase()) {
+      case ALARM_NAME -> {
+        if (Alarms.findAlarm(transaction, request.getAlarmName())
+            .filter(alarm -> isTriggeredBy(alarm, request))
+            .isPresent()) {
+          Alarms.cancelAlarm(transaction, request.getAlarmName());
+          return runHandler(request, state, toResult(transaction), executor);
+        }
+      }
+      case DELIVERY -> {
+        if (!Inbox.isReceived(state, key)) {
+          String previousKey = request.getDelivery().getPreviousKey();
+          if (!previousKey.isEmpty() && !Inbox.isReceived(state, previousKey)) {
+            return completedFuture(
+                new ExecutionResult.Failed(
+                    CellErrors.buildResponse(
+                            ErrorKind.UNAVAILABLE,
+                            CellErrors.MESSAGE_OUT_OF_ORDER_CODE,
+                            "The sender's previous message has not been received")
+                        .getError()));
+          }
+          Inbox.addReceipt(transaction, key);
+          return runHandler(request, state, toResult(transaction), executor);
+        }
+      }
+      case RELEASE_RECEIPT -> Inbox.releaseReceipt(transaction, key);
+      case ACKNOWLEDGEMENT ->
+          Outbox.applyAcknowledgement(transaction, request.getAcknowledgement());
+      case TRIGGER_NOT_SET -> throw new IllegalArgumentException("The request has no trigger");
+    }
+    return completedFuture(toResult(transaction));
+  }
+
+  /** The alarm may have been rescheduled or replaced since {@code request} was made from it. */
+  private static boolean isTriggeredBy(Alarm alarm, CellRequest request) {
+    return alarm.getDateSeconds() <= request.getEarliestDateSeconds()
+        && alarm.getMethod().equals(request.getMethod())
+        && alarm.getArgument().equals(request.getArgument());
+  }
+
+  /**
+   * A rejection is the handler's decision, and consumes the trigger. After a failure it is retried.
+   */
+  private static CompletableFuture<ExecutionResult> runHandler(
+      CellRequest request, CellState state, ExecutionResult consumption, CellExecutor executor) {
+
+    return executor
+        .execute(request, state.data().applyResult(consumption))
+        .thenApply(result ->
+            switch (result) {
+              case ExecutionResult.Returned returned -> combineResults(consumption, returned);
+              case ExecutionResult.Rejected(ByteString problem) -> {
+                logger
+                    .atInfo()
+                    .addKeyValue("event", "handler_rejection")
+                    .log(
+                        "{}.{} rejected an alarm or message: {}",
+                        request.getType(),
+                        request.getMethod(),
+                        problem.toStringUtf8());
+                yield new ExecutionResult.HandlerRejected(consumption.mutations());
+              }
+              case ExecutionResult.Failed _, ExecutionResult.HandlerRejected _ -> result;
+            });
+  }
+
+  /** Returns a view, because a copy would occupy the event loop for each of the handler's keys. */
+  private static ExecutionResult combineResults(ExecutionResult older, ExecutionResult newer) {
+    return new ExecutionResult.Returned(
+        ByteString.EMPTY,
+        Maps.asMap(
+            Sets.union(newer.mutations().keySet(), older.mutations().keySet()),
+            key -> requireNonNullElse(newer.mutations().get(key), older.mutations().get(key))));
+  }
+
+  private static ExecutionResult toResult(Transaction transaction) {
+    return new ExecutionResult.Returned(ByteString.EMPTY, transaction.takeMutations());
+  }
+}

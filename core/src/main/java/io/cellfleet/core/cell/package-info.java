@@ -1,5 +1,0 @@
-/** Runs requests on the cells that this node owns. */
-@NullMarked
-package io.cellfleet.core.cell;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,112 @@
+package io.cellfleet.core.cell.wakeup;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.base.async.WeightedSemaphore;
+import io.cellfleet.core.proto.CellResponse;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Bounds the unanswered commands that a node has built for alarms, or for messages. Each counts as
+ * its argument plus an overhead. All other work stays in its cell's state.
+ *
+ * <p>A {@link Page} gets a fraction of the free bytes, so pages shrink as the node gets busier, and
+ * some bytes remain for the next cell. The node's event loop owns each instance.
+ */
+final class CommandBudget {
+  private static final int COMMAND_OVERHEAD_BYTES = 4 << 10;
+
+  /** One full page can be in flight. */
+  private static final int PAGES_PER_NODE = 8;
+
+  private static final int PAGES_PER_CELL = 2;
+
+  /** It takes this many slow receivers to delay the commands of all others. */
+  private static final int RECEIVERS_PER_PAGE = 4;
+
+  private static final int MAX_IN_FLIGHT_COMMANDS_PER_CELL = 128;
+
+  /** Limits one selection. Its commands must be submitted before the next page is opened. */
+  static final class Page {
+    private long remainingBytes;
+
+    private Page(long remainingBytes) {
+      this.remainingBytes = remainingBytes;
+    }
+
+    /** Returns how many commands without an argument still fit. */
+    int getRemainingCount() {
+      return (int) Math.ceilDiv(Math.max(0, remainingBytes), COMMAND_OVERHEAD_BYTES);
+    }
+
+    /** Counts a command unless the page is full. The last one may exceed it, so any size fits. */
+    boolean tryAddCommand(ByteString argument) {
+      if (remainingBytes <= 0) {
+        return false;
+      }
+      remainingBytes -= measureCommand(argument);
+      return true;
+    }
+  }
+
+  /** One cell's part of the budget. */
+  final class Share {
+    private final WeightedSemaphore cellLimiter =
+        new WeightedSemaphore(MAX_IN_FLIGHT_COMMANDS_PER_CELL);
+    private long cellFreeBytes = maxPageBytes * PAGES_PER_CELL;
+
+    Page openPage() {
+      return new Page(Math.min(freeBytes / PAGES_PER_NODE, cellFreeBytes / PAGES_PER_CELL));
+    }
+
+    /** Reserves the command's bytes until it is answered, and calls {@code send} in its turn. */
+    CompletableFuture<CellResponse> submitCommand(
+        long receiverHash, ByteString argument, Supplier<CompletableFuture<CellResponse>> send) {
+      long bytes = measureCommand(argument);
+      addFreeBytes(-bytes);
+      return cellLimiter
+          .submit(1, () -> submitToReceiver(receiverHash, bytes, send))
+          .whenComplete((_, _) -> addFreeBytes(bytes));
+    }
+
+    private void addFreeBytes(long bytes) {
+      freeBytes += bytes;
+      cellFreeBytes += bytes;
+    }
+  }
+
+  private final long maxPageBytes;
+  private final WeightedSemaphore nodeLimiter;
+  private final Map<Long, WeightedSemaphore> receiverLimiters = new HashMap<>();
+  private long freeBytes;
+
+  CommandBudget(long capacityBytes) {
+    this.maxPageBytes = capacityBytes / PAGES_PER_NODE;
+    this.nodeLimiter = new WeightedSemaphore(maxPageBytes);
+    this.freeBytes = capacityBytes;
+  }
+
+  Share createShare() {
+    return new Share();
+  }
+
+  private CompletableFuture<CellResponse> submitToReceiver(
+      long receiverHash, long bytes, Supplier<CompletableFuture<CellResponse>> send) {
+    WeightedSemaphore limiter =
+        receiverLimiters.computeIfAbsent(
+            receiverHash, _ -> new WeightedSemaphore(maxPageBytes / RECEIVERS_PER_PAGE));
+    return limiter
+        .submit(bytes, () -> nodeLimiter.submit(bytes, send))
+        .whenComplete((_, _) -> {
+          if (limiter.isIdle()) {
+            receiverLimiters.remove(receiverHash, limiter);
+          }
+        });
+  }
+
+  private static long measureCommand(ByteString argument) {
+    return (long) COMMAND_OVERHEAD_BYTES + argument.size();
+  }
+}

@@ -1,0 +1,251 @@
+package io.cellfleet.core.cell.wakeup;
+
+import com.google.common.collect.Sets;
+import io.cellfleet.core.cell.execution.CellErrors;
+import io.cellfleet.core.proto.Alarm;
+import io.cellfleet.core.proto.CellError;
+import io.cellfleet.core.proto.CellRequestOrBuilder;
+import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.proto.OutboxEntry;
+import io.cellfleet.core.storage.state.Alarms;
+import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.Outbox;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Selects the work of one cell's wakeups from one retry to the next.
+ *
+ * <p>Invariant: an alarm or receiver that has failed is not selected again in the same round, so it
+ * backs off while the cell's other work proceeds. Nor is a receiver whose commands from an earlier
+ * wakeup are still in flight.
+ *
+ * <p>A wakeup takes one page of alarms and one of messages, so its cost does not depend on the
+ * cell's backlog. The node's event loop owns each instance.
+ */
+final class WakeupRound {
+  /** After this many failed alarms or receivers, the others wait for the next round. */
+  private static final int MAX_FAILURES = 1_024;
+
+  /** Receivers whose commands have outlived their wakeup. */
+  private record SlowReceivers(Set<Long> hashes, CompletableFuture<List<CellError>> errors) {
+    boolean hasSucceeded() {
+      return errors.isDone() && errors.resultNow().isEmpty();
+    }
+  }
+
+  private final CommandBudget.Share alarmBudget;
+  private final CommandBudget.Share messageBudget;
+  private final Alarm firstAlarm;
+
+  /** Passed on to the next round. */
+  private final List<SlowReceivers> slowReceivers;
+
+  /** Without their arguments, which would stay in memory after the cell's eviction. */
+  private final Set<Alarm> failedAlarms = new HashSet<>();
+
+  /** Those of this and the previous round's failed alarms whose own handler has failed. */
+  private final Set<Alarm> defectiveAlarms = new HashSet<>();
+
+  private final Set<Long> failedReceiverHashes = new HashSet<>();
+
+  /** Where the next round starts, so that alarms that keep failing do not hide later ones. */
+  private Alarm nextFirstAlarm;
+
+  /** Where the next page of messages starts, so that all receivers get a turn. */
+  private long firstReceiverHash;
+
+  /** Whether the next page of messages starts at the same receiver as the previous one. */
+  private boolean pageRepeated;
+
+  /** Whether the latest wakeup left work that did not fit in its pages. */
+  private boolean truncated;
+
+  private long readVersion = Long.MAX_VALUE;
+  private long nextAlarmDateSeconds = Long.MAX_VALUE;
+
+  WakeupRound(
+      CommandBudget.Share alarmBudget, CommandBudget.Share messageBudget, long firstReceiverHash) {
+    this(
+        alarmBudget,
+        messageBudget,
+        Alarm.getDefaultInstance(),
+        firstReceiverHash,
+        new ArrayList<>());
+  }
+
+  private WakeupRound(
+      CommandBudget.Share alarmBudget,
+      CommandBudget.Share messageBudget,
+      Alarm firstAlarm,
+      long firstReceiverHash,
+      List<SlowReceivers> slowReceivers) {
+    this.alarmBudget = alarmBudget;
+    this.messageBudget = messageBudget;
+    this.slowReceivers = slowReceivers;
+    this.firstAlarm = firstAlarm;
+    this.nextFirstAlarm = firstAlarm;
+    this.firstReceiverHash = firstReceiverHash;
+  }
+
+  WakeupRound createNextRound() {
+    Alarm first = failedAlarms.isEmpty() ? Alarm.getDefaultInstance() : nextFirstAlarm;
+    var next = new WakeupRound(alarmBudget, messageBudget, first, firstReceiverHash, slowReceivers);
+    next.pageRepeated = pageRepeated;
+    next.defectiveAlarms.addAll(Sets.intersection(defectiveAlarms, failedAlarms));
+    return next;
+  }
+
+  CommandBudget.Share getBudget(CellRequestOrBuilder command) {
+    return command.hasAlarmName() ? alarmBudget : messageBudget;
+  }
+
+  boolean isTruncated() {
+    return truncated;
+  }
+
+  /** Returns the number of failed alarms and receivers that this round keeps in memory. */
+  int countFailures() {
+    return failedAlarms.size() + failedReceiverHashes.size();
+  }
+
+  /** Returns whether the cell may have work that the latest wakeup did not see. */
+  boolean hasNewWork(long version, long dateSeconds) {
+    return truncated
+        || version > readVersion
+        || dateSeconds >= nextAlarmDateSeconds
+        || (readVersion != Long.MAX_VALUE
+            && slowReceivers.stream().anyMatch(SlowReceivers::hasSucceeded));
+  }
+
+  void recordRead(CellState state, long dateSeconds) {
+    truncated = false;
+    readVersion = state.version();
+    Alarm firstFuture = Alarm.newBuilder().setDateSeconds(dateSeconds + 1).build();
+    List<Alarm> future = Alarms.listDueAlarms(state.data(), Long.MAX_VALUE, firstFuture, 1);
+    nextAlarmDateSeconds = future.isEmpty() ? Long.MAX_VALUE : future.getFirst().getDateSeconds();
+  }
+
+  /** Postpones all of the cell's work to the next round. */
+  void recordFailedRead() {
+    truncated = false;
+    readVersion = Long.MAX_VALUE;
+    nextAlarmDateSeconds = Long.MAX_VALUE;
+  }
+
+  void recordFailedAlarm(Alarm alarm, CellError error) {
+    failedAlarms.add(removeArgument(alarm));
+    if (error.getKind() == ErrorKind.CELL_FAILED
+        && !error.getCode().equals(CellErrors.QUARANTINED_CODE)) {
+      defectiveAlarms.add(removeArgument(alarm));
+    }
+  }
+
+  void recordFailedReceiver(long receiverHash) {
+    failedReceiverHashes.add(receiverHash);
+  }
+
+  void recordSlowReceivers(Set<Long> receiverHashes, CompletableFuture<List<CellError>> errors) {
+    slowReceivers.add(new SlowReceivers(receiverHashes, errors));
+  }
+
+  boolean hasSlowReceivers() {
+    return !slowReceivers.isEmpty();
+  }
+
+  /** Returns the errors of the slow receivers that have finished, which now fail in this round. */
+  List<CellError> takeSlowReceiverErrors() {
+    List<CellError> errors = new ArrayList<>();
+    for (SlowReceivers receivers : List.copyOf(slowReceivers)) {
+      if (receivers.errors().isDone()) {
+        slowReceivers.remove(receivers);
+        if (errors.addAll(receivers.errors().resultNow())) {
+          failedReceiverHashes.addAll(receivers.hashes());
+        }
+      }
+    }
+    return errors;
+  }
+
+  List<Alarm> selectAlarms(CellState state, long dateSeconds) {
+    List<Alarm> selected = new ArrayList<>();
+    if (failedAlarms.size() >= MAX_FAILURES) {
+      return selected;
+    }
+    CommandBudget.Page page = alarmBudget.openPage();
+    int limit = failedAlarms.size() + page.getRemainingCount() + 1;
+    nextFirstAlarm = Alarm.getDefaultInstance();
+    for (Alarm alarm : Alarms.listDueAlarms(state.data(), dateSeconds, firstAlarm, limit)) {
+      if (failedAlarms.contains(removeArgument(alarm))) {
+        continue;
+      }
+      if (!page.tryAddCommand(alarm.getArgument())) {
+        nextFirstAlarm = removeArgument(alarm);
+        truncated = true;
+        break;
+      }
+      selected.add(alarm);
+    }
+    // A handler that exceeds a limit quarantines its method, and with it the alarms behind it.
+    selected.sort(Comparator.comparing(alarm -> defectiveAlarms.contains(removeArgument(alarm))));
+    return selected;
+  }
+
+  /** Returns a prefix of the queue of each receiver in the next page. */
+  List<List<OutboxEntry>> selectQueues(CellState state) {
+    slowReceivers.removeIf(SlowReceivers::hasSucceeded);
+    List<List<OutboxEntry>> queues = new ArrayList<>();
+    if (failedReceiverHashes.size() >= MAX_FAILURES || Outbox.countBytes(state.data()) == 0) {
+      return queues;
+    }
+    CommandBudget.Page page = messageBudget.openPage();
+    addQueues(state, firstReceiverHash, Long.MAX_VALUE, page, queues);
+    addQueues(state, 0, firstReceiverHash, page, queues);
+    if (page.getRemainingCount() == 0) {
+      truncated = true;
+      if (!queues.isEmpty()) {
+        finishFullPage(Outbox.getReceiverHash(queues.getLast().getFirst()));
+      }
+    }
+    return queues;
+  }
+
+  /** An entry takes two steps, so only the second selection of a page frees its space. */
+  private void finishFullPage(long lastReceiverHash) {
+    if (pageRepeated) {
+      firstReceiverHash = lastReceiverHash + 1;
+    }
+    pageRepeated = !pageRepeated;
+  }
+
+  private void addQueues(
+      CellState state,
+      long startHash,
+      long endHash,
+      CommandBudget.Page page,
+      List<List<OutboxEntry>> queues) {
+    long hash = Outbox.findReceiverHash(state.data(), startHash);
+    while (hash < endHash && page.getRemainingCount() > 0) {
+      if (isSelectable(hash)) {
+        queues.add(
+            Outbox.streamQueue(state.data(), hash)
+                .takeWhile(entry -> page.tryAddCommand(entry.getArgument()))
+                .toList());
+      }
+      hash = Outbox.findReceiverHash(state.data(), hash + 1);
+    }
+  }
+
+  private boolean isSelectable(long receiverHash) {
+    return !failedReceiverHashes.contains(receiverHash)
+        && slowReceivers.stream().noneMatch(slow -> slow.hashes().contains(receiverHash));
+  }
+
+  private static Alarm removeArgument(Alarm alarm) {
+    return alarm.toBuilder().clearArgument().build();
+  }
+}

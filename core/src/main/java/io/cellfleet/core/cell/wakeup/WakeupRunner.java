@@ -1,0 +1,290 @@
+package io.cellfleet.core.cell.wakeup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
+
+import io.cellfleet.core.base.async.Counters;
+import io.cellfleet.core.base.async.Futures;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.time.StoreClock;
+import io.cellfleet.core.cell.execution.CellAccess;
+import io.cellfleet.core.cell.execution.CellErrors;
+import io.cellfleet.core.cell.execution.MessageGate;
+import io.cellfleet.core.cell.routing.Router;
+import io.cellfleet.core.proto.Acknowledgement;
+import io.cellfleet.core.proto.Alarm;
+import io.cellfleet.core.proto.CellError;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.Delivery;
+import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.proto.OutboxEntry;
+import io.cellfleet.core.storage.state.CellId;
+import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.Inbox;
+import io.cellfleet.core.storage.state.Outbox;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One wakeup of a cell: reads its confirmed state, and routes a command for each due alarm and each
+ * outbox entry that its {@link WakeupRound} selects, as a client would. Its progress is in the
+ * cell's state, so any later owner simply starts over.
+ */
+public final class WakeupRunner {
+  /** How long a receiver may delay its sender's later alarms and messages to other receivers. */
+  static final Duration SLOW_RECEIVER_THRESHOLD = Duration.ofMillis(500);
+
+  /** Beyond this number, wakeups wait for their slow receivers. */
+  private static final int MAX_BACKGROUND_COMMITS = 256;
+
+  private static final CellError UNREADABLE =
+      CellErrors.buildResponse(
+              ErrorKind.UNAVAILABLE,
+              "cell_unreadable",
+              "The cell's state cannot be read at the moment")
+          .getError();
+
+  private static final CellResponse NOT_SENT =
+      CellErrors.buildResponse(
+          ErrorKind.UNAVAILABLE,
+          "owner_unavailable",
+          "The receiver's owner does not answer, or earlier commands for the receiver have taken too long");
+
+  /** Routes a command under one wakeup's deadline and concurrency limit. */
+  private interface CommandSender {
+    CompletableFuture<CellResponse> sendCommand(CellRequest.Builder command);
+  }
+
+  /** The commands for one receiver. {@code acknowledgement} collects those that succeed. */
+  private record QueueStep(
+      long receiverHash,
+      Acknowledgement.Builder acknowledgement,
+      CompletableFuture<List<CellResponse>> responses) {
+    boolean isRunning() {
+      return !responses.isDone();
+    }
+  }
+
+  private final TaskScope scope;
+  private final StoreClock clock;
+  private final CellAccess access;
+  private final Router router;
+  private final MessageGate messageGate;
+  private final Counters counters;
+
+  private int backgroundCommitCount;
+
+  public WakeupRunner(
+      TaskScope scope,
+      StoreClock clock,
+      CellAccess access,
+      Router router,
+      MessageGate messageGate,
+      Counters counters) {
+    this.scope = scope;
+    this.clock = clock;
+    this.access = access;
+    this.router = router;
+    this.messageGate = messageGate;
+    this.counters = counters;
+  }
+
+  /** Returns the errors that require a backoff. */
+  CompletableFuture<List<CellError>> wakeCell(CellId cell, long generation, WakeupRound round) {
+    // The deadline precedes the read; Inbox says why.
+    long deadline = router.computeDeadline();
+    CommandSender sender =
+        command ->
+            messageGate
+                .awaitAdmission(command)
+                .thenCompose(_ -> submitCommand(command.build(), deadline, round));
+    return access
+        .readConfirmedState(cell, generation, deadline)
+        .thenCompose(state -> {
+          if (state.isEmpty()) {
+            round.recordFailedRead();
+            return completedFuture(List.of(UNREADABLE));
+          }
+          return sendDueCommands(cell, state.get(), round, sender);
+        });
+  }
+
+  /**
+   * A command that cannot succeed fails without delay, so that it holds no budget of the others.
+   */
+  private CompletableFuture<CellResponse> submitCommand(
+      CellRequest command, long deadline, WakeupRound round) {
+    long receiverHash = CellId.computeHash(command.getType(), command.getId());
+    return round
+        .getBudget(command)
+        .submitCommand(
+            receiverHash,
+            command.getArgument(),
+            () ->
+                clock.getDateSeconds() > deadline || router.isOwnerUnreachable(receiverHash)
+                    ? completedFuture(NOT_SENT)
+                    : router.routeRequest(command, deadline));
+  }
+
+  private CompletableFuture<List<CellError>> sendDueCommands(
+      CellId cell, CellState state, WakeupRound round, CommandSender sender) {
+    long dateSeconds = clock.getEarliestSeconds();
+    round.recordRead(state, dateSeconds);
+    CompletableFuture<List<CellResponse>> alarms =
+        Futures.mapAll(
+            round.selectAlarms(state, dateSeconds), alarm -> fireAlarm(cell, alarm, round, sender));
+    return Futures.flatMapAll(
+            List.of(alarms, advanceOutbox(cell, state, round, sender)), part -> part)
+        .thenApply(WakeupRunner::listErrors);
+  }
+
+  private static List<CellError> listErrors(List<CellResponse> responses) {
+    return responses.stream().filter(CellResponse::hasError).map(CellResponse::getError).toList();
+  }
+
+  private CompletableFuture<CellResponse> fireAlarm(
+      CellId cell, Alarm alarm, WakeupRound round, CommandSender sender) {
+    return sender
+        .sendCommand(
+            buildCommand(cell.type(), cell.id())
+                .setAlarmName(alarm.getName())
+                .setMethod(alarm.getMethod())
+                .setArgument(alarm.getArgument()))
+        .thenApply(response -> {
+          if (response.hasError()) {
+            round.recordFailedAlarm(alarm, response.getError());
+          } else {
+            counters.increment(Counters.Event.ALARMS_FIRED);
+          }
+          return response;
+        });
+  }
+
+  /**
+   * Takes the next step of the first entries for each selected receiver, and commits which of them
+   * succeeded. Slow receivers get a commit of their own, after the wakeup has ended.
+   */
+  private CompletableFuture<List<CellResponse>> advanceOutbox(
+      CellId cell, CellState state, WakeupRound round, CommandSender sender) {
+    List<QueueStep> steps = new ArrayList<>();
+    long outboxBytes = Outbox.countBytes(state.data());
+    for (List<OutboxEntry> queue : round.selectQueues(state)) {
+      Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder();
+      steps.add(
+          new QueueStep(
+              Outbox.getReceiverHash(queue.getFirst()),
+              acknowledgement,
+              advanceQueue(cell, outboxBytes, queue, sender, acknowledgement)));
+    }
+    if (steps.isEmpty()) {
+      return completedFuture(List.of());
+    }
+    return scope
+        .limitWait(Futures.mapAll(steps, QueueStep::responses), SLOW_RECEIVER_THRESHOLD, List.of())
+        .thenCompose(_ -> {
+          List<QueueStep> slowSteps = steps.stream().filter(QueueStep::isRunning).toList();
+          if (!slowSteps.isEmpty() && backgroundCommitCount < MAX_BACKGROUND_COMMITS) {
+            steps.removeIf(QueueStep::isRunning);
+            scope.spawn(commitStepsInBackground(cell, slowSteps, round));
+          }
+          return commitSteps(cell, steps, round);
+        });
+  }
+
+  private CompletableFuture<Void> commitStepsInBackground(
+      CellId cell, List<QueueStep> steps, WakeupRound round) {
+    backgroundCommitCount++;
+    CompletableFuture<List<CellError>> errors =
+        commitSteps(cell, steps, round).thenApply(WakeupRunner::listErrors);
+    round.recordSlowReceivers(steps.stream().map(QueueStep::receiverHash).collect(toSet()), errors);
+    return errors.thenRun(() -> backgroundCommitCount--);
+  }
+
+  /** Returns the responses of the commit, and of the steps that made no progress. */
+  private CompletableFuture<List<CellResponse>> commitSteps(
+      CellId cell, List<QueueStep> steps, WakeupRound round) {
+    Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder();
+    List<CellResponse> results = new ArrayList<>();
+    return Futures.runAll(
+            steps,
+            step ->
+                step.responses()
+                    .thenAccept(responses -> {
+                      acknowledgement.mergeFrom(step.acknowledgement().build());
+                      if (responses.stream().noneMatch(CellResponse::hasReply)) {
+                        round.recordFailedReceiver(step.receiverHash());
+                        results.addAll(responses);
+                      }
+                    }))
+        .thenCompose(_ ->
+            acknowledgement.getDeliveredKeysCount() + acknowledgement.getReleasedKeysCount() == 0
+                ? completedFuture(null)
+                : commitAcknowledgement(cell, acknowledgement).thenAccept(results::add))
+        .thenApply(_ -> results);
+  }
+
+  /**
+   * Sends a command per entry of one receiver, and adds each success to {@code acknowledgement}.
+   */
+  private CompletableFuture<List<CellResponse>> advanceQueue(
+      CellId cell,
+      long outboxBytes,
+      List<OutboxEntry> queue,
+      CommandSender sender,
+      Acknowledgement.Builder acknowledgement) {
+    List<CompletableFuture<CellResponse>> steps = new ArrayList<>();
+    String previousKey = "";
+    for (OutboxEntry entry : queue) {
+      CellRequest.Builder command =
+          buildCommand(entry.getType(), entry.getId())
+              .setIdempotencyKey(Inbox.getMessageKey(cell, entry));
+      if (entry.getDelivered()) {
+        steps.add(
+            runOnSuccess(
+                sender.sendCommand(command.setReleaseReceipt(true)),
+                () -> acknowledgement.addReleasedKeys(Outbox.getKey(entry))));
+      } else {
+        command
+            .setMethod(entry.getMethod())
+            .setArgument(entry.getArgument())
+            .setDelivery(
+                Delivery.newBuilder()
+                    .setPreviousKey(previousKey)
+                    .setSenderOutboxBytes(outboxBytes));
+        steps.add(
+            runOnSuccess(
+                sender.sendCommand(command),
+                () -> {
+                  acknowledgement.addDeliveredKeys(Outbox.getKey(entry));
+                  counters.increment(Counters.Event.MESSAGES_DELIVERED);
+                }));
+        previousKey = command.getIdempotencyKey();
+      }
+    }
+    return Futures.mapAll(steps, step -> step);
+  }
+
+  private CompletableFuture<CellResponse> commitAcknowledgement(
+      CellId cell, Acknowledgement.Builder acknowledgement) {
+    CellRequest command =
+        buildCommand(cell.type(), cell.id()).setAcknowledgement(acknowledgement).build();
+    return messageGate.awaitAdmission(command).thenCompose(_ -> router.routeRequest(command));
+  }
+
+  private static CellRequest.Builder buildCommand(String type, String id) {
+    return CellRequest.newBuilder().setType(type).setId(id).setCommand(true);
+  }
+
+  private static CompletableFuture<CellResponse> runOnSuccess(
+      CompletableFuture<CellResponse> command, Runnable action) {
+    return command.thenApply(response -> {
+      if (response.hasReply()) {
+        action.run();
+      }
+      return response;
+    });
+  }
+}

@@ -1,0 +1,92 @@
+package io.cellfleet.core.cluster.health;
+
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.cluster.membership.Member;
+import io.cellfleet.core.cluster.membership.Membership;
+import io.cellfleet.core.proto.Observation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Lets the fleet decide whether a suspect has failed.
+ *
+ * <p>A majority must find it unresponsive, and nobody responsive. So a node cannot fence others
+ * because of its own trouble, and in a partition only the larger side can. A sample stands for a
+ * large fleet, which bounds the cost of a vote.
+ */
+public final class FailureVote {
+  static final int MAX_OBSERVER_COUNT = 32;
+
+  /** Within this time, votes fence at most a third of the fleet, so a wrong one cannot cascade. */
+  private static final Duration FENCE_LIMIT_PERIOD = Duration.ofSeconds(30);
+
+  private final TaskScope scope;
+  private final Membership membership;
+  private final PeerObserver observer;
+
+  /** By node id, so that a node that keeps failing counts once. */
+  private final Map<String, Long> fenceNanos = new HashMap<>();
+
+  public FailureVote(TaskScope scope, Membership membership, PeerObserver observer) {
+    this.scope = scope;
+    this.membership = membership;
+    this.observer = observer;
+    membership.addFenceListener(member -> {
+      if (member.isProven()) {
+        fenceNanos.put(member.getLease().getNodeId(), scope.readNanos());
+      }
+    });
+  }
+
+  /** Returns the reason to fence {@code suspect}, if the vote finds one. */
+  public CompletableFuture<Optional<String>> holdVote(Member suspect) {
+    List<Member> others =
+        membership.streamSuccessors().filter(member -> !member.equals(suspect)).toList();
+    List<CompletableFuture<Observation>> observations = new ArrayList<>();
+    observations.add(observer.observePeer(suspect.getIncarnation()));
+    others.stream()
+        .limit(MAX_OBSERVER_COUNT)
+        .forEach(member ->
+            observations.add(observer.requestObservation(member, suspect.getIncarnation())));
+
+    // The suspect counts as a vote for itself.
+    int majority = (observations.size() + 1) / 2 + 1;
+    var reason = new CompletableFuture<Optional<String>>();
+    List<Observation> results = new ArrayList<>();
+    for (CompletableFuture<Observation> observation : observations) {
+      scope.spawn(
+          observation.thenAccept(result -> {
+            results.add(result);
+            int goneCount = Collections.frequency(results, Observation.PROCESS_GONE);
+            int failedCount = goneCount + Collections.frequency(results, Observation.UNRESPONSIVE);
+            if (result == Observation.RESPONSIVE) {
+              reason.complete(Optional.empty());
+            } else if (goneCount >= majority) {
+              reason.complete(Optional.of(goneCount + " nodes find its process gone"));
+            } else if (failedCount >= majority && isBelowFenceLimit(suspect)) {
+              reason.complete(
+                  Optional.of(
+                      failedCount + " nodes find it unresponsive or cut off from the store"));
+            }
+          }));
+    }
+    return scope.limitWait(reason, PeerObserver.OBSERVATION_TIMEOUT, Optional.empty());
+  }
+
+  private boolean isBelowFenceLimit(Member suspect) {
+    fenceNanos.values().removeIf(nanos -> scope.hasElapsed(nanos, FENCE_LIMIT_PERIOD));
+    Set<String> fenced = new HashSet<>(fenceNanos.keySet());
+    fenced.add(suspect.getLease().getNodeId());
+    Set<String> peers = new HashSet<>(fenced);
+    membership.getMembers().forEach(member -> peers.add(member.getLease().getNodeId()));
+    return fenced.size() <= Math.ceilDiv(peers.size() + 1, 3);
+  }
+}

@@ -1,0 +1,84 @@
+package io.cellfleet.core.cluster.health;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.cluster.membership.Member;
+import io.cellfleet.core.cluster.membership.Membership;
+import io.cellfleet.core.proto.Heartbeat;
+import io.cellfleet.core.proto.HeartbeatRequest;
+import io.cellfleet.core.storage.lease.BucketBarrier;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/**
+ * Confirms for a health check that this incarnation is not fenced. Peers fence a silent node long
+ * before its own clock shows its lease as lapsed, and such a node cannot be told.
+ */
+public final class ReadinessProbe {
+  /** Above the latency of a normal request to the store. */
+  private static final Duration STORE_TIMEOUT = Duration.ofMillis(250);
+
+  private static final Duration PEER_TIMEOUT = Duration.ofMillis(500);
+
+  /** Below the time in which peers can vote. */
+  private static final Duration RESULT_TTL = Duration.ofMillis(200);
+
+  private final TaskScope scope;
+  private final BucketBarrier barrier;
+  private final Membership membership;
+  private final PeerObserver observer;
+  private CompletableFuture<Boolean> result = completedFuture(false);
+  private long startNanos;
+
+  public ReadinessProbe(
+      TaskScope scope, BucketBarrier barrier, Membership membership, PeerObserver observer) {
+    this.scope = scope;
+    this.barrier = barrier;
+    this.membership = membership;
+    this.observer = observer;
+  }
+
+  /** Returns whether the store shows the lease as live, or half of the fleet knows of no fence. */
+  public CompletableFuture<Boolean> confirmLease() {
+    if (result.isDone() && scope.hasElapsed(startNanos, RESULT_TTL)) {
+      startNanos = scope.readNanos();
+      CompletableFuture<Boolean> confirmed = barrier.confirmOwnership().thenApply(_ -> true);
+      result =
+          scope
+              .limitWait(confirmed, STORE_TIMEOUT, false)
+              .thenCompose(live -> live ? confirmed : askPeers(confirmed));
+    }
+    return result;
+  }
+
+  /**
+   * A vote needs a majority, so half of the nodes include one that would know of it. Without two
+   * peers there is no vote, and only the lease's expiry fences this node.
+   */
+  private CompletableFuture<Boolean> askPeers(CompletableFuture<Boolean> confirmed) {
+    List<Member> peers =
+        membership.streamSuccessors().limit(FailureVote.MAX_OBSERVER_COUNT).toList();
+    if (peers.size() < 2) {
+      return completedFuture(true);
+    }
+    var missingAnswerCount = new AtomicInteger(peers.size() / 2);
+    Consumer<Heartbeat> recordAnswer =
+        heartbeat -> {
+          if (heartbeat.getCallerFenced()) {
+            confirmed.complete(false);
+          } else if (missingAnswerCount.decrementAndGet() == 0) {
+            confirmed.complete(true);
+          }
+        };
+    peers.forEach(peer ->
+        scope.spawn(
+            observer
+                .sendHeartbeat(peer, HeartbeatRequest.getDefaultInstance())
+                .thenAccept(answer -> answer.ifPresent(recordAnswer))));
+    return scope.limitWait(confirmed, PEER_TIMEOUT, false);
+  }
+}

@@ -1,0 +1,294 @@
+package io.cellfleet.core.cluster.membership;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
+import com.google.common.hash.Hashing;
+import io.cellfleet.core.base.async.Futures;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LeaseState;
+import io.cellfleet.core.proto.NodeStatus;
+import io.cellfleet.core.spi.PeerResult;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.bucket.Versioned;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
+import io.cellfleet.core.storage.lease.LeaseStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's view of the fleet: the peers with live leases, and the leases that have ended.
+ *
+ * <p>A lease only moves forward through its states, so an observation from any source and of any
+ * age can be merged in. "Live" may be out of date; "recovered" and "retired" are facts.
+ */
+public final class Membership {
+  /** The protocol revision of this release. The leases of the first release have 0. */
+  public static final int PROTOCOL_REVISION = 1;
+
+  private static final int MAX_ENDED_LEASES = 2_048;
+  private static final int FULL_RATE_NODE_COUNT = 100;
+  private static final double MAX_INTERVAL_FACTOR = 5;
+
+  /** See {@link PeerAuthorizer}. */
+  final long introductionKey;
+
+  private final TaskScope scope;
+  private final LeaseStore leases;
+  private final String ownIncarnation;
+  private final Map<String, Member> members = new LinkedHashMap<>();
+  private final Set<String> olderIncarnations = new HashSet<>();
+  private final NavigableMap<String, Member> ring = new TreeMap<>();
+  private final SequencedMap<String, Lease> endedLeases = new LinkedHashMap<>();
+  private final Map<String, CompletableFuture<Void>> discoveries = new HashMap<>();
+  private final List<Consumer<String>> listeners = new ArrayList<>();
+  private final List<Consumer<Lease>> departureListeners = new ArrayList<>();
+  private final List<Consumer<NodeStatus>> statusListeners = new ArrayList<>();
+  private final List<Consumer<Member>> fenceListeners = new ArrayList<>();
+  private final List<Consumer<Lease>> arrivalListeners = new ArrayList<>();
+  private long lastDrainNanos;
+
+  public Membership(TaskScope scope, LeaseStore leases, String ownIncarnation) {
+    this.scope = scope;
+    this.leases = leases;
+    this.ownIncarnation = ownIncarnation;
+    this.introductionKey = scope.getRandom().nextLong();
+  }
+
+  /** Calls {@code listener} with each incarnation that ends, stalls or changes its reachability. */
+  public void addListener(Consumer<String> listener) {
+    listeners.add(listener);
+  }
+
+  /** Calls {@code listener} with the lease of each peer that becomes a member. */
+  public void addArrivalListener(Consumer<Lease> listener) {
+    arrivalListeners.add(listener);
+  }
+
+  /** Calls {@code listener} with each new status of a member. */
+  public void addStatusListener(Consumer<NodeStatus> listener) {
+    statusListeners.add(listener);
+  }
+
+  /** Calls {@code listener} with each peer that leaves the fleet without retiring. */
+  public void addFenceListener(Consumer<Member> listener) {
+    fenceListeners.add(listener);
+  }
+
+  /** Calls {@code listener} once with the ended lease of each member. */
+  public void addDepartureListener(Consumer<Lease> listener) {
+    departureListeners.add(listener);
+  }
+
+  public String getOwnIncarnation() {
+    return ownIncarnation;
+  }
+
+  public Collection<Member> getMembers() {
+    return members.values();
+  }
+
+  /** Returns the peers in the circular order of incarnation ids, starting after this node. */
+  public Stream<Member> streamSuccessors() {
+    return Streams.stream(
+        Iterables.concat(
+            ring.tailMap(ownIncarnation).values(), ring.headMap(ownIncarnation).values()));
+  }
+
+  public List<Member> listMembers(Predicate<Member> filter) {
+    return members.values().stream().filter(filter).toList();
+  }
+
+  /**
+   * Lengthens the interval of a task that writes to the bucket in a large fleet, so that the
+   * fleet's total rate levels off.
+   */
+  public Duration scaleInterval(Duration interval) {
+    double factor =
+        Math.clamp((double) members.size() / FULL_RATE_NODE_COUNT, 1, MAX_INTERVAL_FACTOR);
+    return Duration.ofNanos((long) (factor * interval.toNanos()));
+  }
+
+  public @Nullable Member findMember(String incarnation) {
+    return members.get(incarnation);
+  }
+
+  public boolean hasOtherAppVersion(String appVersion) {
+    return members.values().stream()
+        .anyMatch(member -> !member.lease.getAppVersion().equals(appVersion));
+  }
+
+  /** Returns whether a node of the previous release may still be part of the fleet. */
+  public boolean hasOlderRevision() {
+    return !olderIncarnations.isEmpty();
+  }
+
+  public Optional<Lease> findEndedLease(String incarnation) {
+    return Optional.ofNullable(endedLeases.get(incarnation));
+  }
+
+  /** Returns when a peer last reported that it is draining. */
+  public long getLastDrainNanos() {
+    return lastDrainNanos;
+  }
+
+  /** Reads a lease from the bucket and merges it into this view. */
+  public CompletableFuture<Versioned<Lease>> refreshLease(String incarnation, Priority priority) {
+    return leases
+        .readLease(incarnation, priority)
+        .thenApply(lease -> {
+          observeLease(lease.value());
+          return lease;
+        });
+  }
+
+  /**
+   * Reads the lease of an incarnation that is not yet known. An unreadable lease leaves it unknown.
+   */
+  public CompletableFuture<Void> discoverIncarnation(String incarnation) {
+    if (isKnown(incarnation)) {
+      return completedFuture(null);
+    }
+    return discoveries.computeIfAbsent(
+        incarnation,
+        _ ->
+            CorruptObjectException.handleWith(
+                    Futures.discardResult(refreshLease(incarnation, Priority.OWNERSHIP)), _ -> {})
+                .thenRun(() -> discoveries.keySet().remove(incarnation)));
+  }
+
+  /**
+   * Merges a lease that a peer has passed on, which may be older than one that this node has read.
+   */
+  public void addUnknownLease(Lease lease) {
+    if (!isKnown(lease.getIncarnation())) {
+      observeLease(lease);
+    }
+  }
+
+  boolean isKnown(String incarnation) {
+    return incarnation.equals(ownIncarnation)
+        || members.containsKey(incarnation)
+        || endedLeases.containsKey(incarnation);
+  }
+
+  public void observeLease(Lease lease) {
+    String incarnation = lease.getIncarnation();
+    Lease ended = endedLeases.get(incarnation);
+    if (incarnation.equals(ownIncarnation)
+        || (ended != null && ended.getStateValue() >= lease.getStateValue())) {
+      return;
+    }
+    if (lease.getState() == LeaseState.LIVE) {
+      Member member = members.computeIfAbsent(incarnation, _ -> new Member(lease));
+      member.lease = Member.summarizeLease(lease);
+      boolean arrived = ring.put(incarnation, member) == null;
+      if (lease.getProtocolRevision() < PROTOCOL_REVISION) {
+        olderIncarnations.add(incarnation);
+      }
+      if (arrived) {
+        arrivalListeners.forEach(listener -> listener.accept(lease));
+      }
+      return;
+    }
+    Member removed = members.remove(incarnation);
+    ring.remove(incarnation);
+    olderIncarnations.remove(incarnation);
+    if (removed != null) {
+      departureListeners.forEach(listener -> listener.accept(lease));
+    }
+    endedLeases.put(incarnation, lease);
+    if (endedLeases.size() > MAX_ENDED_LEASES) {
+      endedLeases.pollFirstEntry();
+    }
+    if (removed != null && lease.getState() != LeaseState.RETIRED) {
+      removed.abandonCalls();
+      fenceListeners.forEach(listener -> listener.accept(removed));
+    }
+    notifyListeners(incarnation);
+  }
+
+  /**
+   * Returns this node's position, from 0, in the rendezvous order of {@code key} among itself and
+   * the peers that pass {@code filter}. Work that any node may do starts after a delay proportional
+   * to the rank, so normally one node does it, and no node's failure prevents it.
+   */
+  public int computeRank(long key, Predicate<Member> filter) {
+    return computeRank(key, filter, Integer.MAX_VALUE);
+  }
+
+  /** Returns the smaller of the rank and {@code limit}. A low limit makes this much cheaper. */
+  public int computeRank(long key, Predicate<Member> filter, int limit) {
+    long ownScore = computeScore(key, ownIncarnation);
+    int rank = 0;
+    for (Member member : members.values()) {
+      if (filter.test(member)
+          && computeScore(key, member.getIncarnation()) > ownScore
+          && ++rank == limit) {
+        break;
+      }
+    }
+    return rank;
+  }
+
+  /**
+   * Returns the rendezvous score of {@code incarnation} for {@code key}. The highest has rank 0.
+   */
+  public static long computeScore(long key, String incarnation) {
+    return Hashing.murmur3_32_fixed()
+        .hashLong(key ^ ((long) incarnation.hashCode() << 32))
+        .padToLong();
+  }
+
+  void recordStatus(Member member, NodeStatus status) {
+    if (status.getSequence() > member.status.getSequence()) {
+      // A drained node may run on for long, so only the drain itself counts as a deploy.
+      if (status.getDraining() && !status.getShardsList().equals(member.status.getShardsList())) {
+        lastDrainNanos = scope.readNanos();
+      }
+      if (status.getLeaseWriteId() != member.status.getLeaseWriteId()) {
+        member.renewalSeenNanos = scope.readNanos();
+      }
+      member.status = status;
+      member.introductionKey = status.getIntroductionKey();
+      statusListeners.forEach(listener -> listener.accept(status));
+      member.stalled = scope.hasElapsed(member.renewalSeenNanos, LeaseKeeper.OVERDUE_AGE);
+      if (member.stalled) {
+        notifyListeners(member.getIncarnation());
+      }
+    }
+  }
+
+  void recordCallResult(Member member, PeerResult result) {
+    boolean reachable = result instanceof PeerResult.Answered;
+    boolean gone = result instanceof PeerResult.Gone;
+    if (member.reachable != reachable || member.gone != gone) {
+      member.gone = gone;
+      member.reachable = reachable;
+      notifyListeners(member.getIncarnation());
+    }
+  }
+
+  private void notifyListeners(String incarnation) {
+    listeners.forEach(listener -> listener.accept(incarnation));
+  }
+}

@@ -1,0 +1,115 @@
+package io.cellfleet.core.cluster.membership;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.EvictingQueue;
+import com.google.common.math.Quantiles;
+import io.cellfleet.core.base.async.TaskScope;
+import java.time.Duration;
+import java.util.Queue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Detects that this node's round trips are much longer than those of its peers, because its machine
+ * is slow, busy or often paused. That reduces its {@link CapacityWeight}.
+ *
+ * <p>The statistic is the lower quartile of the round trips, which neither a slow peer nor the
+ * traffic of a log's writer raises, plus a trimmed mean of timer lag, which ignores an isolated
+ * pause and reacts the sooner the longer the lag is. Losing load and roles may be what makes the
+ * node fast again, so the result holds for minutes, and twice as long each time.
+ */
+final class SlownessDetector {
+  private static final Logger logger = LoggerFactory.getLogger(SlownessDetector.class);
+
+  /** About 15 s of heartbeats, which outlasts the bursts of noise on a shared host. */
+  private static final int ROUND_TRIP_COUNT = 60;
+
+  private static final int LAG_COUNT = 20;
+  private static final int OUTLIER_COUNT = 3;
+
+  /** Healthy virtual machines differ by a factor of two; see {@code journal/slow-machines.md}. */
+  private static final double MAX_RATIO = 2.5;
+
+  private static final Duration MIN_DIFFERENCE = Duration.ofMillis(4);
+  private static final Duration MIN_SLOW_PERIOD = Duration.ofMinutes(3);
+  private static final Duration MAX_SLOW_PERIOD = Duration.ofHours(1);
+
+  /** Every node is slow while it compiles its code, which the slow start already accounts for. */
+  private static final Duration MIN_AGE = Duration.ofSeconds(CapacityWeight.ROLE_AGE_SECONDS);
+
+  private final TaskScope scope;
+  private final Runnable changeListener;
+  private final long startNanos;
+  private final Queue<Long> ownSamples = EvictingQueue.create(ROUND_TRIP_COUNT);
+  private final Queue<Long> peerRoundTrips = EvictingQueue.create(ROUND_TRIP_COUNT);
+  private final Queue<Long> timerLags = EvictingQueue.create(LAG_COUNT);
+  private Duration slowPeriod = MIN_SLOW_PERIOD;
+  private long roundTripNanos;
+  private boolean slow;
+
+  SlownessDetector(TaskScope scope, Runnable changeListener) {
+    this.scope = scope;
+    this.changeListener = changeListener;
+    this.startNanos = scope.readNanos();
+  }
+
+  boolean isSlow() {
+    return slow;
+  }
+
+  long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  /**
+   * Measures how long a request would wait that arrives at a random time within {@code interval}. A
+   * heartbeat starts only while the process runs, so its round trip omits that wait.
+   */
+  void sampleTimerLag(Duration interval) {
+    long delayNanos = scope.getRandom().nextLong(interval.toNanos());
+    long dueNanos = scope.readNanos() + delayNanos;
+    scope.schedule(
+        Duration.ofNanos(delayNanos), () -> recordTimerLag(scope.readNanos() - dueNanos));
+  }
+
+  void recordTimerLag(long lagNanos) {
+    timerLags.add(Math.max(0, lagNanos));
+  }
+
+  /** Records a heartbeat's round trip, and the statistic that its target reported for its own. */
+  void recordHeartbeat(long elapsedNanos, long peerRoundTripNanos) {
+    ownSamples.add(Math.max(0, elapsedNanos));
+    peerRoundTrips.add(peerRoundTripNanos);
+    roundTripNanos =
+        (long) Quantiles.quartiles().index(1).compute(ownSamples) + computeMeanLagNanos();
+    long typicalNanos = (long) Quantiles.median().compute(peerRoundTrips);
+    if (!slow
+        && scope.hasElapsed(startNanos, MIN_AGE)
+        && typicalNanos > 0
+        && roundTripNanos > MAX_RATIO * typicalNanos
+        && roundTripNanos - typicalNanos > MIN_DIFFERENCE.toNanos()) {
+      logger.info(
+          "Reducing the capacity weight: round trips take {} us, and those of peers {} us",
+          roundTripNanos / 1_000,
+          typicalNanos / 1_000);
+      setSlow(true);
+      scope.schedule(scope.addJitter(slowPeriod), () -> setSlow(false));
+      slowPeriod = Comparators.min(slowPeriod.multipliedBy(2), MAX_SLOW_PERIOD);
+    }
+  }
+
+  private long computeMeanLagNanos() {
+    return (long)
+        timerLags.stream()
+            .mapToLong(Long::longValue)
+            .sorted()
+            .limit(Math.max(1, timerLags.size() - OUTLIER_COUNT))
+            .average()
+            .orElse(0);
+  }
+
+  private void setSlow(boolean value) {
+    slow = value;
+    changeListener.run();
+  }
+}

@@ -1,0 +1,191 @@
+package io.cellfleet.core.cluster.membership;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Comparators;
+import io.cellfleet.core.base.async.CoalescingTask;
+import io.cellfleet.core.base.async.Futures;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.async.WeightedSemaphore;
+import io.cellfleet.core.proto.NodeStatus;
+import io.cellfleet.core.proto.PeerRequest;
+import io.cellfleet.core.proto.Route;
+import io.cellfleet.core.proto.RouteList;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
+import io.cellfleet.core.storage.lease.LeaseStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spreads each node's status, which carries its load and its routes, and doubles as the heartbeat.
+ *
+ * <p>A node tells all peers when its shards or its phase change. Otherwise it calls a fixed number
+ * of peers per second in turn, whatever the size of the fleet, which repairs any lost message.
+ */
+public final class StatusExchange {
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
+  private static final Duration MIN_BROADCAST_INTERVAL = Duration.ofMillis(200);
+
+  private static final Duration BROADCAST_INTERVAL_PER_PEER = Duration.ofMillis(2);
+  private static final Duration CLAIM_BROADCAST_INTERVAL = Duration.ofMillis(10);
+
+  /**
+   * A node that has just started would miss its timeouts if it opened all its connections at once.
+   */
+  private static final int MAX_BROADCAST_CALLS = 96;
+
+  private final TaskScope scope;
+  private final Membership membership;
+  private final PeerClient peers;
+  private final Supplier<NodeStatus.Builder> ownStatus;
+  private final Consumer<Route> routeListener;
+  private final CoalescingTask broadcastTask;
+  private final CoalescingTask claimTask;
+  private final RouteList.Builder claimedRoutes = RouteList.newBuilder();
+  private final List<Member> heartbeatTargets = new ArrayList<>();
+  private final WeightedSemaphore broadcastCalls = new WeightedSemaphore(MAX_BROADCAST_CALLS);
+  private final LeaseKeeper lease;
+  private final SlownessDetector slowness;
+  private long sequence;
+
+  public StatusExchange(
+      TaskScope scope,
+      Membership membership,
+      PeerClient peers,
+      LeaseKeeper lease,
+      Supplier<NodeStatus.Builder> ownStatus,
+      Consumer<Route> routeListener) {
+    this.scope = scope;
+    this.membership = membership;
+    this.peers = peers;
+    this.lease = lease;
+    this.slowness = new SlownessDetector(scope, this::announceChange);
+    this.ownStatus = ownStatus;
+    this.routeListener = routeListener;
+    this.broadcastTask =
+        new CoalescingTask(scope, this::getBroadcastInterval, () -> scope.spawn(exchangeWithAll()));
+    this.claimTask =
+        new CoalescingTask(
+            scope, () -> membership.scaleInterval(CLAIM_BROADCAST_INTERVAL), this::broadcastClaims);
+  }
+
+  /** Completes after the first exchange with every peer. */
+  public CompletableFuture<Void> startExchanging() {
+    scope.repeat(HEARTBEAT_INTERVAL, this::sendHeartbeat);
+    return exchangeWithAll();
+  }
+
+  public boolean isSlow() {
+    return slowness.isSlow();
+  }
+
+  /** Tells all peers of a claim at once, because their requests are waiting for it. */
+  public void announceClaim(Route route) {
+    claimedRoutes.addRoutes(route);
+    claimTask.requestRun();
+    announceChange();
+  }
+
+  public void announceChange() {
+    broadcastTask.requestRun();
+  }
+
+  public CompletableFuture<Void> exchangeWithAll() {
+    return Futures.runAll(
+        membership.listMembers(Member::isReachable),
+        member ->
+            broadcastCalls.submit(
+                1, () -> member.isReachable() ? exchangeWith(member) : completedFuture(null)));
+  }
+
+  public NodeStatus handleStatus(String sender, NodeStatus status) {
+    status.getShardsList().forEach(routeListener);
+    scope.spawn(
+        membership
+            .discoverIncarnation(sender)
+            .thenRun(() -> {
+              Member member = membership.findMember(sender);
+              if (member != null) {
+                membership.recordStatus(member, status);
+                // The sender may have missed the announcement that its suspect has ended.
+                for (String suspect : status.getSuspectsList()) {
+                  membership
+                      .findEndedLease(suspect)
+                      .filter(LeaseStore::hasFinalRecords)
+                      .ifPresent(ended -> scope.spawn(peers.sendEndedLease(member, ended)));
+                }
+              }
+            }));
+    return addressStatus(buildOwnStatus(), membership.findMember(sender));
+  }
+
+  public NodeStatus buildOwnStatus() {
+    return ownStatus
+        .get()
+        .setSequence(++sequence)
+        .setIntroductionKey(membership.introductionKey)
+        .setRoundTripNanos(slowness.getRoundTripNanos())
+        .setSlow(slowness.isSlow())
+        .build();
+  }
+
+  public CompletableFuture<Void> exchangeWith(Member member) {
+    PeerRequest.Builder request =
+        PeerRequest.newBuilder().setStatus(addressStatus(buildOwnStatus(), member));
+    if (member.getStatus().getSequence() == 0 && lease.isLive()) {
+      request
+          .setSenderLease(Member.summarizeLease(lease.getPublishedLease()))
+          .setIntroductionKey(member.introductionKey);
+    }
+    return peers
+        .sendControl(member, request)
+        .thenAccept(response -> {
+          membership.recordStatus(member, response.getStatus());
+          response.getStatus().getShardsList().forEach(routeListener);
+        });
+  }
+
+  private void broadcastClaims() {
+    scope.spawn(peers.broadcastRequest(PeerRequest.newBuilder().setClaimedRoutes(claimedRoutes)));
+    claimedRoutes.clear();
+  }
+
+  private Duration getBroadcastInterval() {
+    return Comparators.max(
+        MIN_BROADCAST_INTERVAL,
+        BROADCAST_INTERVAL_PER_PEER.multipliedBy(membership.getMembers().size()));
+  }
+
+  private static NodeStatus addressStatus(NodeStatus status, @Nullable Member receiver) {
+    return receiver == null || receiver.isReachable()
+        ? status
+        : status.toBuilder().setReceiverUnreachable(true).build();
+  }
+
+  private void sendHeartbeat() {
+    heartbeatTargets.removeIf(member -> membership.findMember(member.getIncarnation()) == null);
+    if (heartbeatTargets.isEmpty()) {
+      heartbeatTargets.addAll(membership.getMembers());
+      Collections.shuffle(heartbeatTargets, scope.getRandom());
+    }
+    if (!heartbeatTargets.isEmpty()) {
+      Member target = heartbeatTargets.removeLast();
+      slowness.sampleTimerLag(HEARTBEAT_INTERVAL);
+      long startNanos = scope.readNanos();
+      scope.spawn(
+          exchangeWith(target)
+              .thenRun(() -> {
+                if (target.isReachable()) {
+                  slowness.recordHeartbeat(
+                      scope.readNanos() - startNanos, target.getStatus().getRoundTripNanos());
+                }
+              }));
+    }
+  }
+}

@@ -1,5 +1,0 @@
-/** Moves a shard and its resident state from one live node to another. */
-@NullMarked
-package io.cellfleet.core.handoff;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The one format of checkpoints, roll-ups, large records and recovery results. */
-@NullMarked
-package io.cellfleet.core.layer;
-
-import org.jspecify.annotations.NullMarked;

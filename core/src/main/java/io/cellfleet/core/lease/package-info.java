@@ -1,5 +1,0 @@
-/** Leases: how an incarnation proves that it has not been fenced. */
-@NullMarked
-package io.cellfleet.core.lease;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,8 +1,0 @@
-/**
- * Keeps resident state within the memory limit. Memory pressure evicts cells and never moves a
- * shard.
- */
-@NullMarked
-package io.cellfleet.core.memory;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,209 @@
+package io.cellfleet.core.operations.placement;
+
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.config.Tuning;
+import io.cellfleet.core.base.time.StoreClock;
+import io.cellfleet.core.cluster.membership.CapacityWeight;
+import io.cellfleet.core.cluster.membership.Member;
+import io.cellfleet.core.cluster.membership.Membership;
+import io.cellfleet.core.cluster.membership.StatusExchange;
+import io.cellfleet.core.operations.placement.PlacementPolicy.PlannedMove;
+import io.cellfleet.core.proto.Move;
+import io.cellfleet.core.shard.handoff.HandoffSender;
+import io.cellfleet.core.shard.memory.MemoryBudget;
+import io.cellfleet.core.shard.ownership.OwnedShards;
+import io.cellfleet.core.shard.ownership.RouteTable;
+import io.cellfleet.core.shard.ownership.Shard;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Builds the inputs of {@link PlacementPolicy}, and executes and tracks the moves that it plans.
+ */
+public final class ShardMover {
+  /** A shard is not given back to an incarnation that it left less than this long ago. */
+  private static final Duration RETURN_INTERVAL = Duration.ofMinutes(6);
+
+  private static final Duration REFUSAL_BACKOFF = Duration.ofMillis(500);
+
+  private static final Duration REPORTED_SHARE_TTL = Duration.ofSeconds(3);
+
+  private final TaskScope scope;
+  private final StoreClock clock;
+  private final Membership membership;
+  private final RouteTable routes;
+  private final HandoffSender sender;
+  private final LeaseKeeper lease;
+  private final StatusExchange statuses;
+  private final OwnedShards shards;
+  private final PlacementPolicy policy;
+  private final Map<Shard, Member> targetsInFlight = new LinkedHashMap<>();
+  private final Set<String> refusingTargets = new HashSet<>();
+
+  /** From recent refusals. They count other sources' moves in flight, which no route shows yet. */
+  private final Map<Member, Double> reportedShares = new HashMap<>();
+
+  public ShardMover(
+      TaskScope scope,
+      StoreClock clock,
+      Membership membership,
+      RouteTable routes,
+      HandoffSender sender,
+      LeaseKeeper lease,
+      StatusExchange statuses,
+      OwnedShards shards,
+      Tuning tuning) {
+    this.scope = scope;
+    this.clock = clock;
+    this.membership = membership;
+    this.routes = routes;
+    this.sender = sender;
+    this.lease = lease;
+    this.statuses = statuses;
+    this.shards = shards;
+    this.policy = new PlacementPolicy(tuning.hotShardRequestRate());
+  }
+
+  PlacementPolicy getPolicy() {
+    return policy;
+  }
+
+  /** Describes this node without the shards that are leaving it. */
+  NodeLoad describeSource() {
+    List<Shard> remaining =
+        shards.listShards().stream().filter(shard -> !targetsInFlight.containsKey(shard)).toList();
+    long ageSeconds = Member.computeAgeSeconds(lease.getPublishedLease(), clock);
+    return new NodeLoad(
+        lease.getIncarnation(),
+        ageSeconds,
+        CapacityWeight.computeWeight(ageSeconds, statuses.isSlow()),
+        sumShares(remaining),
+        sumRequestRates(remaining),
+        /* availableBytes= */ 0,
+        /* newerVersion= */ false,
+        /* inboundMoveCount= */ 0);
+  }
+
+  /** Returns whether this node is so slow that it should give all of its shards away. */
+  boolean isEvacuated() {
+    return statuses.isSlow() && listEvacuatedNodes().contains(lease.getIncarnation());
+  }
+
+  private List<String> listEvacuatedNodes() {
+    List<Member> peers = membership.listMembers(Member::isAcceptingShards);
+    return PlacementPolicy.selectEvacuatedNodes(
+        Stream.concat(
+            peers.stream().filter(peer -> peer.getStatus().getSlow()).map(Member::getIncarnation),
+            statuses.isSlow() ? Stream.of(lease.getIncarnation()) : Stream.empty()),
+        1 + peers.size());
+  }
+
+  /** Describes the peers that accept shards and are not evacuated, in random order. */
+  List<NodeLoad> describePeers() {
+    List<Member> peers = new ArrayList<>(membership.listMembers(Member::isAcceptingShards));
+    List<String> evacuated = listEvacuatedNodes();
+    peers.removeIf(peer -> evacuated.contains(peer.getIncarnation()));
+    Collections.shuffle(peers, scope.getRandom());
+    return peers.stream().map(this::describePeer).toList();
+  }
+
+  private NodeLoad describePeer(Member peer) {
+    List<Shard> inbound =
+        targetsInFlight.keySet().stream()
+            .filter(shard -> peer.equals(targetsInFlight.get(shard)))
+            .toList();
+    return new NodeLoad(
+        peer.getIncarnation(),
+        Member.computeAgeSeconds(peer.getLease(), clock),
+        peer.computeWeight(clock),
+        Math.max(
+            routes.getShare(peer.getIncarnation()) + sumShares(inbound),
+            reportedShares.getOrDefault(peer, 0.0)),
+        peer.getStatus().getRequestsPerSecond() + sumRequestRates(inbound),
+        MemoryBudget.computeSpareBytes(peer.getStatus()),
+        peer.runsNewerVersionThan(lease.getPublishedLease()),
+        inbound.size());
+  }
+
+  ShardLoad describeShard(Shard shard) {
+    return new ShardLoad(
+        shard.getId(),
+        shard.getRequestRate().getLatestRate(),
+        shard.getHeapBytes(),
+        listMovesWithin(shard, RETURN_INTERVAL)
+            .filter(move -> !precedesIsolation(move))
+            .map(Move::getSourceIncarnation)
+            .toList());
+  }
+
+  /** A node that was isolated has given up all its shards, and counts as a new one. */
+  private boolean precedesIsolation(Move move) {
+    Member source = membership.findMember(move.getSourceIncarnation());
+    return source != null && move.getDateSeconds() <= source.getStatus().getIsolationDateSeconds();
+  }
+
+  private static double sumShares(List<Shard> shards) {
+    return shards.stream().mapToDouble(shard -> shard.getId().getShare()).sum();
+  }
+
+  private static long sumRequestRates(List<Shard> shards) {
+    return shards.stream().mapToLong(shard -> shard.getRequestRate().getLatestRate()).sum();
+  }
+
+  /** Returns false during the backoff after a refusal by {@code target}. */
+  boolean isAvailable(NodeLoad target) {
+    return !refusingTargets.contains(target.incarnation());
+  }
+
+  Set<Shard> getShardsInFlight() {
+    return targetsInFlight.keySet();
+  }
+
+  boolean hasMovedWithin(Shard shard, Duration duration) {
+    return listMovesWithin(shard, duration).findAny().isPresent();
+  }
+
+  /** Executes {@code move}, which must have been planned in the current task of the event loop. */
+  CompletableFuture<Void> moveShard(PlannedMove move, long stateDeadlineNanos) {
+    Shard shard = Objects.requireNonNull(shards.findShard(move.shard().id().getStartHash()));
+    Member target = Objects.requireNonNull(membership.findMember(move.target().incarnation()));
+    targetsInFlight.put(shard, target);
+    return sender
+        .moveShard(shard, target, move.terms(), stateDeadlineNanos)
+        .thenAccept(outcome -> {
+          targetsInFlight.remove(shard);
+          if (outcome instanceof HandoffSender.Outcome.Refused(double targetShare)) {
+            recordRefusal(target, targetShare);
+          }
+        });
+  }
+
+  private void recordRefusal(Member target, double targetShare) {
+    reportedShares.put(target, targetShare);
+    scope.schedule(REPORTED_SHARE_TTL, () -> reportedShares.remove(target, targetShare));
+    if (refusingTargets.add(target.getIncarnation())) {
+      scope.schedule(
+          scope.addJitter(REFUSAL_BACKOFF), () -> refusingTargets.remove(target.getIncarnation()));
+    }
+  }
+
+  CompletableFuture<Void> releaseShard(Shard shard) {
+    return sender.releaseShard(shard);
+  }
+
+  private Stream<Move> listMovesWithin(Shard shard, Duration duration) {
+    return shard.getRecord().value().getMovesList().stream()
+        .filter(move -> clock.getDateSeconds() - move.getDateSeconds() < duration.toSeconds());
+  }
+}

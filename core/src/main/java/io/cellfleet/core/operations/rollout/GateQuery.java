@@ -1,0 +1,18 @@
+package io.cellfleet.core.operations.rollout;
+
+import java.util.Optional;
+
+/**
+ * The parameters of a request to the rollout gate.
+ *
+ * @param maxUnavailable how many nodes may be draining, starting or catching up at once, the next
+ *     one included
+ * @param toVersion the version being deployed; if empty, that of the most recently started node
+ * @param allowRegressions whether to skip the comparison of versions
+ * @param allowDowntime whether the last ready node may be drained
+ */
+public record GateQuery(
+    int maxUnavailable,
+    Optional<String> toVersion,
+    boolean allowRegressions,
+    boolean allowDowntime) {}

@@ -1,5 +1,0 @@
-/** Takes a request from the node that it entered to the cell's owner. */
-@NullMarked
-package io.cellfleet.core.routing;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,206 @@
+package io.cellfleet.core.shard.checkpoint;
+
+import com.google.common.collect.Range;
+import com.google.common.math.IntMath;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.config.NodeConfig;
+import io.cellfleet.core.base.config.Tuning;
+import io.cellfleet.core.cluster.membership.Member;
+import io.cellfleet.core.cluster.membership.Membership;
+import io.cellfleet.core.log.CommitLog;
+import io.cellfleet.core.proto.BlockHandle;
+import io.cellfleet.core.proto.Layer;
+import io.cellfleet.core.shard.ownership.OwnedShards;
+import io.cellfleet.core.shard.ownership.Shard;
+import io.cellfleet.core.storage.layer.LayerStore;
+import java.math.RoundingMode;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/** Decides when each shard is checkpointed or split. */
+public final class CheckpointScheduler {
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
+  private static final int MAX_CONCURRENT_OPERATIONS = 6;
+
+  /**
+   * A fleet that grows splits all its shards, at four writes each. Each node divides this interval
+   * by its share of the hashes, so the fleet spends about 1,000 writes per second at any size.
+   */
+  private static final Duration FLEET_SPLIT_INTERVAL = Duration.ofMillis(4);
+
+  /** A shard splits if it gets this many requests per second for ten seconds. */
+  private static final long HOT_REQUEST_RATE = 5_000;
+
+  /** When a shard's oldest uncheckpointed change was noticed, and how long it may stay so. */
+  private record DirtyPeriod(long startNanos, Duration length) {}
+
+  private final TaskScope scope;
+  private final Tuning tuning;
+  private final OwnedShards shards;
+  private final CommitLog commitLog;
+  private final Checkpointer checkpointer;
+  private final Membership membership;
+  private final BooleanSupplier enabled;
+  private final BooleanSupplier releasingShards;
+  private final long maxShardBytes;
+  private final long backlogTargetBytes;
+
+  /**
+   * Recovery reads the log from the oldest uncheckpointed record, however small that shard's share
+   * of it.
+   */
+  private final long logTargetBytes;
+
+  private final Map<Shard, DirtyPeriod> dirtyPeriods = new LinkedHashMap<>();
+
+  private int runningCount;
+  private long splitNanos;
+
+  public CheckpointScheduler(
+      TaskScope scope,
+      NodeConfig config,
+      OwnedShards shards,
+      CommitLog commitLog,
+      Checkpointer checkpointer,
+      Membership membership,
+      BooleanSupplier enabled,
+      BooleanSupplier releasingShards) {
+    this.scope = scope;
+    this.tuning = config.tuning();
+    this.shards = shards;
+    // Compaction holds a whole shard in memory.
+    this.maxShardBytes = Math.min(tuning.maxShardBytes(), config.getMaxUncheckpointedBytes() / 2);
+    this.commitLog = commitLog;
+    this.logTargetBytes = config.getMaxUncheckpointedBytes() / 4;
+    this.checkpointer = checkpointer;
+    this.membership = membership;
+    this.enabled = enabled;
+    this.releasingShards = releasingShards;
+    this.backlogTargetBytes =
+        Math.min(config.memoryLimitBytes() / 8, config.getMaxUncheckpointedBytes() / 4);
+  }
+
+  public void startTimers() {
+    scope.repeat(CHECK_INTERVAL, this::startDueOperations);
+    scope.repeat(
+        Duration.ofSeconds(1),
+        () -> shards.listShards().forEach(shard -> shard.getRequestRate().takeSample()));
+  }
+
+  private void startDueOperations() {
+    if (releasingShards.getAsBoolean()) {
+      checkpointer.abandonMerges();
+    }
+    if (!enabled.getAsBoolean()) {
+      return;
+    }
+    dirtyPeriods.keySet().removeIf(shard -> !shards.contains(shard));
+    List<Shard> idleShards =
+        shards.listShards().stream()
+            .filter(shard -> !shard.isBusy())
+            .sorted(Comparator.comparingLong(Shard::getUncheckpointedBytes).reversed())
+            .toList();
+    long backlogBytes = idleShards.stream().mapToLong(Shard::getUncheckpointedBytes).sum();
+    long minDepth = computeMinDepth();
+    for (Shard shard : idleShards) {
+      if (runningCount >= MAX_CONCURRENT_OPERATIONS) {
+        return;
+      }
+      if (!shard.isDamaged()
+          && shard.getId().isSplittable()
+          && ((shard.getId().getDepth() < minDepth && isSplitAllowed()) || isOverloaded(shard))) {
+        splitNanos = scope.readNanos();
+        startOperation(shard, parent -> checkpointer.splitShard(parent, 2 * maxShardBytes));
+      } else if (backlogBytes > backlogTargetBytes || isCheckpointDue(shard)) {
+        backlogBytes -= shard.getUncheckpointedBytes();
+        startOperation(shard, checkpointer::checkpointAndCompact);
+      }
+    }
+  }
+
+  private boolean isSplitAllowed() {
+    return scope.hasElapsed(
+        splitNanos, Duration.ofNanos((long) (FLEET_SPLIT_INTERVAL.toNanos() / shards.getShare())));
+  }
+
+  private void startOperation(Shard shard, Function<Shard, CompletableFuture<Void>> operation) {
+    runningCount++;
+    dirtyPeriods.remove(shard);
+    scope.spawn(shard.runExclusively(() -> operation.apply(shard)).thenRun(() -> runningCount--));
+  }
+
+  private boolean isCheckpointDue(Shard shard) {
+    if (shard.getUncheckpointedBytes() == 0 && !checkpointer.isPurgeDue(shard)) {
+      return false;
+    }
+    DirtyPeriod period =
+        dirtyPeriods.computeIfAbsent(
+            shard,
+            _ ->
+                new DirtyPeriod(
+                    scope.readNanos(),
+                    scope.addJitter(membership.scaleInterval(tuning.checkpointInterval()))));
+    return shard.getUncheckpointedBytes() >= tuning.checkpointBytes()
+        || commitLog.countBytesFrom(shard.getFirstUncheckpointedSequence()) >= logTargetBytes
+        || scope.hasElapsed(period.startNanos(), period.length());
+  }
+
+  /**
+   * Returns the depth at which the fleet has about {@code shardsPerNode} shards per node. A node
+   * with many shards leaves further splits to the peers that it is about to give them to.
+   */
+  private long computeMinDepth() {
+    int nodeCount = 1 + membership.listMembers(Member::isAcceptingShards).size();
+    return shards.getShardCount() >= 2 * tuning.shardsPerNode()
+        ? 0
+        : IntMath.log2(nodeCount * tuning.shardsPerNode(), RoundingMode.HALF_UP);
+  }
+
+  private boolean isOverloaded(Shard shard) {
+    int cellCount = shard.getCache().getCells().size();
+    return shard.getCache().getWrittenCellCount() > tuning.maxShardCells()
+        || (cellCount > 1 && shard.getRequestRate().getSustainedRate() > HOT_REQUEST_RATE)
+        || shard.getLayers().stream().anyMatch(this::isOversized)
+        || isTooLargeToCompact(shard);
+  }
+
+  /**
+   * A handoff or a claim adds layers without merging any, so together they can be too large
+   * although none is oversized. The largest cell does not count, because no split divides it.
+   */
+  private boolean isTooLargeToCompact(Shard shard) {
+    List<Layer> layers = shard.getLayers();
+    long excessBytes = layers.stream().mapToLong(LayerStore::countBytes).sum() - 2 * maxShardBytes;
+    if (excessBytes <= 0) {
+      return false;
+    }
+    long largestCellHash =
+        layers.stream()
+            .flatMap(layer -> layer.getBlocksList().stream())
+            .max(Comparator.comparingInt(BlockHandle::getLength))
+            .orElseThrow()
+            .getFirstHash();
+    return excessBytes
+        > LayerStore.countBytes(layers, Range.closedOpen(largestCellHash, largestCellHash + 1));
+  }
+
+  /**
+   * Each split rewrites the shard, so one that is mostly a single large cell is not split further.
+   */
+  private boolean isOversized(Layer layer) {
+    long bytes = LayerStore.countBytes(layer);
+    return bytes > maxShardBytes
+        && bytes
+                - layer.getBlocksList().stream()
+                    .mapToInt(BlockHandle::getLength)
+                    .max()
+                    .orElseThrow()
+            > maxShardBytes / 4;
+  }
+}

@@ -1,0 +1,203 @@
+package io.cellfleet.core.shard.handoff;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import io.cellfleet.core.base.async.Futures;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.time.StoreClock;
+import io.cellfleet.core.proto.HandoffChunk;
+import io.cellfleet.core.proto.HandoffCompletion;
+import io.cellfleet.core.proto.HandoffOffer;
+import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.shard.memory.MemoryBudget;
+import io.cellfleet.core.shard.ownership.CellCache;
+import io.cellfleet.core.shard.ownership.OwnedShards;
+import io.cellfleet.core.shard.ownership.Shard;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.bucket.Versioned;
+import io.cellfleet.core.storage.ownership.ShardId;
+import io.cellfleet.core.storage.state.CellId;
+import io.cellfleet.core.storage.state.CellState;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The target's side of a handoff; {@link HandoffSender} describes the steps.
+ *
+ * <p>The target decides on its own current figures, counting its reservations, because sources act
+ * on the same slightly old statuses and would all choose the same node.
+ */
+public final class HandoffReceiver {
+  private static final int MAX_RESERVATIONS = 12;
+  private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(8);
+
+  private static final class Reservation {
+    final ShardId shard;
+    final long bytes;
+    final Map<CellId, CellState> states = new LinkedHashMap<>();
+    long activityNanos;
+
+    Reservation(ShardId shard, long bytes, long activityNanos) {
+      this.shard = shard;
+      this.bytes = bytes;
+      this.activityNanos = activityNanos;
+    }
+  }
+
+  private final TaskScope scope;
+  private final StoreClock clock;
+  private final OwnedShards shards;
+  private final MemoryBudget memory;
+  private final BooleanSupplier acceptingShards;
+  private final Function<ShardId, CompletableFuture<Void>> resolveShard;
+  private final Map<Long, Reservation> reservations = new LinkedHashMap<>();
+
+  public HandoffReceiver(
+      TaskScope scope,
+      StoreClock clock,
+      OwnedShards shards,
+      MemoryBudget memory,
+      BooleanSupplier acceptingShards,
+      Function<ShardId, CompletableFuture<Void>> resolveShard) {
+    this.scope = scope;
+    this.clock = clock;
+    this.shards = shards;
+    this.memory = memory;
+    this.acceptingShards = acceptingShards;
+    this.resolveShard = resolveShard;
+  }
+
+  public void startTimers() {
+    scope.repeatSequentially(Duration.ofSeconds(1), this::expireReservations);
+  }
+
+  /**
+   * A cache fills whatever its node owns, so a full node still takes a shard from one that owns far
+   * more.
+   */
+  public static boolean allowsEviction(double newTargetShare, double sourceShare) {
+    return newTargetShare <= 0.7 * sourceShare;
+  }
+
+  /** Returns this node's share of all hashes once the accepted handoffs are complete. */
+  public double getProjectedShare() {
+    return shards.getShare()
+        + reservations.values().stream()
+            .mapToDouble(reservation -> reservation.shard.getShare())
+            .sum();
+  }
+
+  public boolean hasReservations() {
+    return !reservations.isEmpty();
+  }
+
+  /**
+   * Returns the bytes of resident state that the source may send, or nothing to refuse the shard.
+   */
+  public OptionalLong handleOffer(HandoffOffer offer) {
+    if (!acceptingShards.getAsBoolean()
+        || reservations.size() >= MAX_RESERVATIONS
+        || !meetsTerms(offer)) {
+      return OptionalLong.empty();
+    }
+    long bytes = Math.clamp(memory.getFreeBytes(), 0, offer.getResidentBytes());
+    memory.addReservedBytes(bytes);
+    reservations.put(
+        offer.getHandoffId(),
+        new Reservation(new ShardId(offer.getShard()), bytes, scope.readNanos()));
+    return OptionalLong.of(bytes);
+  }
+
+  /** Stages a chunk, and returns whether its reservation still exists. */
+  public CompletableFuture<Boolean> handleChunk(HandoffChunk chunk) {
+    return scope
+        .compute(() -> CellState.buildStates(chunk.getCellsList()))
+        .thenApply(states -> {
+          Reservation reservation = reservations.get(chunk.getHandoffId());
+          if (reservation != null) {
+            reservation.states.putAll(states);
+            reservation.activityNanos = scope.readNanos();
+          }
+          return reservation != null;
+        });
+  }
+
+  public void handleCompletion(HandoffCompletion completion) {
+    Reservation reservation = removeReservation(completion.getHandoffId());
+    if (!completion.hasRecord()) {
+      return;
+    }
+    // An attempt must expire here no later than the idempotency record that the source dropped.
+    // The date of an outdated notice is not needed, and the store may have corrected it since.
+    if (!isOutdated(completion.getRecord())) {
+      clock.advanceTo(completion.getDateSeconds());
+    }
+    var record = new Versioned<>(completion.getRecord(), completion.getEtag());
+    if (reservation == null) {
+      shards.activateUnloaded(record);
+      return;
+    }
+    var cache =
+        new CellCache(
+            reservation.shard,
+            Lists.transform(
+                completion.getUnloadedList(),
+                interval -> Range.closedOpen(interval.getStart(), interval.getEnd())));
+    reservation.states.forEach(cache::addCell);
+    shards.activateShard(record, cache);
+  }
+
+  /**
+   * This node may have read {@code record} from the bucket already, and still serve its generation.
+   */
+  private boolean isOutdated(OwnershipRecord record) {
+    Shard served = shards.findShard(ShardId.of(record).getStartHash());
+    return shards.hasActivated(record)
+        && (served == null || served.getGeneration() != record.getGeneration());
+  }
+
+  private boolean meetsTerms(HandoffOffer offer) {
+    HandoffTerms terms = HandoffTerms.fromOffer(offer);
+    double newShare = getProjectedShare() + new ShardId(offer.getShard()).getShare();
+    return terms.allowsShare(newShare)
+        && switch (terms) {
+          case HandoffTerms.Drain _, HandoffTerms.Offload _, HandoffTerms.Evacuation _ -> true;
+          // The target must end with less than the source had, so no sequence of moves can cycle.
+          case HandoffTerms.Balance balance ->
+              newShare < balance.sourceShare()
+                  && (offer.getResidentBytes() <= memory.getSpareBytes()
+                      || allowsEviction(newShare, balance.sourceShare()));
+        };
+  }
+
+  /**
+   * A silent source may have written the record and failed before its notice, so the record is
+   * read.
+   */
+  private CompletableFuture<Void> expireReservations() {
+    var expired =
+        reservations.entrySet().stream()
+            .filter(entry -> scope.hasElapsed(entry.getValue().activityNanos, RESERVATION_TIMEOUT))
+            .map(Map.Entry::copyOf)
+            .toList();
+    return Futures.runAll(
+        expired,
+        entry ->
+            CorruptObjectException.handleWith(resolveShard.apply(entry.getValue().shard), _ -> {})
+                .thenRun(() -> removeReservation(entry.getKey())));
+  }
+
+  private @Nullable Reservation removeReservation(long handoffId) {
+    Reservation reservation = reservations.remove(handoffId);
+    if (reservation != null) {
+      memory.addReservedBytes(-reservation.bytes);
+    }
+    return reservation;
+  }
+}

@@ -1,0 +1,171 @@
+package io.cellfleet.core.shard.memory;
+
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.async.WeightedSemaphore;
+import io.cellfleet.core.proto.NodeStatus;
+import io.cellfleet.core.shard.ownership.OwnedShards;
+import io.cellfleet.core.shard.ownership.Shard;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Accounts for resident state and for state that is on its way.
+ *
+ * <p>Optional additions stop at the low watermark and eviction starts at the high one. The gap
+ * keeps a nearly full node from loading or accepting what it would evict next.
+ */
+public final class MemoryBudget {
+  private static final double LOW_WATERMARK = 0.80;
+
+  /**
+   * The growth between two evictions does not shrink with the limit, so neither does the room for
+   * it.
+   */
+  private static final long HEADROOM_BYTES = 4 << 20;
+
+  private static final long SMALL_OPERATION_BYTES = 1 << 20;
+
+  /** An operation holds its input, the merge of it, and the encoded or decoded result. */
+  private static final int PEAK_COPY_COUNT = 3;
+
+  /** The least heap beside the resident state that one operation may use without evicting any. */
+  private static final long MIN_BUFFER_BYTES = 24 << 20;
+
+  /** The heap beside the limit also holds results, requests, other operations and garbage. */
+  private static final int SPARE_HEAP_DIVISOR = 6;
+
+  private static final Duration EVICTION_TIMEOUT = Duration.ofSeconds(1);
+
+  /** The least excess over the limit that stops further work. One large cell must fit in it. */
+  private static final long MIN_TOLERATED_EXCESS_BYTES = 32 << 20;
+
+  /** Below this size, changes that await their checkpoint can account for the whole excess. */
+  private static final long MIN_EXHAUSTED_BYTES = 64 << 20;
+
+  private final TaskScope scope;
+  private final long limitBytes;
+  private final long bufferBytes;
+  private final long highWatermarkBytes;
+  private final OwnedShards shards;
+
+  /** Separate, so that a small load does not wait behind a 30 MB merge. */
+  private final WeightedSemaphore smallOperations;
+
+  private final WeightedSemaphore largeOperations;
+
+  /**
+   * Merges enter {@code largeOperations} one capacity at a time, so a load never waits for more.
+   */
+  private final WeightedSemaphore largeMerges;
+
+  private long reservedBytes;
+
+  /** The resident state that running operations displace. */
+  private long displacedBytes;
+
+  private boolean exhausted;
+
+  public MemoryBudget(TaskScope scope, long limitBytes, long heapBytes, OwnedShards shards) {
+    this.scope = scope;
+    this.limitBytes = limitBytes;
+    this.bufferBytes = Math.max(MIN_BUFFER_BYTES, (heapBytes - limitBytes) / SPARE_HEAP_DIVISOR);
+    this.highWatermarkBytes =
+        limitBytes - Math.clamp(HEADROOM_BYTES, limitBytes / 25, limitBytes / 10);
+    this.shards = shards;
+    this.smallOperations = new WeightedSemaphore(Math.clamp(limitBytes / 48, 6L << 20, 16L << 20));
+    long largeCapacityBytes = Math.clamp(limitBytes / 10, 8L << 20, 56L << 20);
+    this.largeOperations = new WeightedSemaphore(largeCapacityBytes);
+    this.largeMerges = new WeightedSemaphore(largeCapacityBytes);
+  }
+
+  /** Returns the room below the low watermark of the node with {@code status}. */
+  public static long computeSpareBytes(NodeStatus status) {
+    return (long) (LOW_WATERMARK * status.getMemoryLimitBytes()) - status.getResidentBytes();
+  }
+
+  public long getResidentBytes() {
+    return shards.sumOverShards(Shard::getHeapBytes);
+  }
+
+  /** Returns the room below the low watermark, which may be negative. */
+  public long getSpareBytes() {
+    return (long) (LOW_WATERMARK * limitBytes)
+        - getResidentBytes()
+        - reservedBytes
+        - displacedBytes;
+  }
+
+  /** Returns the room below the high watermark, which may be negative. */
+  public long getFreeBytes() {
+    return -getExcessBytes() - reservedBytes;
+  }
+
+  /** Reserves memory or, with a negative {@code bytes}, returns it. */
+  public void addReservedBytes(long bytes) {
+    reservedBytes += bytes;
+  }
+
+  /**
+   * Returns whether cells in use keep the resident state well above the limit. The node then starts
+   * no load and no command, until those cells are idle and have been evicted.
+   */
+  public boolean isExhausted() {
+    return exhausted;
+  }
+
+  /**
+   * Runs an operation that decodes or encodes {@code bytes} of state. It holds several copies of
+   * them at its peak, so all such operations together may cover only a fraction of the limit. One
+   * that is larger runs alone, after cells have been evicted for it.
+   */
+  public <T> CompletableFuture<T> runBuffered(
+      long bytes, Supplier<CompletableFuture<T>> operation) {
+    return getBufferLimiter(bytes).submit(bytes, () -> runAfterEviction(bytes, operation));
+  }
+
+  /** Like {@link #runBuffered}, ahead of all waiting operations. */
+  public <T> CompletableFuture<T> runBufferedFirst(
+      long bytes, Supplier<CompletableFuture<T>> operation) {
+    return getBufferLimiter(bytes).submitFirst(bytes, () -> runAfterEviction(bytes, operation));
+  }
+
+  /** Like {@link #runBuffered}, for a compaction or a split, for which no request waits. */
+  public <T> CompletableFuture<T> runMerge(long bytes, Supplier<CompletableFuture<T>> operation) {
+    return bytes <= SMALL_OPERATION_BYTES
+        ? runBuffered(bytes, operation)
+        : largeMerges.submit(bytes, () -> runBuffered(bytes, operation));
+  }
+
+  private WeightedSemaphore getBufferLimiter(long bytes) {
+    return bytes <= SMALL_OPERATION_BYTES ? smallOperations : largeOperations;
+  }
+
+  /** Like {@link #runBuffered}, for an operation that another budget has admitted. */
+  public <T> CompletableFuture<T> runAfterEviction(
+      long bytes, Supplier<CompletableFuture<T>> operation) {
+    long requiredBytes = PEAK_COPY_COUNT * bytes - bufferBytes;
+    if (requiredBytes <= 0) {
+      return operation.get();
+    }
+    displacedBytes += requiredBytes;
+    long startNanos = scope.readNanos();
+    return scope
+        .waitUntil(() ->
+            getExcessBytes() <= 0
+                || getResidentBytes() <= HEADROOM_BYTES
+                || scope.hasElapsed(startNanos, EVICTION_TIMEOUT))
+        .thenCompose(_ -> operation.get())
+        .whenComplete((_, _) -> displacedBytes -= requiredBytes);
+  }
+
+  long getExcessBytes() {
+    return getResidentBytes() + displacedBytes - highWatermarkBytes;
+  }
+
+  /** Called after each round of evictions, which leaves only what cannot be evicted at once. */
+  void updateExhaustion() {
+    long toleratedBytes = limitBytes + Math.max(limitBytes / 10, MIN_TOLERATED_EXCESS_BYTES);
+    exhausted = getResidentBytes() > Math.max(toleratedBytes, MIN_EXHAUSTED_BYTES);
+  }
+}

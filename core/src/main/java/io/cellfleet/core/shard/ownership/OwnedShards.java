@@ -1,0 +1,244 @@
+package io.cellfleet.core.shard.ownership;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
+import io.cellfleet.core.base.async.Futures;
+import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.proto.Route;
+import io.cellfleet.core.storage.bucket.CasResult;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.bucket.Versioned;
+import io.cellfleet.core.storage.ownership.OwnershipStore;
+import io.cellfleet.core.storage.ownership.ShardId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shards that this incarnation serves.
+ *
+ * <p>Invariant: a hash is activated at most once per generation. News that this incarnation owns a
+ * shard can arrive twice, or after it has passed the shard on, and must not bring back an old
+ * state.
+ */
+public final class OwnedShards {
+  private static final int MAX_DEPARTED_ROUTES = 48;
+
+  private final String incarnation;
+  private final OwnershipStore store;
+  private final Consumer<String> endIncarnation;
+  private final NavigableMap<Long, Shard> shardsByStartHash = new TreeMap<>();
+  private final RangeMap<Long, Long> activatedGenerations = TreeRangeMap.create();
+  private final SequencedMap<ShardId, Route> departedRoutes = new LinkedHashMap<>();
+  private final List<Consumer<Route>> listeners = new ArrayList<>();
+  private boolean closed;
+
+  public OwnedShards(String incarnation, OwnershipStore store, Consumer<String> endIncarnation) {
+    this.incarnation = incarnation;
+    this.store = store;
+    this.endIncarnation = endIncarnation;
+  }
+
+  /** Calls {@code listener} with the new route of each shard that is added or removed. */
+  public void addListener(Consumer<Route> listener) {
+    listeners.add(listener);
+  }
+
+  public @Nullable Shard findShard(long hash) {
+    Map.Entry<Long, Shard> entry = shardsByStartHash.floorEntry(hash);
+    return entry != null && entry.getValue().getId().containsHash(hash) ? entry.getValue() : null;
+  }
+
+  public boolean contains(Shard shard) {
+    return shard.equals(shardsByStartHash.get(shard.getId().getStartHash()));
+  }
+
+  public List<Shard> listShards() {
+    return List.copyOf(shardsByStartHash.values());
+  }
+
+  public int getShardCount() {
+    return shardsByStartHash.size();
+  }
+
+  public long sumOverShards(ToLongFunction<Shard> measure) {
+    long sum = 0;
+    for (Shard shard : shardsByStartHash.values()) {
+      sum += measure.applyAsLong(shard);
+    }
+    return sum;
+  }
+
+  /** Returns the fraction of all hashes that this incarnation owns. */
+  public double getShare() {
+    return shardsByStartHash.values().stream().mapToDouble(shard -> shard.getId().getShare()).sum();
+  }
+
+  /** Returns the lowest sequence that no ownership record covers, or {@link Long#MAX_VALUE}. */
+  public long getFirstUncheckpointedSequence() {
+    return shardsByStartHash.values().stream()
+        .mapToLong(Shard::getFirstUncheckpointedSequence)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns the routes of this node's shards, and of those that it last gave up, whose targets may
+   * be too busy to announce them.
+   */
+  public List<Route> listAnnouncedRoutes() {
+    return Stream.concat(
+            shardsByStartHash.values().stream()
+                .map(shard -> OwnershipStore.toRoute(shard.getRecord().value())),
+            departedRoutes.values().stream())
+        .toList();
+  }
+
+  /** Serves a shard whose cells are all still in the bucket. */
+  public void activateUnloaded(Versioned<OwnershipRecord> record) {
+    ShardId id = ShardId.of(record.value());
+    activateShard(
+        record,
+        new CellCache(
+            id, record.value().getLayersCount() == 0 ? List.of() : List.of(id.getHashRange())));
+  }
+
+  /**
+   * Returns whether this incarnation has served the generation of {@code record}, or a later one.
+   */
+  public boolean hasActivated(OwnershipRecord record) {
+    return activatedGenerations
+        .subRangeMap(ShardId.of(record).getHashRange())
+        .asMapOfRanges()
+        .values()
+        .stream()
+        .anyMatch(generation -> generation >= record.getGeneration());
+  }
+
+  /** Serves a shard. {@code cache} must be at least as recent as the record's layers. */
+  public void activateShard(Versioned<OwnershipRecord> record, CellCache cache) {
+    OwnershipRecord value = record.value();
+    checkState(
+        value.getOwner().equals(incarnation),
+        "Shard %s has owner=%s, expected %s",
+        ShardId.of(value),
+        value.getOwner(),
+        incarnation);
+    Range<Long> hashes = ShardId.of(value).getHashRange();
+    boolean repeated = hasActivated(value);
+    if (closed || repeated) {
+      return;
+    }
+    // A shard can return before this node has learned that its own handoff succeeded.
+    for (Shard outgoing : listShards()) {
+      if (outgoing.getId().containsHash(hashes.lowerEndpoint())) {
+        if (!outgoing.isFrozen()) {
+          endIncarnation.accept("a successor has had its shard " + outgoing.getId());
+          return;
+        }
+        shardsByStartHash.remove(outgoing.getId().getStartHash());
+      }
+    }
+    activatedGenerations.put(hashes, value.getGeneration());
+    value.getInlineChangesList().forEach(cache::replayChange);
+    addShard(new Shard(record, cache));
+  }
+
+  /**
+   * Replaces the record of a shard that stays with this incarnation. Only a successor writes a
+   * record that names another owner, so on a conflict the incarnation ends and the future never
+   * completes.
+   */
+  public CompletableFuture<Versioned<OwnershipRecord>> updateRecord(
+      Shard shard, OwnershipRecord.Builder replacement) {
+    return writeRecord(shard, replacement, Priority.CHECKPOINT).thenCompose(this::requireApplied);
+  }
+
+  /**
+   * Replaces the record of {@code shard}. If that record is damaged, or has been replaced without a
+   * transfer, it lacks this incarnation's changes. The incarnation then ends, so that they are
+   * recovered.
+   */
+  public CompletableFuture<CasResult<OwnershipRecord>> writeRecord(
+      Shard shard, OwnershipRecord.Builder replacement, Priority priority) {
+    long generation = shard.getRecord().value().getGeneration();
+    return endOnCorruption(store.replaceRecord(shard.getRecord(), replacement, priority))
+        .thenCompose(result ->
+            result instanceof CasResult.Conflict<OwnershipRecord>
+                    && result.current().value().getGeneration() <= generation
+                ? abandonShards(
+                    "the record of shard %s has been replaced without a transfer"
+                        .formatted(shard.getId()))
+                : completedFuture(result));
+  }
+
+  /** Finishes the split that {@code pendingRecord} has decided, and serves the children. */
+  public CompletableFuture<Void> finishSplit(
+      Shard parent, Versioned<OwnershipRecord> pendingRecord) {
+    return endOnCorruption(store.finishSplit(pendingRecord))
+        .thenCompose(results -> Futures.mapAll(results, this::requireApplied))
+        .thenAccept(children -> {
+          // The upper child goes first, because the lower one replaces the parent's entry.
+          children.reversed().forEach(child -> addShard(parent.extractChild(child)));
+        });
+  }
+
+  /** Stops serving a frozen shard, whose record now has {@code route}. */
+  public void removeShard(Shard shard, Route route) {
+    shardsByStartHash.remove(shard.getId().getStartHash(), shard);
+    departedRoutes.putLast(shard.getId(), route);
+    if (departedRoutes.size() > MAX_DEPARTED_ROUTES) {
+      departedRoutes.pollFirstEntry();
+    }
+    listeners.forEach(listener -> listener.accept(route));
+    shard.releaseWaitingRequests();
+  }
+
+  /** Refuses all further shards, so that the lease can be retired. */
+  public void close() {
+    checkState(
+        shardsByStartHash.isEmpty(), "Cannot retire with %s shards", shardsByStartHash.size());
+    closed = true;
+  }
+
+  private void addShard(Shard shard) {
+    shardsByStartHash.put(shard.getId().getStartHash(), shard);
+    Route route = OwnershipStore.toRoute(shard.getRecord().value());
+    listeners.forEach(listener -> listener.accept(route));
+  }
+
+  private CompletableFuture<Versioned<OwnershipRecord>> requireApplied(
+      CasResult<OwnershipRecord> result) {
+    return switch (result) {
+      case CasResult.Applied<OwnershipRecord> applied -> completedFuture(applied.current());
+      case CasResult.Conflict<OwnershipRecord> conflict ->
+          abandonShards(
+              "another node has written the record of shard "
+                  + ShardId.of(conflict.current().value()));
+    };
+  }
+
+  private <T> CompletableFuture<T> endOnCorruption(CompletableFuture<T> operation) {
+    return CorruptObjectException.recoverWith(
+        operation, corruption -> abandonShards(corruption.getMessage()));
+  }
+
+  private <T> CompletableFuture<T> abandonShards(String reason) {
+    endIncarnation.accept(reason);
+    return new CompletableFuture<>();
+  }
+}

@@ -1,0 +1,86 @@
+package io.cellfleet.core.shard.ownership;
+
+import io.cellfleet.core.storage.state.CellId;
+import io.cellfleet.core.storage.state.CellState;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cell in its owner's memory. Commands see the applied state, so they do not wait for earlier
+ * commits. Queries see the committed state, so they do not wait for writes in flight.
+ */
+public final class ResidentCell {
+  /**
+   * The objects around a cell's pages: this one, its id, its state and its entries in the shard.
+   */
+  private static final int OVERHEAD_BYTES = 320;
+
+  private record UncommittedState(long sequence, CellState state) {}
+
+  private final CellId id;
+  private CellState committedState;
+
+  /** Oldest first. Null rather than empty, since most cells are idle. */
+  private @Nullable Deque<UncommittedState> uncommittedStates;
+
+  private long accessNanos;
+
+  ResidentCell(CellId id, CellState committedState) {
+    this.id = id;
+    this.committedState = committedState;
+  }
+
+  public CellId getId() {
+    return id;
+  }
+
+  public CellState getAppliedState() {
+    return uncommittedStates == null ? committedState : uncommittedStates.getLast().state();
+  }
+
+  /** Returns the sequence that must commit before a response may reveal the applied state. */
+  public long getAppliedSequence() {
+    return uncommittedStates == null ? 0 : uncommittedStates.getLast().sequence();
+  }
+
+  /**
+   * Discards the versions that {@code committedSequence} supersedes, and returns the latest
+   * committed one.
+   */
+  public CellState advanceCommittedState(long committedSequence) {
+    while (uncommittedStates != null
+        && uncommittedStates.getFirst().sequence() <= committedSequence) {
+      committedState = uncommittedStates.removeFirst().state();
+      if (uncommittedStates.isEmpty()) {
+        uncommittedStates = null;
+      }
+    }
+    return committedState;
+  }
+
+  public long getAccessNanos() {
+    return accessNanos;
+  }
+
+  /** A cell is not evicted before {@code nanos}, which may be in the future. */
+  public void recordAccess(long nanos) {
+    accessNanos = Math.max(accessNanos, nanos);
+  }
+
+  public long getHeapBytes() {
+    return getAppliedState().getHeapBytes() + OVERHEAD_BYTES + id.id().length();
+  }
+
+  void addUncommittedState(long sequence, CellState state) {
+    if (uncommittedStates == null) {
+      uncommittedStates = new ArrayDeque<>(2);
+    }
+    uncommittedStates.add(new UncommittedState(sequence, state));
+  }
+
+  void replaceCommittedState(UnaryOperator<CellState> update) {
+    committedState = update.apply(committedState);
+  }
+}

@@ -1,0 +1,200 @@
+package io.cellfleet.core.shard.ownership;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cellfleet.core.proto.CellChange;
+import io.cellfleet.core.proto.Layer;
+import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.bucket.Versioned;
+import io.cellfleet.core.storage.ownership.ShardId;
+import io.cellfleet.core.storage.state.CellChanges;
+import io.cellfleet.core.storage.state.CellState;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * A shard that this incarnation owns.
+ *
+ * <p>Invariant: the record's layers, its inline changes and then {@code loggedChanges} yield the
+ * applied state of every cell. The resident cells are only a cache of that, so checkpoints and
+ * handoffs do not depend on residency, and eviction does not wait for a checkpoint.
+ */
+public final class Shard {
+
+  private final ShardId id;
+  private final CellCache cache;
+  private final LoggedChanges loggedChanges = new LoggedChanges();
+  private Versioned<OwnershipRecord> record;
+  private long inlineBytes;
+  private final RequestRate requestRate = new RequestRate();
+  private boolean busy;
+  private int failedTransferCount;
+  private final Set<String> damagedKeys = new HashSet<>();
+  private CompletableFuture<Void> unfrozen = completedFuture(null);
+
+  Shard(Versioned<OwnershipRecord> record, CellCache cache) {
+    this.id = ShardId.of(record.value());
+    this.record = record;
+    this.cache = cache;
+    recountInlineBytes();
+  }
+
+  public ShardId getId() {
+    return id;
+  }
+
+  public Versioned<OwnershipRecord> getRecord() {
+    return record;
+  }
+
+  public long getGeneration() {
+    return record.value().getGeneration();
+  }
+
+  public List<Layer> getLayers() {
+    return record.value().getLayersList();
+  }
+
+  public CellCache getCache() {
+    return cache;
+  }
+
+  public long getUncheckpointedBytes() {
+    return inlineBytes + loggedChanges.getHeapBytes();
+  }
+
+  public long getHeapBytes() {
+    return cache.getHeapBytes() + getUncheckpointedBytes();
+  }
+
+  /**
+   * Makes {@code state} the cell's applied state. {@code change} leads to it and is logged at
+   * {@code sequence}.
+   */
+  public void applyChange(ResidentCell cell, CellState state, CellChange change, long sequence) {
+    cache.updateCell(cell, () -> cell.addUncommittedState(sequence, state));
+    loggedChanges.addChange(sequence, change);
+  }
+
+  /** Returns the changes that no layer holds, in order, up to {@code maxSequence}. */
+  public List<CellChange> listUncheckpointedChanges(long maxSequence) {
+    List<CellChange> changes = new ArrayList<>(record.value().getInlineChangesList());
+    changes.addAll(loggedChanges.getChangesUpTo(maxSequence));
+    return changes;
+  }
+
+  /** Returns those of the changes that no layer holds that require a purge. */
+  public List<CellChange> listUncheckpointedDeletions() {
+    return Stream.concat(
+            record.value().getInlineChangesList().stream().filter(CellChanges::requiresPurge),
+            loggedChanges.getDeletions().stream())
+        .toList();
+  }
+
+  /** Drops the wakeups that can be found again through the block handles of the layers. */
+  public void trimWakeups() {
+    cache.trimWakeups(listUncheckpointedChanges(Long.MAX_VALUE));
+  }
+
+  /** Adopts the record that a checkpoint has published. */
+  public void adoptCheckpoint(Versioned<OwnershipRecord> checkpointed) {
+    record = checkpointed;
+    loggedChanges.removeChangesUpTo(checkpointed.value().getCheckpointSequence());
+    recountInlineBytes();
+  }
+
+  /** Returns whether a checkpoint, split or handoff is in progress. */
+  public boolean isBusy() {
+    return busy;
+  }
+
+  /** Runs the only operation that may write this shard's record until it completes. */
+  public <T> CompletableFuture<T> runExclusively(Supplier<CompletableFuture<T>> operation) {
+    checkState(!busy, "Shard %s already has an operation in progress", id);
+    busy = true;
+    return operation.get().whenComplete((_, _) -> busy = false);
+  }
+
+  /** Returns how often this owner has failed to send the shard's resident cells to a peer. */
+  public int getFailedTransferCount() {
+    return failedTransferCount;
+  }
+
+  public void countFailedTransfer() {
+    failedTransferCount++;
+  }
+
+  public boolean isFrozen() {
+    return !unfrozen.isDone();
+  }
+
+  /** Stops serving for good. Requests wait until the shard has been removed from its owner. */
+  public void freeze() {
+    unfrozen = new CompletableFuture<>();
+  }
+
+  public CompletableFuture<Void> awaitRemoval() {
+    return unfrozen;
+  }
+
+  /** Returns whether a layer was found missing or corrupt, so that it can no longer be merged. */
+  public boolean isDamaged() {
+    return countUnmergeableLayers() > 0;
+  }
+
+  /** Returns the number of layers up to and including the newest damaged one. */
+  public int countUnmergeableLayers() {
+    int count = getLayers().size();
+    while (count > 0 && !damagedKeys.contains(getLayers().get(count - 1).getKey())) {
+      count--;
+    }
+    return count;
+  }
+
+  public void markDamaged(CorruptObjectException corruption) {
+    damagedKeys.add(corruption.getKey());
+  }
+
+  public List<Layer> listDamagedLayers() {
+    return getLayers().stream().filter(layer -> damagedKeys.contains(layer.getKey())).toList();
+  }
+
+  public void markRepaired(Layer layer) {
+    damagedKeys.remove(layer.getKey());
+  }
+
+  public RequestRate getRequestRate() {
+    return requestRate;
+  }
+
+  void releaseWaitingRequests() {
+    unfrozen.complete(null);
+  }
+
+  public long getFirstUncheckpointedSequence() {
+    return loggedChanges.getFirstSequence();
+  }
+
+  Shard extractChild(Versioned<OwnershipRecord> childRecord) {
+    var child = new Shard(childRecord, cache.extractChild(ShardId.of(childRecord.value())));
+    loggedChanges.copyChangesTo(
+        child.loggedChanges, child.id, childRecord.value().getCheckpointSequence());
+    // No block handle has the wakeup of a cell that changed during the split and was then evicted.
+    child.loggedChanges.getChangesUpTo(Long.MAX_VALUE).forEach(child.cache::replayChange);
+    return child;
+  }
+
+  private void recountInlineBytes() {
+    inlineBytes =
+        record.value().getInlineChangesList().stream()
+            .mapToLong(LoggedChanges::estimateHeapBytes)
+            .sum();
+  }
+}

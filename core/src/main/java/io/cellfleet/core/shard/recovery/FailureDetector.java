@@ -1,0 +1,298 @@
+package io.cellfleet.core.shard.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.time.DualClockTimer;
+import io.cellfleet.core.base.time.StoreClock;
+import io.cellfleet.core.cluster.membership.Member;
+import io.cellfleet.core.cluster.membership.Membership;
+import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LeaseState;
+import io.cellfleet.core.storage.bucket.Bucket;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.bucket.Versioned;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Polls the lease of each peer that does not answer or renew, until it does again or has been
+ * recovered.
+ *
+ * <p>A peer is fenced when its lease has expired, or when this node and a second one both find its
+ * process gone. A false suspicion costs only time, but neither rule lets one node with a racing
+ * clock or a broken network fence healthy peers: expiry also needs the store's date to agree, and
+ * is not counted while this node has trouble with the store itself.
+ *
+ * <p>A node polls in inverse proportion to its rendezvous rank for the suspect, so the fleet's
+ * reads grow with the logarithm of its size.
+ */
+public final class FailureDetector {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration SLOW_POLL = Duration.ofSeconds(2);
+
+  /**
+   * While the store is slow, a late renewal is likely and a needless recovery would slow it
+   * further.
+   */
+  private static final Duration CONGESTED_TTL = LeaseKeeper.TTL.multipliedBy(2);
+
+  /** How long each rank leaves a fenced lease to the nodes before it. */
+  private static final Duration RECOVERY_DELAY_PER_RANK = Duration.ofSeconds(2);
+
+  private static final Duration THROTTLED_RECOVERY_DELAY_PER_RANK = Duration.ofSeconds(15);
+
+  /** With more suspects than this, later ranks poll proportionally less often. */
+  private static final int MAX_FULL_RATE_WATCHES = 4;
+
+  /** The same bound for the second rank, which stands in if the first has failed too. */
+  private static final int MAX_SECOND_RANK_WATCHES = 32;
+
+  /** Ranks above this one are unlikely to be needed, and check less often whether they are. */
+  private static final int MAX_RANK_FACTOR = 8;
+
+  /**
+   * Bounds how long a node that has missed the announcement of a recovery goes without noticing.
+   */
+  private static final int MAX_POLL_FACTOR = 100;
+
+  /** What this node has seen of one suspect's lease. */
+  private static final class Watch {
+    final String incarnation;
+    String etag = "";
+    DualClockTimer sinceChange;
+    long pollNanos;
+    boolean knownDead;
+
+    Watch(String incarnation, DualClockTimer sinceChange) {
+      this.incarnation = incarnation;
+      this.sinceChange = sinceChange;
+      this.pollNanos = sinceChange.getStartNanos();
+    }
+  }
+
+  private final TaskScope scope;
+  private final StoreClock clock;
+  private final Bucket bucket;
+  private final LeaseKeeper ownLease;
+  private final Membership membership;
+  private final PeerProber prober;
+  private final LogRecovery recovery;
+  private final RecoveryFailures failures;
+  private final Map<String, Watch> watches = new LinkedHashMap<>();
+
+  public FailureDetector(
+      TaskScope scope,
+      StoreClock clock,
+      Bucket bucket,
+      LeaseKeeper ownLease,
+      Membership membership,
+      PeerProber prober,
+      LogRecovery recovery,
+      RecoveryFailures failures) {
+    this.scope = scope;
+    this.clock = clock;
+    this.bucket = bucket;
+    this.ownLease = ownLease;
+    this.membership = membership;
+    this.prober = prober;
+    this.recovery = recovery;
+    this.failures = failures;
+    prober.addSlowProbeListener(this::startWatch);
+    membership.addListener(incarnation -> {
+      if (needsWatch(incarnation)) {
+        prober.probePeer(incarnation);
+        startWatch(incarnation);
+      }
+    });
+  }
+
+  /** Returns the incarnations that are unreachable or being recovered, unrecoverable ones aside. */
+  public List<String> listSuspects() {
+    return watches.keySet().stream()
+        .filter(incarnation -> needsWatch(incarnation) && !failures.hasOwnFailure(incarnation))
+        .toList();
+  }
+
+  /** Fences an earlier incarnation of this process, which needs no further evidence. */
+  public void fencePredecessor(String incarnation) {
+    startWatch(incarnation).knownDead = true;
+  }
+
+  /** Returns the damage that prevents the recovery of {@code incarnation}, if any. */
+  Optional<CorruptObjectException> findFailure(String incarnation) {
+    return watches.containsKey(incarnation) ? failures.findFailure(incarnation) : Optional.empty();
+  }
+
+  private boolean needsWatch(String incarnation) {
+    Member member = membership.findMember(incarnation);
+    return member != null
+        ? !isHealthy(member)
+        : membership
+            .findEndedLease(incarnation)
+            .filter(lease -> lease.getState() == LeaseState.FENCED)
+            .isPresent();
+  }
+
+  private boolean isHealthy(Member member) {
+    return member.isReachable() && !member.isStalled() && !prober.isSlow(member.getIncarnation());
+  }
+
+  private Watch startWatch(String incarnation) {
+    return watches.computeIfAbsent(
+        incarnation,
+        _ -> {
+          var watch = new Watch(incarnation, new DualClockTimer(scope, clock));
+          scope.schedule(
+              Duration.ZERO,
+              () -> {
+                alertFirstRank(watch);
+                pollIfDue(watch);
+              });
+          return watch;
+        });
+  }
+
+  /** In a quiet fleet, this node may be the only one that has called the suspect. */
+  private void alertFirstRank(Watch watch) {
+    if (membership.findMember(watch.incarnation) != null) {
+      membership.listMembers(this::isHealthy).stream()
+          .max(
+              Comparator.comparingLong(member ->
+                  Membership.computeScore(watch.incarnation.hashCode(), member.getIncarnation())))
+          .ifPresent(observer -> scope.spawn(prober.askObserver(observer, watch.incarnation)));
+    }
+  }
+
+  private int getRankFactor(Watch watch) {
+    return Math.min(getOneBasedRank(watch), MAX_RANK_FACTOR);
+  }
+
+  private int getOneBasedRank(Watch watch) {
+    return 1 + membership.computeRank(watch.incarnation.hashCode(), this::isHealthy);
+  }
+
+  private void pollIfDue(Watch watch) {
+    if (!needsWatch(watch.incarnation)) {
+      watches.remove(watch.incarnation);
+      failures.clearFailure(watch.incarnation);
+      return;
+    }
+    int rank = watch.knownDead ? 1 : getOneBasedRank(watch);
+    long pollFactor =
+        rank <= 2
+            ? (rank - 1L) * (watches.size() / MAX_SECOND_RANK_WATCHES)
+            : Math.min(MAX_POLL_FACTOR, rank)
+                * Math.max(1L, watches.size() / MAX_FULL_RATE_WATCHES);
+    CompletableFuture<Void> poll =
+        scope.hasElapsed(watch.pollNanos, POLL_INTERVAL.multipliedBy(pollFactor))
+            ? pollLease(watch)
+            : completedFuture(null);
+    scope.spawn(
+        poll.thenRun(() ->
+            scope.schedule(
+                scope.addJitter(
+                    rank <= MAX_RANK_FACTOR
+                        ? POLL_INTERVAL
+                        : membership.scaleInterval(POLL_INTERVAL)),
+                () -> pollIfDue(watch))));
+  }
+
+  private CompletableFuture<Void> pollLease(Watch watch) {
+    long startNanos = scope.readNanos();
+    watch.pollNanos = startNanos;
+    CompletableFuture<Void> step =
+        membership
+            .refreshLease(watch.incarnation, Priority.OWNERSHIP)
+            .thenCompose(lease -> {
+              if (!lease.etag().equals(watch.etag)
+                  || (lease.value().getState() == LeaseState.LIVE
+                      && scope.hasElapsed(startNanos, SLOW_POLL))) {
+                watch.etag = lease.etag();
+                watch.sinceChange = new DualClockTimer(scope, clock);
+                failures.clearFailure(watch.incarnation);
+              }
+              return actOnLease(watch, lease);
+            });
+    return CorruptObjectException.recoverWith(
+        step,
+        corruption -> {
+          failures.recordFailure(watch.incarnation, corruption);
+          return scope.sleep(RECOVERY_DELAY_PER_RANK.multipliedBy(getRankFactor(watch)));
+        });
+  }
+
+  private CompletableFuture<Void> actOnLease(Watch watch, Versioned<Lease> lease) {
+    return switch (lease.value().getState()) {
+      case LIVE ->
+          confirmFailure(watch)
+              .thenCompose(reason ->
+                  reason.isPresent()
+                      ? recovery.fenceAndRecover(lease, reason.get())
+                      : completedFuture(null));
+      case FENCED ->
+          scope.hasElapsed(
+                  watch.sinceChange.getStartNanos(),
+                  (bucket.isReadThrottled()
+                          ? THROTTLED_RECOVERY_DELAY_PER_RANK
+                          : RECOVERY_DELAY_PER_RANK)
+                      .multipliedBy(
+                          getOneBasedRank(watch) - (hasFencerEnded(lease.value()) ? 1L : 0L)))
+              ? recovery.recoverIncarnation(lease)
+              : completedFuture(null);
+      case RECOVERED, RETIRED, UNRECOGNIZED -> completedFuture(null);
+    };
+  }
+
+  private boolean hasFencerEnded(Lease fenced) {
+    return membership.findEndedLease(fenced.getFencedBy()).isPresent();
+  }
+
+  /** A stalled peer's statuses have already shown its lease unchanged for {@code OVERDUE_AGE}. */
+  private Duration computeExpiryDelay(Member suspect) {
+    if (!bucket.isCongested()) {
+      return LeaseKeeper.TTL;
+    }
+    return suspect.isStalled() ? CONGESTED_TTL.minus(LeaseKeeper.OVERDUE_AGE) : CONGESTED_TTL;
+  }
+
+  /** Returns the reason to fence the suspect now, if there is one. */
+  private CompletableFuture<Optional<String>> confirmFailure(Watch watch) {
+    if (recovery.isSaturated()) {
+      return completedFuture(Optional.empty());
+    }
+    Member suspect = membership.findMember(watch.incarnation);
+    if (suspect == null) {
+      // An operator has repaired the lease with the latest version that its node wrote.
+      return completedFuture(
+          membership
+              .findEndedLease(watch.incarnation)
+              .map(_ -> "its lease is live again after a fence"));
+    }
+    if (watch.knownDead) {
+      return completedFuture(Optional.of("this node has succeeded it"));
+    }
+    if (ownLease.isRenewingPromptly()
+        && watch.sinceChange.hasElapsed(computeExpiryDelay(suspect))) {
+      return completedFuture(Optional.of("its lease has expired"));
+    }
+    List<Member> others = membership.listMembers(Member::isReachable);
+    if (!suspect.isGone() || others.isEmpty()) {
+      return completedFuture(Optional.empty());
+    }
+    Member observer = others.get(scope.getRandom().nextInt(others.size()));
+    return prober
+        .askObserver(observer, watch.incarnation)
+        .thenApply(gone ->
+            gone
+                ? Optional.of("its process is gone, as " + observer + " confirms")
+                : Optional.empty());
+  }
+}

@@ -1,0 +1,72 @@
+package io.cellfleet.core.shard.recovery;
+
+import io.cellfleet.core.cluster.membership.Membership;
+import io.cellfleet.core.cluster.membership.StatusExchange;
+import io.cellfleet.core.proto.RecoveryFailure;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The damaged objects that prevent recoveries. Statuses carry them, so peers report them without
+ * repeating the recovery.
+ */
+public final class RecoveryFailures {
+  private static final Logger logger = LoggerFactory.getLogger(RecoveryFailures.class);
+
+  private final Membership membership;
+  private final StatusExchange statuses;
+  private final Map<String, RecoveryFailure> ownFailures = new LinkedHashMap<>();
+
+  public RecoveryFailures(Membership membership, StatusExchange statuses) {
+    this.membership = membership;
+    this.statuses = statuses;
+  }
+
+  public Collection<RecoveryFailure> listOwnFailures() {
+    return ownFailures.values();
+  }
+
+  public boolean hasFailure(String incarnation) {
+    return findFailure(incarnation).isPresent();
+  }
+
+  boolean hasOwnFailure(String incarnation) {
+    return ownFailures.containsKey(incarnation);
+  }
+
+  Optional<CorruptObjectException> findFailure(String incarnation) {
+    return Stream.concat(
+            ownFailures.values().stream(),
+            membership.getMembers().stream()
+                .flatMap(member -> member.getStatus().getRecoveryFailuresList().stream()))
+        .filter(failure -> failure.getIncarnation().equals(incarnation))
+        .findFirst()
+        .map(failure ->
+            new CorruptObjectException(
+                failure.getKey(), failure.getProblem(), failure.getUnreadable()));
+  }
+
+  void recordFailure(String incarnation, CorruptObjectException corruption) {
+    RecoveryFailure failure =
+        RecoveryFailure.newBuilder()
+            .setIncarnation(incarnation)
+            .setKey(corruption.getKey())
+            .setProblem(corruption.getProblem())
+            .setUnreadable(corruption.isUnreadable())
+            .build();
+    if (ownFailures.put(incarnation, failure) == null) {
+      logger.error("Cannot recover incarnation {}: {}", incarnation, corruption.getMessage());
+      statuses.announceChange();
+    }
+  }
+
+  void clearFailure(String incarnation) {
+    ownFailures.remove(incarnation);
+  }
+}

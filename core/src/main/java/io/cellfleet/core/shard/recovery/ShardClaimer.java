@@ -1,0 +1,186 @@
+package io.cellfleet.core.shard.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Range;
+import io.cellfleet.core.base.async.WeightedSemaphore;
+import io.cellfleet.core.cluster.membership.Membership;
+import io.cellfleet.core.cluster.membership.StatusExchange;
+import io.cellfleet.core.proto.Layer;
+import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LeaseState;
+import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.shard.activity.MoveHistory;
+import io.cellfleet.core.shard.checkpoint.TransferBuilder;
+import io.cellfleet.core.shard.ownership.OwnedShards;
+import io.cellfleet.core.shard.ownership.RouteTable;
+import io.cellfleet.core.storage.bucket.CasResult;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.bucket.Versioned;
+import io.cellfleet.core.storage.layer.LayerStore;
+import io.cellfleet.core.storage.lease.LeaseStore;
+import io.cellfleet.core.storage.ownership.OwnershipStore;
+import io.cellfleet.core.storage.ownership.ShardId;
+import io.cellfleet.core.storage.ownership.ShardOwner;
+import io.cellfleet.core.storage.reader.RecordReplay;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Reads a shard's record and acts on it: learns the route, serves the shard if the record names
+ * this incarnation, or claims it if it is released or its owner has been recovered.
+ *
+ * <p>Invariant: a claim adds every recovered record of the previous owner that the ownership record
+ * lacks, and is conditional on the very version of the record from which that was decided.
+ */
+public final class ShardClaimer {
+
+  /** Bounds the recovered records that all claims together hold in memory. */
+  private static final long MAX_CLAIMING_BYTES = 48 << 20;
+
+  private final TransferBuilder transfers;
+  private final ClaimPrefetcher prefetcher;
+  private final OwnershipStore store;
+  private final LayerStore layers;
+  private final OwnedShards shards;
+  private final RouteTable routes;
+  private final Membership membership;
+  private final BooleanSupplier acceptingShards;
+  private final MoveHistory moves;
+  private final StatusExchange statuses;
+  private final WeightedSemaphore limiter = new WeightedSemaphore(MAX_CLAIMING_BYTES);
+  private int claimCount;
+
+  public ShardClaimer(
+      TransferBuilder transfers,
+      ClaimPrefetcher prefetcher,
+      OwnershipStore store,
+      LayerStore layers,
+      OwnedShards shards,
+      RouteTable routes,
+      Membership membership,
+      BooleanSupplier acceptingShards,
+      StatusExchange statuses,
+      MoveHistory moves) {
+    this.transfers = transfers;
+    this.prefetcher = prefetcher;
+    this.store = store;
+    this.layers = layers;
+    this.shards = shards;
+    this.routes = routes;
+    this.membership = membership;
+    this.acceptingShards = acceptingShards;
+    this.statuses = statuses;
+    this.moves = moves;
+  }
+
+  public boolean isClaiming() {
+    return claimCount > 0;
+  }
+
+  /** Learns all shards from one listing, which is cheaper than a descent from the root. */
+  public CompletableFuture<Void> discoverShards() {
+    return store.listShards().thenAccept(ids -> ids.forEach(routes::addShard));
+  }
+
+  /** Fails with {@link CorruptObjectException} if the shard cannot be served. */
+  public CompletableFuture<Void> resolveShard(ShardId shard) {
+    return prefetcher
+        .takeRecord(shard)
+        .thenCompose(this::markIfOwned)
+        .thenCompose(this::actOnRecord);
+  }
+
+  private CompletableFuture<Versioned<OwnershipRecord>> markIfOwned(
+      Versioned<OwnershipRecord> record) {
+    return record.value().getOwner().equals(membership.getOwnIncarnation())
+        ? store.raiseMark(record.value(), Priority.OWNERSHIP).thenApply(_ -> record)
+        : completedFuture(record);
+  }
+
+  private CompletableFuture<Void> actOnRecord(Versioned<OwnershipRecord> record) {
+    String owner = record.value().getOwner();
+    if (OwnershipStore.isSplit(record.value())) {
+      ShardId.of(record.value()).getChildren().forEach(routes::addShard);
+      return completedFuture(null);
+    }
+    routes.updateRoute(OwnershipStore.toRoute(record.value()));
+    if (owner.equals(membership.getOwnIncarnation())) {
+      shards.activateUnloaded(record);
+      statuses.announceClaim(OwnershipStore.toRoute(record.value()));
+      return completedFuture(null);
+    }
+    if (ShardOwner.of(record.value()) instanceof ShardOwner.None) {
+      return claimShard(record, Layer.getDefaultInstance());
+    }
+    if (membership.findMember(owner) != null) {
+      return completedFuture(null);
+    }
+    return membership
+        .findEndedLease(owner)
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> readLease(owner))
+        .thenCompose(lease ->
+            CorruptObjectException.recoverWith(
+                claimIfRecovered(record, lease), corruption -> retryIfRetired(record, corruption)));
+  }
+
+  /** An incarnation's records are deleted once it has retired, which can happen during a claim. */
+  private CompletableFuture<Void> retryIfRetired(
+      Versioned<OwnershipRecord> record, CorruptObjectException corruption) {
+    return readLease(record.value().getOwner())
+        .thenCompose(lease ->
+            lease.getState() == LeaseState.RETIRED
+                ? claimIfRecovered(record, lease)
+                : CompletableFuture.failedFuture(corruption));
+  }
+
+  private CompletableFuture<Lease> readLease(String incarnation) {
+    return membership.refreshLease(incarnation, Priority.OWNERSHIP).thenApply(Versioned::value);
+  }
+
+  private CompletableFuture<Void> claimIfRecovered(
+      Versioned<OwnershipRecord> record, Lease ownerLease) {
+    return LeaseStore.hasFinalRecords(ownerLease)
+        ? claimShard(record, ownerLease.getRecoveredRecords())
+        : completedFuture(null);
+  }
+
+  private CompletableFuture<OwnershipRecord.Builder> buildClaim(
+      OwnershipRecord record, Layer recovered) {
+    // Records are matched by hash range, because the shard may have split since they were logged.
+    Range<Long> hashes = ShardId.of(record).getHashRange();
+    return limiter.submit(
+        LayerStore.countBytes(recovered, hashes),
+        () ->
+            layers
+                .readRange(recovered, hashes, Priority.OWNERSHIP)
+                .thenCompose(records ->
+                    transfers.buildTransfer(
+                        record,
+                        new ShardOwner.Assigned(membership.getOwnIncarnation()),
+                        RecordReplay.selectMissingChanges(record, records))));
+  }
+
+  private CompletableFuture<Void> claimShard(Versioned<OwnershipRecord> record, Layer recovered) {
+    if (!acceptingShards.getAsBoolean()) {
+      return completedFuture(null);
+    }
+    claimCount++;
+    return buildClaim(record.value(), recovered)
+        .thenCompose(transfer -> store.replaceRecord(record, transfer, Priority.OWNERSHIP))
+        .thenCompose(result -> {
+          if (result instanceof CasResult.Applied<OwnershipRecord>) {
+            moves.recordClaim(
+                ShardId.of(record.value()),
+                membership
+                    .findEndedLease(record.value().getOwner())
+                    .map(Lease::getNodeId)
+                    .orElse(""));
+          }
+          return actOnRecord(result.current());
+        })
+        .whenComplete((_, _) -> claimCount--);
+  }
+}

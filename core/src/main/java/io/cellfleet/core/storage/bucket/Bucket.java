@@ -1,0 +1,209 @@
+package io.cellfleet.core.storage.bucket;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.cellfleet.core.base.async.Counters;
+import io.cellfleet.core.base.async.Futures;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.time.StoreClock;
+import io.cellfleet.core.spi.ObjectStore;
+import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.spi.StoreResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bucket as the protocol uses it: framed messages, and operations that retry until their
+ * outcome is definite. A future fails only with {@link CorruptObjectException}.
+ */
+public final class Bucket {
+  /**
+   * Erasure, but no safety property, assumes that a write takes effect within this time or never.
+   */
+  public static final Duration MAX_WRITE_DELAY = Duration.ofMinutes(5);
+
+  /** Each key counts against the store's write rate, so a large batch would throttle commits. */
+  static final int DELETE_BATCH_SIZE = 25;
+
+  private final TaskScope scope;
+  private final StoreClock clock;
+  private final RequestSender sender;
+  private final RangeReader ranges;
+
+  public Bucket(TaskScope scope, ObjectStore store, StoreClock clock, Counters counters) {
+    this.scope = scope;
+    this.clock = clock;
+    this.sender = new RequestSender(scope, store, clock, counters);
+    this.ranges = new RangeReader(scope, sender);
+  }
+
+  /** Returns the layer below, for a caller that decides itself which results to retry. */
+  public RequestSender getSender() {
+    return sender;
+  }
+
+  /** Returns a time that has passed, by the store's responses so far. */
+  public long getEarliestSeconds() {
+    return clock.getEarliestSeconds();
+  }
+
+  /** Returns whether the store has recently throttled a write of this node. */
+  public boolean isThrottled() {
+    return sender.isWriteThrottled();
+  }
+
+  public boolean isReadThrottled() {
+    return sender.isReadThrottled();
+  }
+
+  /** Returns whether requests have recently been slow, as when the store is short of bandwidth. */
+  public boolean isCongested() {
+    return sender.isCongested();
+  }
+
+  /** Reads an object that may be absent. */
+  public <T> CompletableFuture<Optional<Versioned<T>>> find(
+      String key, Parser<T> parser, Priority priority) {
+    return find(key, parser, 0, priority);
+  }
+
+  /** Reads an object of about {@code expectedBytes} that may be absent. */
+  public <T> CompletableFuture<Optional<Versioned<T>>> find(
+      String key, Parser<T> parser, long expectedBytes, Priority priority) {
+    return sender
+        .sendWithRetries(
+            new RequestSender.Operation(
+                new StoreRequest.Get(key), expectedBytes, priority, RequestSender::isIndefinite))
+        .thenApply(result ->
+            result instanceof StoreResult.Found found
+                ? Optional.of(
+                    new Versioned<>(Frames.decode(key, found.body(), parser), found.etag()))
+                : Optional.empty());
+  }
+
+  /** Reads an object that must exist. */
+  public <T> CompletableFuture<Versioned<T>> read(String key, Parser<T> parser, Priority priority) {
+    return find(key, parser, priority)
+        .thenApply(found -> found.orElseThrow(() -> new CorruptObjectException(key, "is missing")));
+  }
+
+  /** Reads a byte range of a layer, which must exist. An unreadable layer counts as corrupt. */
+  public CompletableFuture<ByteString> readRange(
+      String key, long offset, int length, Priority priority) {
+    return ranges
+        .readRange(new StoreRequest.GetRange(key, offset, length), priority)
+        .thenApply(result -> {
+          if (!(result instanceof StoreResult.Found found)) {
+            throw new CorruptObjectException(key, "is missing");
+          }
+          if (found.body().size() != length) {
+            throw new CorruptObjectException(
+                key,
+                "has %d bytes at offset=%d, expected %d"
+                    .formatted(found.body().size(), offset, length));
+          }
+          return found.body();
+        });
+  }
+
+  /**
+   * Creates an object whose key nobody else writes, so that a 412 means an earlier attempt
+   * succeeded.
+   */
+  public CompletableFuture<Void> createUnique(String key, ByteString body, Priority priority) {
+    return Futures.discardResult(createIfAbsent(key, body, priority));
+  }
+
+  /** Returns false if the key was taken, possibly by an earlier attempt of this write. */
+  public CompletableFuture<Boolean> createIfAbsent(String key, ByteString body, Priority priority) {
+    return sender
+        .sendWithRetries(
+            new StoreRequest.Create(key, body),
+            priority,
+            result ->
+                !(result instanceof StoreResult.Stored
+                    || result instanceof StoreResult.PreconditionFailed))
+        .thenApply(StoreResult.Stored.class::isInstance);
+  }
+
+  /**
+   * Writes {@code value} if the object has {@code expectedEtag}, or is absent when that is null.
+   *
+   * <p>A 412 may answer a retry of an attempt that succeeded, so the object is read and compared.
+   * The write id in each mutable object makes equal content mean the same write.
+   */
+  public <T extends MessageLite> CompletableFuture<CasResult<T>> compareAndSet(
+      String key, @Nullable String expectedEtag, T value, Parser<T> parser, Priority priority) {
+    ByteString body = Frames.encode(key, value);
+    StoreRequest request =
+        expectedEtag == null
+            ? new StoreRequest.Create(key, body)
+            : new StoreRequest.Replace(key, body, expectedEtag);
+    return sender
+        .sendUntilDefinite(request, priority)
+        .thenCompose(result -> {
+          if (result instanceof StoreResult.Stored stored) {
+            return completedFuture(new CasResult.Applied<>(new Versioned<>(value, stored.etag())));
+          }
+          return read(key, parser, priority)
+              .thenCompose(current -> {
+                if (current.etag().equals(expectedEtag)) {
+                  // The object is unchanged, so a delayed attempt could still take effect.
+                  return compareAndSet(key, expectedEtag, value, parser, priority);
+                }
+                return completedFuture(
+                    current.value().equals(value)
+                        ? new CasResult.Applied<>(current)
+                        : new CasResult.Conflict<>(current));
+              });
+        });
+  }
+
+  /**
+   * Lists every key with {@code prefix} that follows {@code startAfter}. The result is no snapshot.
+   */
+  public CompletableFuture<List<String>> listKeys(
+      String prefix, String startAfter, Priority priority) {
+    return createListing(prefix, startAfter, priority).collectKeys();
+  }
+
+  /** Like {@link #listKeys}, but has no result if that takes over {@code maxPageCount} pages. */
+  public CompletableFuture<Optional<List<String>>> listKeysWithin(
+      int maxPageCount, String prefix, String startAfter, Priority priority) {
+    return createListing(prefix, startAfter, priority).collectKeysWithin(maxPageCount);
+  }
+
+  private Listing createListing(String prefix, String startAfter, Priority priority) {
+    return new Listing(
+        scope, sender, new StoreRequest.ListKeys(prefix, startAfter), Integer.MAX_VALUE, priority);
+  }
+
+  public CompletableFuture<Boolean> containsPrefix(String prefix, Priority priority) {
+    return new Listing(scope, sender, new StoreRequest.ListKeys(prefix, ""), 1, priority)
+        .collectKeys()
+        .thenApply(keys -> !keys.isEmpty());
+  }
+
+  /** Deletes {@code keys} in small batches, one at a time. */
+  public CompletableFuture<Void> deleteKeys(List<String> keys) {
+    CompletableFuture<?> deletion = completedFuture(null);
+    for (List<String> batch : Lists.partition(keys, DELETE_BATCH_SIZE)) {
+      deletion =
+          deletion.thenCompose(
+              _ -> sender.sendUntilDefinite(new StoreRequest.Delete(batch), Priority.DELETION));
+    }
+    return Futures.discardResult(deletion);
+  }
+
+  /** See {@link StoreClock#getDateSeconds}. */
+  public long getDateSeconds() {
+    return clock.getDateSeconds();
+  }
+}

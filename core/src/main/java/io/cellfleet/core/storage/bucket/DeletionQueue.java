@@ -1,0 +1,193 @@
+package io.cellfleet.core.storage.bucket;
+
+import com.google.common.collect.Comparators;
+import io.cellfleet.core.base.async.Futures;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.time.DualClockTimer;
+import io.cellfleet.core.base.time.StoreClock;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Deletes keys that nothing references or can come to reference.
+ *
+ * <p>Deletes share the store's write rate with commits, so they never come in bursts. The queue
+ * spreads its backlog evenly over a period, which makes its rate follow the rate at which keys
+ * arrive. That period is longer while the store throttles this node, and a backlog from before is
+ * then spread over minutes.
+ */
+public final class DeletionQueue {
+  private static final Duration PERIOD = Duration.ofSeconds(5);
+  private static final Duration THROTTLED_PERIOD = Duration.ofSeconds(30);
+
+  /** The time over which a backlog from before the throttling is spread. */
+  private static final Duration CATCH_UP_PERIOD = Duration.ofMinutes(3);
+
+  private static final int MAX_BATCHES_IN_FLIGHT = 8;
+  private static final int THROTTLED_BATCHES_PER_SECOND = 10;
+  private static final int MIN_BATCH_SIZE = 5;
+
+  /** {@code erased} completes once no write can create {@code key} again. */
+  private record Entry(String key, CompletableFuture<Void> erased) {}
+
+  private record Repeat(DualClockTimer timer, Entry entry) {}
+
+  private final TaskScope scope;
+  private final StoreClock clock;
+  private final Bucket bucket;
+
+  /** Layers and roll-ups are few and large, so they go before the many segments. */
+  private final Queue<Entry> layers = new ArrayDeque<>();
+
+  private final Deque<Entry> segments = new ArrayDeque<>();
+  private final Queue<Repeat> repeats = new ArrayDeque<>();
+  private int inFlightBatchCount;
+  private long throttleNanos;
+  private int batchSize = Bucket.DELETE_BATCH_SIZE;
+  private int arrivalCount;
+  private int previousArrivalCount;
+
+  /** The largest backlog of the current throttling episode. */
+  private int peakBacklogSize;
+
+  private boolean batchScheduled;
+  private boolean retainingLayers;
+
+  public DeletionQueue(TaskScope scope, StoreClock clock, Bucket bucket) {
+    this.scope = scope;
+    this.clock = clock;
+    this.bucket = bucket;
+  }
+
+  public void startTimers() {
+    scope.repeat(
+        PERIOD,
+        () -> {
+          previousArrivalCount = arrivalCount;
+          arrivalCount = 0;
+          enqueueDueRepeats();
+        });
+  }
+
+  /** Postpones or resumes the deletion of layers and roll-ups, which a backup may be reading. */
+  public void setRetainingLayers(boolean retaining) {
+    retainingLayers = retaining;
+    scheduleBatch();
+  }
+
+  /** Deletes a layer or a roll-up. */
+  public void enqueueLayer(String key) {
+    enqueueEntry(layers, new Entry(key, new CompletableFuture<>()));
+  }
+
+  /** Completes once {@code keys} are deleted, and no delayed write can create one of them again. */
+  public CompletableFuture<Void> eraseSegments(List<String> keys) {
+    return Futures.runAll(
+        keys,
+        key -> {
+          var entry = new Entry(key, new CompletableFuture<>());
+          enqueueEntry(segments, entry);
+          return entry.erased();
+        });
+  }
+
+  /** Sends one batch now, for a node that is about to stop. Its peers sweep whatever remains. */
+  public void sendBatch() {
+    List<Entry> batch = new ArrayList<>();
+    while (batch.size() < batchSize && getBacklogSize() > 0) {
+      batch.add((retainingLayers || layers.isEmpty() ? segments : layers).remove());
+    }
+    // A PUT that settles while this delete is in flight may take effect after it.
+    List<Entry> unsettled =
+        batch.stream().filter(entry -> bucket.getSender().hasUnsettledCreate(entry.key())).toList();
+    inFlightBatchCount++;
+    scope.spawn(
+        bucket
+            .deleteKeys(batch.stream().map(Entry::key).toList())
+            .thenRun(() -> {
+              inFlightBatchCount--;
+              for (Entry entry : batch) {
+                if (unsettled.contains(entry)) {
+                  repeats.add(new Repeat(new DualClockTimer(scope, clock), entry));
+                } else {
+                  entry.erased().complete(null);
+                }
+              }
+              scheduleBatch();
+            }));
+  }
+
+  private void enqueueDueRepeats() {
+    while (!repeats.isEmpty() && repeats.element().timer().hasElapsed(Bucket.MAX_WRITE_DELAY)) {
+      segments.addFirst(repeats.remove().entry());
+      scheduleBatch();
+    }
+  }
+
+  private void enqueueEntry(Queue<Entry> queue, Entry entry) {
+    queue.add(entry);
+    arrivalCount++;
+    scheduleBatch();
+  }
+
+  private void scheduleBatch() {
+    if (batchScheduled || getBacklogSize() == 0 || inFlightBatchCount >= MAX_BATCHES_IN_FLIGHT) {
+      return;
+    }
+
+    batchScheduled = true;
+    scope.schedule(
+        scope.addJitter(computeInterval()),
+        () -> {
+          batchScheduled = false;
+          sendBatch();
+          scheduleBatch();
+        });
+  }
+
+  private Duration computeInterval() {
+    if (bucket.isThrottled()) {
+      throttleNanos = scope.readNanos();
+    }
+    // The period shrinks slowly, so that the backlog of a throttling episode causes no further one.
+    Duration period =
+        Comparators.max(
+            PERIOD, THROTTLED_PERIOD.minusNanos((scope.readNanos() - throttleNanos) / 2));
+    double keysPerSecond = getBacklogSize() * 1e3 / period.toMillis();
+    if (scope.hasElapsed(throttleNanos, THROTTLED_PERIOD)) {
+      peakBacklogSize = 0;
+    } else {
+      if (peakBacklogSize == 0) {
+        // The earlier rate of arrivals is one that the store no longer permits.
+        arrivalCount = 0;
+        previousArrivalCount = 0;
+      }
+      peakBacklogSize = Math.max(peakBacklogSize, getBacklogSize());
+      keysPerSecond =
+          Math.min(
+              keysPerSecond,
+              (double) previousArrivalCount / PERIOD.toSeconds()
+                  + (double) peakBacklogSize / CATCH_UP_PERIOD.toSeconds());
+    }
+    // At a low limit, a full batch would stop all other writes for a large part of a second.
+    batchSize =
+        peakBacklogSize == 0
+            ? Bucket.DELETE_BATCH_SIZE
+            : Math.clamp(
+                (long) (keysPerSecond / THROTTLED_BATCHES_PER_SECOND),
+                MIN_BATCH_SIZE,
+                Bucket.DELETE_BATCH_SIZE);
+    return Comparators.min(
+        PERIOD.multipliedBy(batchSize).dividedBy(Bucket.DELETE_BATCH_SIZE),
+        Duration.ofNanos((long) (batchSize * 1e9 / keysPerSecond)));
+  }
+
+  private int getBacklogSize() {
+    return (retainingLayers ? 0 : layers.size()) + segments.size();
+  }
+}

@@ -1,0 +1,122 @@
+package io.cellfleet.core.storage.bucket;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * Frames a message for storage: the magic bytes {@code CLF}, a format version byte, the CRC32C of
+ * the payload, and the payload. The checksum also covers the object's key, so an object that was
+ * copied to another key is rejected.
+ */
+public final class Frames {
+  /**
+   * Precedes the frame of an indexed block that has a reference. A node of protocol revision 0
+   * would skip that record, and rejects the block instead.
+   */
+  public static final ByteString REFERENCE_MARKER = ByteString.copyFromUtf8("REFS");
+
+  private static final int MAGIC_AND_VERSION = 0x434c4601;
+  private static final int HEADER_BYTES = 8;
+
+  private Frames() {}
+
+  /**
+   * Returns whether {@code bytes} begin like a frame, with or without {@link #REFERENCE_MARKER}.
+   */
+  public static boolean hasHeader(ByteString bytes) {
+    int offset = bytes.startsWith(REFERENCE_MARKER) ? REFERENCE_MARKER.size() : 0;
+    return bytes.size() >= offset + HEADER_BYTES
+        && bytes.substring(offset, offset + HEADER_BYTES).asReadOnlyByteBuffer().getInt()
+            == MAGIC_AND_VERSION;
+  }
+
+  public static ByteString encode(String key, MessageLite message) {
+    int payloadBytes = message.getSerializedSize();
+    byte[] frame = new byte[HEADER_BYTES + payloadBytes];
+    try {
+      message.writeTo(CodedOutputStream.newInstance(frame, HEADER_BYTES, payloadBytes));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return addHeader(key, frame);
+  }
+
+  /** Frames a message that is the concatenation of {@code parts}. */
+  public static ByteString encodeParts(String key, List<ByteString> parts) {
+    ByteBuffer frame =
+        ByteBuffer.allocate(HEADER_BYTES + parts.stream().mapToInt(ByteString::size).sum());
+    frame.position(HEADER_BYTES);
+    parts.forEach(part -> part.copyTo(frame));
+    return addHeader(key, frame.array());
+  }
+
+  private static ByteString addHeader(String key, byte[] frame) {
+    int payloadBytes = frame.length - HEADER_BYTES;
+    ByteBuffer.wrap(frame)
+        .putInt(MAGIC_AND_VERSION)
+        .putInt(computeChecksum(key, ByteBuffer.wrap(frame, HEADER_BYTES, payloadBytes)));
+    return UnsafeByteOperations.unsafeWrap(frame);
+  }
+
+  /** Returns the framed message, or throws {@link CorruptObjectException}. */
+  public static <T> T decode(String key, ByteString frame, Parser<T> parser) {
+    if (frame.size() < HEADER_BYTES) {
+      throw new CorruptObjectException(
+          key,
+          "has a frame of %d bytes, expected at least %d".formatted(frame.size(), HEADER_BYTES));
+    }
+    // This is the only copy: the message's byte fields share the array.
+    ByteString contiguous = UnsafeByteOperations.unsafeWrap(frame.toByteArray());
+    ByteBuffer buffer = contiguous.asReadOnlyByteBuffer();
+    int format = buffer.getInt();
+    if (format != MAGIC_AND_VERSION) {
+      throw new CorruptObjectException(
+          key, "has format=%08x, expected %08x".formatted(format, MAGIC_AND_VERSION));
+    }
+    int expectedChecksum = buffer.getInt();
+    int checksum = computeChecksum(key, buffer);
+    if (checksum != expectedChecksum) {
+      throw new CorruptObjectException(
+          key, "has checksum=%08x, expected %08x".formatted(checksum, expectedChecksum));
+    }
+    CodedInputStream payload = contiguous.substring(HEADER_BYTES).newCodedInput();
+    payload.enableAliasing(true);
+    return parseStream(key, payload, parser);
+  }
+
+  /**
+   * Parses a message that is part of the object {@code key}, or throws {@link
+   * CorruptObjectException}.
+   */
+  public static <T> T parsePayload(String key, ByteString payload, Parser<T> parser) {
+    return parseStream(key, payload.newCodedInput(), parser);
+  }
+
+  private static <T> T parseStream(String key, CodedInputStream payload, Parser<T> parser) {
+    try {
+      T message = parser.parseFrom(payload);
+      payload.checkLastTagWas(0);
+      return message;
+    } catch (InvalidProtocolBufferException failure) {
+      throw new CorruptObjectException(key, "cannot be parsed: " + failure.getMessage());
+    }
+  }
+
+  private static int computeChecksum(String key, ByteBuffer payload) {
+    var checksum = new CRC32C();
+    checksum.update(key.getBytes(StandardCharsets.UTF_8));
+    checksum.update(payload);
+    return (int) checksum.getValue();
+  }
+}

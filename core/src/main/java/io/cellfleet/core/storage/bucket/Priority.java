@@ -1,0 +1,43 @@
+package io.cellfleet.core.storage.bucket;
+
+/** The classes of store requests, most urgent first. */
+public enum Priority {
+  /** Renewals, which have their own connections and retry without backoff. */
+  LEASE(false, 8),
+  /** Log segments and read barriers. */
+  COMMIT(true, 64),
+  /**
+   * Fencing, sealing and ownership changes. Requests wait for them and their callers pace them, so
+   * they back off one by one instead of waiting for the node's rate limit.
+   */
+  OWNERSHIP(false, 64),
+  /** Log marks, of which each follows a segment that the rate limit has admitted. */
+  MARK(false, 64),
+  /** The bulk of a recovery. */
+  RECOVERY(true, 192),
+  RESTORE(true, 32),
+  CHECKPOINT(true, 16),
+  PREFETCH(true, 4),
+  GARBAGE_COLLECTION(true, 4),
+
+  /** Listings among deleted keys, which are slow in a versioned bucket. */
+  SWEEP(true, 4),
+
+  /** Batch deletes. Their callers pace them, so they take no token that a commit could use. */
+  DELETION(false, 12);
+
+  final boolean rateLimited;
+  final int maxInFlight;
+
+  Priority(boolean rateLimited, int maxInFlight) {
+    this.rateLimited = rateLimited;
+    this.maxInFlight = maxInFlight;
+  }
+
+  /**
+   * Returns whether latency grows with the keys that a request visits, and so shows no congestion.
+   */
+  boolean hasPerKeyLatency() {
+    return this == SWEEP || this == DELETION;
+  }
+}

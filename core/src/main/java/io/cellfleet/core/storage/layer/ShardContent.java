@@ -1,0 +1,97 @@
+package io.cellfleet.core.storage.layer;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import io.cellfleet.core.base.async.Futures;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.time.ExpiryHorizon;
+import io.cellfleet.core.proto.BlockHandle;
+import io.cellfleet.core.proto.CellChange;
+import io.cellfleet.core.proto.Layer;
+import io.cellfleet.core.proto.LogRecord;
+import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.state.CellChanges;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Consecutive layers of a shard, oldest first, and the changes that follow them. */
+public record ShardContent(List<Layer> layers, List<CellChange> laterChanges) {
+  /** Layers are read at the same time only up to this size. */
+  private static final long BATCH_BYTES = 8 << 20;
+
+  /** Splits {@code hashes} at the ends of blocks, into ranges of about {@code rangeBytes}. */
+  public List<Range<Long>> splitRange(Range<Long> hashes, long rangeBytes) {
+    List<BlockHandle> blocks =
+        layers.stream()
+            .flatMap(layer -> layer.getBlocksList().stream())
+            .filter(block -> hashes.contains(block.getLastHash() + 1))
+            .sorted(Comparator.comparingLong(BlockHandle::getLastHash))
+            .toList();
+    List<Range<Long>> ranges = new ArrayList<>();
+    long startHash = hashes.lowerEndpoint();
+    long bytes = 0;
+    for (BlockHandle block : blocks) {
+      bytes += block.getLength();
+      if (bytes >= rangeBytes && block.getLastHash() >= startHash) {
+        ranges.add(Range.closedOpen(startHash, block.getLastHash() + 1));
+        startHash = block.getLastHash() + 1;
+        bytes = 0;
+      }
+    }
+    ranges.add(Range.closedOpen(startHash, hashes.upperEndpoint()));
+    return ranges;
+  }
+
+  /**
+   * Returns one change per cell in {@code hashes}, at the cost of at most one GET per layer.
+   * However many layers there are, memory holds only the merged cells, one batch of layers and
+   * their merge.
+   */
+  public CompletableFuture<List<CellChange>> readMerged(
+      TaskScope scope,
+      LayerStore store,
+      Range<Long> hashes,
+      ExpiryHorizon horizon,
+      Priority priority) {
+    long horizonDateSeconds = horizon.getDateSeconds();
+    CompletableFuture<List<CellChange>> merged = completedFuture(List.of());
+    for (List<Layer> batch :
+        Batches.partitionByBytes(
+            layers, layer -> LayerStore.countBytes(layer, hashes), BATCH_BYTES)) {
+      merged =
+          merged.thenCompose(older ->
+              Futures.flatMapAll(batch, layer -> store.readRange(layer, hashes, priority))
+                  .thenCompose(records ->
+                      scope.compute(() ->
+                          appendChanges(
+                              older,
+                              Lists.transform(records, LogRecord::getChange),
+                              horizonDateSeconds))));
+    }
+    return laterChanges.isEmpty()
+        ? merged
+        : merged.thenCompose(older ->
+            scope.compute(() ->
+                appendChanges(
+                    older,
+                    Iterables.filter(laterChanges, change -> hashes.contains(change.getHash())),
+                    horizonDateSeconds)));
+  }
+
+  /**
+   * Merges {@code newer} by itself first, so that a large cell of {@code older} is copied only
+   * once.
+   */
+  private static List<CellChange> appendChanges(
+      List<CellChange> older, Iterable<CellChange> newer, long horizonDateSeconds) {
+    List<CellChange> mergedNewer = CellChanges.mergeByCell(newer, horizonDateSeconds);
+    return older.isEmpty()
+        ? mergedNewer
+        : CellChanges.mergeByCell(Iterables.concat(older, mergedNewer), horizonDateSeconds);
+  }
+}

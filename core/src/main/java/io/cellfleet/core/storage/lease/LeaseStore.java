@@ -1,0 +1,142 @@
+package io.cellfleet.core.storage.lease;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LeaseState;
+import io.cellfleet.core.proto.VersionMark;
+import io.cellfleet.core.storage.bucket.Bucket;
+import io.cellfleet.core.storage.bucket.CasResult;
+import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.bucket.VersionMarks;
+import io.cellfleet.core.storage.bucket.Versioned;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and writes leases, and the index of the incarnations that still matter.
+ *
+ * <p>A lease is never deleted, because a delayed create would revive it. Each incarnation therefore
+ * also has an empty marker under {@code members/}, which is deleted after it has retired, so that
+ * listing the fleet does not get slower with its age.
+ */
+public final class LeaseStore {
+  private static final String LEASE_PREFIX = "leases/";
+  private static final String MARKER_PREFIX = "members/";
+
+  private final TaskScope scope;
+  private final Bucket bucket;
+  private final VersionMarks<Lease> marks;
+
+  public LeaseStore(TaskScope scope, Bucket bucket) {
+    this.scope = scope;
+    this.bucket = bucket;
+    this.marks = new VersionMarks<>(scope, bucket, Lease.parser(), LeaseStore::getVersion);
+  }
+
+  public static String getKey(String incarnation) {
+    return LEASE_PREFIX + incarnation;
+  }
+
+  public static String getMarkerKey(String incarnation) {
+    return MARKER_PREFIX + incarnation;
+  }
+
+  public static boolean isLeaseKey(String key) {
+    return key.startsWith(LEASE_PREFIX);
+  }
+
+  /** Returns whether the incarnation needs no log any more, and its shards can be claimed. */
+  public static boolean hasFinalRecords(Lease lease) {
+    return lease.getState() == LeaseState.RECOVERED || lease.getState() == LeaseState.RETIRED;
+  }
+
+  /**
+   * Returns the sequence up to which no recovery from this or a later version of {@code lease}
+   * needs a log.
+   */
+  public static long getReleasedSequence(Lease lease) {
+    if (hasFinalRecords(lease)) {
+      return Long.MAX_VALUE;
+    }
+    return lease.getRollUpsCount() == 0
+        ? lease.getBaseSequence()
+        : lease.getRollUpsList().getLast().getLastSequence();
+  }
+
+  public CompletableFuture<Versioned<Lease>> readLease(String incarnation, Priority priority) {
+    return bucket.read(getKey(incarnation), Lease.parser(), priority);
+  }
+
+  /** Replaces the lease that has {@code expectedEtag}, or creates it when that is null. */
+  public CompletableFuture<CasResult<Lease>> writeLease(
+      Lease.Builder lease, @Nullable String expectedEtag, Priority priority) {
+    return bucket.compareAndSet(
+        getKey(lease.getIncarnation()),
+        expectedEtag,
+        lease.setWriteId(scope.getRandom().nextLong()).build(),
+        Lease.parser(),
+        priority);
+  }
+
+  /** Completes once {@code lease} has its mark. No shard needs the records of a retired lease. */
+  public CompletableFuture<Void> raiseMark(Lease lease, Priority priority) {
+    return lease.getState() == LeaseState.RETIRED
+        ? completedFuture(null)
+        : marks.raiseMark(getKey(lease.getIncarnation()), completedFuture(lease), priority);
+  }
+
+  /** Reads a lease for a caller that discards the records which it has released. */
+  public CompletableFuture<Lease> readMarkedLease(String incarnation, Priority priority) {
+    return verifyVersion(incarnation, readLease(incarnation, priority), priority)
+        .thenCompose(lease -> raiseMark(lease.value(), priority).thenApply(_ -> lease.value()));
+  }
+
+  /**
+   * Returns the result of {@code read}, unless an earlier version of the lease has been put back.
+   */
+  public CompletableFuture<Versioned<Lease>> verifyVersion(
+      String incarnation, CompletableFuture<Versioned<Lease>> read, Priority priority) {
+    return marks.verifyVersion(getKey(incarnation), read, priority);
+  }
+
+  /** Fencing is no version of its own, because a lease that loses it is fenced again. */
+  static VersionMark getVersion(Lease lease) {
+    return VersionMark.newBuilder()
+        .setGeneration(lease.getLogChangeCount())
+        .setSequence(getReleasedSequence(lease))
+        .build();
+  }
+
+  public CompletableFuture<Boolean> containsAnyLease() {
+    return bucket.containsPrefix(LEASE_PREFIX, Priority.OWNERSHIP);
+  }
+
+  public CompletableFuture<Optional<Versioned<Lease>>> findLease(String incarnation) {
+    return bucket.find(getKey(incarnation), Lease.parser(), Priority.OWNERSHIP);
+  }
+
+  public CompletableFuture<Void> createMarker(String incarnation) {
+    return bucket.createUnique(getMarkerKey(incarnation), ByteString.EMPTY, Priority.OWNERSHIP);
+  }
+
+  public CompletableFuture<Void> deleteMarker(String incarnation) {
+    return bucket.deleteKeys(List.of(getMarkerKey(incarnation)));
+  }
+
+  /** Returns the incarnations that have a marker. */
+  public CompletableFuture<List<String>> listIncarnations(Priority priority) {
+    return bucket
+        .listKeys(MARKER_PREFIX, "", priority)
+        .thenApply(
+            keys -> keys.stream().map(key -> key.substring(MARKER_PREFIX.length())).toList());
+  }
+
+  long getDateSeconds() {
+    return bucket.getDateSeconds();
+  }
+}

@@ -1,0 +1,39 @@
+package io.cellfleet.core.storage.ownership;
+
+import io.cellfleet.core.storage.state.CellId;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The keys of checkpoint layers: {@code layers/<start hash>-<generation>-<random id>}. */
+public final class LayerKeys {
+  private static final String PREFIX = "layers/";
+  private static final int HASH_SHIFT = Long.SIZE - CellId.HASH_BITS;
+  private static final Pattern KEY_PATTERN =
+      Pattern.compile(PREFIX + "([0-9a-f]{16})-(\\d{1,18})-[0-9a-f]{16}");
+
+  private LayerKeys() {}
+
+  public static String formatKey(ShardId shard, long generation, String randomId) {
+    return PREFIX + formatStartHash(shard) + "-" + generation + "-" + randomId;
+  }
+
+  /** Returns a prefix of the key of every layer whose start hash is in {@code shard}. */
+  public static String getPrefix(ShardId shard) {
+    return PREFIX + formatStartHash(shard).substring(0, shard.getDepth() / 4);
+  }
+
+  /**
+   * Returns whether the layer starts in {@code shard} and was written before {@code generation}.
+   */
+  public static boolean isFromEarlierGeneration(String key, ShardId shard, long generation) {
+    Matcher matcher = KEY_PATTERN.matcher(key);
+    return matcher.matches()
+        && shard.containsHash(HexFormat.fromHexDigitsToLong(matcher.group(1)) >>> HASH_SHIFT)
+        && Long.parseLong(matcher.group(2)) < generation;
+  }
+
+  private static String formatStartHash(ShardId shard) {
+    return HexFormat.of().toHexDigits(shard.getStartHash() << HASH_SHIFT);
+  }
+}

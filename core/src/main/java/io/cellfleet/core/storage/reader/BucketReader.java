@@ -1,0 +1,286 @@
+package io.cellfleet.core.storage.reader;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import io.cellfleet.core.base.async.Futures;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.config.Tuning;
+import io.cellfleet.core.base.time.ExpiryHorizon;
+import io.cellfleet.core.base.time.StoreClock;
+import io.cellfleet.core.proto.CellChange;
+import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LeaseState;
+import io.cellfleet.core.proto.LogDescriptor;
+import io.cellfleet.core.proto.LogRecord;
+import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.storage.bucket.Bucket;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.bucket.Versioned;
+import io.cellfleet.core.storage.layer.Batches;
+import io.cellfleet.core.storage.layer.LayerStore;
+import io.cellfleet.core.storage.layer.LogRecords;
+import io.cellfleet.core.storage.layer.ShardContent;
+import io.cellfleet.core.storage.lease.LeaseStore;
+import io.cellfleet.core.storage.ownership.OwnershipStore;
+import io.cellfleet.core.storage.ownership.ShardId;
+import io.cellfleet.core.storage.ownership.ShardOwner;
+import io.cellfleet.core.storage.segment.LogContent;
+import io.cellfleet.core.storage.segment.LogReader;
+import io.cellfleet.core.storage.state.CellChanges;
+import io.cellfleet.core.storage.state.CellId;
+import io.cellfleet.core.storage.state.CellState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Reads cells from the bucket alone, as a recovery would find them, and writes nothing.
+ *
+ * <p>A caller finds a shard's owner, reads that {@link OwnerLog}, and then reads the ownership
+ * record again. Invariant: the two together hold every write that was acknowledged before the first
+ * step, because the later record covers all that the lease has dropped, and a transfer includes
+ * every change of the previous owner.
+ *
+ * <p>A running fleet may delete an object while it is read, so a caller should repeat these steps
+ * after a {@link CorruptObjectException} before it reports damage.
+ */
+public final class BucketReader {
+  private static final Priority PRIORITY = Priority.RECOVERY;
+  private static final long BATCH_BYTES = 8 << 20;
+
+  /** The records of an incarnation that its shards' ownership records may lack. */
+  public record OwnerLog(List<LogRecord> records) {
+    public static final OwnerLog EMPTY = new OwnerLog(List.of());
+  }
+
+  /** Like {@link OwnerLog}, with a reference in place of each large change. */
+  public record UnresolvedLog(Lease lease, List<LogRecord> records) {
+    /** Returns the records that follow the inline changes of {@code leaf}. */
+    public List<LogRecord> selectRecords(OwnershipRecord leaf) {
+      ShardId shard = ShardId.of(leaf);
+      return RecordReplay.selectMissingChanges(leaf, records).stream()
+          .filter(record -> shard.containsHash(LogRecords.getHash(record)))
+          .toList();
+    }
+  }
+
+  /** What the bucket holds for a range of one shard. */
+  public record StoredShard(OwnershipRecord record, Map<CellId, CellState> cells) {}
+
+  private final TaskScope scope;
+  private final Bucket bucket;
+  private final LeaseStore leases;
+  private final OwnershipStore ownership;
+  private final LayerStore layers;
+  private final ExpiryHorizon horizon;
+
+  public BucketReader(TaskScope scope, Bucket bucket) {
+    this.scope = scope;
+    this.bucket = bucket;
+    this.leases = new LeaseStore(scope, bucket);
+    this.ownership = new OwnershipStore(scope, bucket);
+    this.layers = new LayerStore(scope, bucket, Tuning.DEFAULT.blockBytes());
+    this.horizon = new ExpiryHorizon(scope, new StoreClock(scope), _ -> {});
+  }
+
+  /**
+   * Runs all steps for the shard below {@code ancestor} that contains the lowest of {@code hashes}.
+   * A scan of many shards should share each {@link OwnerLog} instead.
+   */
+  public CompletableFuture<StoredShard> readShard(ShardId ancestor, Range<Long> hashes) {
+    long hash = hashes.lowerEndpoint();
+    return ownership
+        .readLeafWithoutRepair(ancestor, hash, PRIORITY)
+        .thenCompose(record ->
+            switch (ShardOwner.of(record)) {
+              case ShardOwner.None _ -> completedFuture(OwnerLog.EMPTY);
+              case ShardOwner.Assigned(String owner) ->
+                  readLease(owner).thenCompose(this::readOwnerLog);
+            })
+        .thenCompose(log ->
+            ownership
+                .readLeafWithoutRepair(ancestor, hash, PRIORITY)
+                .thenCompose(record -> readStoredShard(record, log, hashes)));
+  }
+
+  private CompletableFuture<StoredShard> readStoredShard(
+      OwnershipRecord record, OwnerLog log, Range<Long> hashes) {
+    return readCells(
+            getContent(record, log), hashes.intersection(ShardId.of(record).getHashRange()))
+        .thenApply(cells -> new StoredShard(record, cells));
+  }
+
+  /** Lists the shards of all ownership records, split ones included. */
+  public CompletableFuture<List<ShardId>> listShards() {
+    return ownership.listShards();
+  }
+
+  public CompletableFuture<Boolean> containsAnyLease() {
+    return leases.containsAnyLease();
+  }
+
+  /** Lists the incarnations whose leases a joining node reads. */
+  public CompletableFuture<List<String>> listIncarnations() {
+    return leases.listIncarnations(PRIORITY);
+  }
+
+  /** Reads a record as it is stored, without finishing a pending split. */
+  public CompletableFuture<OwnershipRecord> readRecord(ShardId shard) {
+    return ownership.readRecordWithoutRepair(shard, PRIORITY);
+  }
+
+  /** Reads a lease, without its secret. */
+  public CompletableFuture<Lease> readLease(String incarnation) {
+    return leases.readLease(incarnation, PRIORITY).thenApply(BucketReader::removeSecret);
+  }
+
+  private static Lease removeSecret(Versioned<Lease> lease) {
+    return lease.value().toBuilder().clearSecret().build();
+  }
+
+  /**
+   * Reads the logs of {@code owner} and then its lease again, whose roll-ups cover the slots that
+   * were truncated meanwhile.
+   */
+  public CompletableFuture<OwnerLog> readOwnerLog(Lease owner) {
+    Map<LogDescriptor, List<LogRecord>> logged = new HashMap<>();
+    return Futures.runAll(
+            owner.getLogsList(),
+            log -> readLog(owner, log).thenAccept(records -> logged.put(log, records)))
+        .thenCompose(_ -> completeLog(owner, log -> logged.getOrDefault(log, List.of())))
+        .thenApply(log -> new OwnerLog(log.records()));
+  }
+
+  /** Like {@link #readOwnerLog} for each of {@code owners}, but reads a shared log only once. */
+  public CompletableFuture<List<UnresolvedLog>> readUnresolvedLogs(List<Lease> owners) {
+    Map<LogDescriptor, LogContent> logged = new HashMap<>();
+    return Futures.runAll(
+            owners.stream().flatMap(owner -> owner.getLogsList().stream()).distinct().toList(),
+            log ->
+                new LogReader(bucket, leases, log, PRIORITY)
+                    .readUnsealedBatches()
+                    .thenAccept(content -> logged.put(log, content)))
+        .thenCompose(_ ->
+            Futures.mapAll(
+                owners,
+                owner ->
+                    completeLog(
+                        owner,
+                        log ->
+                            Optional.ofNullable(logged.get(log))
+                                .map(content -> content.listRecords(owner.getIncarnation()))
+                                .orElse(List.of()))));
+  }
+
+  /** Adds to {@code logged}, which has been read, what the current lease of {@code owner} names. */
+  private CompletableFuture<UnresolvedLog> completeLog(
+      Lease owner, Function<LogDescriptor, List<LogRecord>> logged) {
+    String incarnation = owner.getIncarnation();
+    return leases
+        .verifyVersion(incarnation, leases.readLease(incarnation, PRIORITY), PRIORITY)
+        .thenApply(BucketReader::removeSecret)
+        .thenCompose(current ->
+            (LeaseStore.hasFinalRecords(current)
+                    ? readFinalRecords(current)
+                    : RecordReplay.collectRecords(
+                        scope, layers, current, log -> completedFuture(logged.apply(log))))
+                .thenApply(records -> new UnresolvedLog(current, records)));
+  }
+
+  /** Returns the content of a leaf {@code record} that was read after {@code log}. */
+  public static StoredContent getContent(OwnershipRecord record, OwnerLog log) {
+    ShardId shard = ShardId.of(record);
+    return new StoredContent(
+        record.getLayersList(),
+        Stream.concat(
+                record.getInlineChangesList().stream().map(LogRecords::wrapChange),
+                RecordReplay.selectMissingChanges(record, log.records()).stream())
+            .filter(logged -> shard.containsHash(LogRecords.getHash(logged)))
+            .toList());
+  }
+
+  /** Fails with {@link IllegalStateException} if the versions of a cell have a gap. */
+  public CompletableFuture<Map<CellId, CellState>> readCells(
+      StoredContent content, Range<Long> hashes) {
+    CompletableFuture<List<CellChange>> merged =
+        new ShardContent(content.layers(), List.of())
+            .readMerged(scope, layers, hashes, horizon, PRIORITY);
+    // One batch at a time, so that overwritten values do not accumulate.
+    for (List<LogRecord> batch : partitionRecords(content.listLaterRecords(hashes))) {
+      merged = merged.thenCompose(older -> mergeBatch(older, batch));
+    }
+    return merged.thenCompose(changes -> scope.compute(() -> CellState.buildStates(changes)));
+  }
+
+  /** Reads and discards the large changes of {@code log}. A recovery may read any of them. */
+  public CompletableFuture<Void> verifyLargeChanges(OwnerLog log) {
+    CompletableFuture<Void> verified = completedFuture(null);
+    for (List<LogRecord> batch : partitionRecords(log.records())) {
+      verified =
+          verified.thenCompose(
+              _ -> Futures.discardResult(layers.resolveReferences(batch, PRIORITY)));
+    }
+    return verified;
+  }
+
+  private static List<List<LogRecord>> partitionRecords(List<LogRecord> records) {
+    return Batches.partitionByBytes(records, LogRecords::getChangeBytes, BATCH_BYTES);
+  }
+
+  private CompletableFuture<List<CellChange>> mergeBatch(
+      List<CellChange> older, List<LogRecord> batch) {
+    return layers
+        .resolveReferences(batch, PRIORITY)
+        .thenCompose(resolved ->
+            scope.compute(() ->
+                CellChanges.mergeByCell(
+                    Iterables.concat(older, Lists.transform(resolved, LogRecord::getChange)), 0)));
+  }
+
+  /** Reads each layer by itself, whereas {@link #readCells} fails with only one damaged object. */
+  public CompletableFuture<List<CorruptObjectException>> findDamagedLayers(
+      StoredContent content, Range<Long> hashes) {
+    return Futures.flatMapAll(
+        content.listObjects(), layer -> findDamage(layers.readRange(layer, hashes, PRIORITY)));
+  }
+
+  /** Reads each roll-up, log and large record of {@code owner} by itself. */
+  public CompletableFuture<List<CorruptObjectException>> findDamagedRecords(Lease owner) {
+    return Futures.flatMapAll(
+        Stream.concat(
+                owner.getRollUpsList().stream()
+                    .map(rollUp -> layers.readAll(rollUp.getLayer(), PRIORITY)),
+                owner.getLogsList().stream().map(log -> readLog(owner, log)))
+            .toList(),
+        this::findDamage);
+  }
+
+  private CompletableFuture<List<CorruptObjectException>> findDamage(
+      CompletableFuture<List<LogRecord>> read) {
+    return CorruptObjectException.recoverWith(
+        read.thenCompose(records ->
+            Futures.flatMapAll(
+                records.stream().filter(LogRecord::hasReference).toList(),
+                record -> findDamage(layers.readAll(record.getReference(), PRIORITY)))),
+        corruption -> completedFuture(List.of(corruption)));
+  }
+
+  /** The objects of a retired incarnation are garbage, and may have been deleted. */
+  private CompletableFuture<List<LogRecord>> readFinalRecords(Lease owner) {
+    return owner.getState() == LeaseState.RETIRED
+        ? completedFuture(List.of())
+        : layers.readAll(owner.getRecoveredRecords(), PRIORITY);
+  }
+
+  private CompletableFuture<List<LogRecord>> readLog(Lease owner, LogDescriptor log) {
+    return new LogReader(bucket, leases, log, PRIORITY).readUnsealed(owner.getIncarnation());
+  }
+}

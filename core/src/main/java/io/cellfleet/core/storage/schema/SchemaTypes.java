@@ -1,0 +1,45 @@
+package io.cellfleet.core.storage.schema;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Compares the {@code types} of two versions of a schema member. */
+final class SchemaTypes {
+  private static final Set<String> TYPES_WITHOUT_EMPTY_VALUE =
+      Set.of("record", "enum", "UUID", "Instant", "LocalDate", "Duration");
+
+  private SchemaTypes() {}
+
+  /** Returns whether a record that lacks a component of these types cannot be read. */
+  static boolean lacksEmptyValue(List<String> types) {
+    return types.stream().anyMatch(TYPES_WITHOUT_EMPTY_VALUE::contains);
+  }
+
+  /** Returns whether a member with the {@code recorded} types may now have the {@code declared}. */
+  static boolean isCompatible(List<String> recorded, List<String> declared) {
+    return recorded.containsAll(declared)
+        || recorded.stream().allMatch(type -> isReadable(type, declared));
+  }
+
+  /** Returns the widest of the given types, which later versions must be able to read. */
+  static List<String> mergeTypes(List<String> recorded, List<String> declared) {
+    List<String> types = Stream.concat(recorded.stream(), declared.stream()).distinct().toList();
+    return types.stream()
+        .filter(type -> listReaderTypes(type).filter(types::contains).allMatch(type::equals))
+        .toList();
+  }
+
+  private static boolean isReadable(String type, List<String> declared) {
+    return listReaderTypes(type).anyMatch(declared::contains);
+  }
+
+  /** Returns the types that read every value of {@code type} exactly, itself included. */
+  private static Stream<String> listReaderTypes(String type) {
+    return Stream.of(
+            type,
+            type.replaceAll("\\bint\\b", "long"),
+            type.replaceAll("\\b(int|long)\\b", "BigDecimal"))
+        .flatMap(wider -> Stream.of(wider, "Optional<" + wider + ">"));
+  }
+}

@@ -1,0 +1,45 @@
+package io.cellfleet.core.storage.segment;
+
+import io.cellfleet.core.proto.LogDescriptor;
+import io.cellfleet.core.proto.WrittenLog;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** The keys of log segments and of the objects that hold an incarnation's records. */
+public final class LogKeys {
+  private static final int SLOT_DIGITS = 12;
+
+  private LogKeys() {}
+
+  /** Returns the prefix of an incarnation's roll-ups, large records and recovery results. */
+  public static String getRecordPrefix(String incarnation) {
+    return "records/" + incarnation + "/";
+  }
+
+  public static boolean isAtOrBelowFloor(String key, WrittenLog log) {
+    return key.startsWith(getLogPrefix(log.getLog())) && parseSlot(key) <= log.getFloorSlot();
+  }
+
+  public static String getLogPrefix(LogDescriptor log) {
+    return "logs/" + log.getWriter() + "-" + log.getNumber() + "/";
+  }
+
+  public static String getSlotKey(LogDescriptor log, long slot) {
+    return getLogPrefix(log) + HexFormat.of().toHexDigits(slot, SLOT_DIGITS);
+  }
+
+  static String getMarkPrefix(LogDescriptor log) {
+    return "marks/" + log.getWriter() + "-" + log.getNumber() + "/";
+  }
+
+  public static List<String> listMarkKeys(LogDescriptor log, long firstIndex, long endIndex) {
+    return LongStream.range(firstIndex, endIndex)
+        .mapToObj(index -> getMarkPrefix(log) + HexFormat.of().toHexDigits(index, SLOT_DIGITS))
+        .toList();
+  }
+
+  static long parseSlot(String key) {
+    return HexFormat.fromHexDigitsToLong(key, key.length() - SLOT_DIGITS, key.length());
+  }
+}

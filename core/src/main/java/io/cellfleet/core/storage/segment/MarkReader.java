@@ -1,0 +1,77 @@
+package io.cellfleet.core.storage.segment;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.cellfleet.core.base.async.Futures;
+import io.cellfleet.core.log.MarkWriter;
+import io.cellfleet.core.proto.LogDescriptor;
+import io.cellfleet.core.proto.LogMark;
+import io.cellfleet.core.proto.WrittenLog;
+import io.cellfleet.core.storage.bucket.Bucket;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.lease.LeaseStore;
+import java.util.concurrent.CompletableFuture;
+
+/** Detects that a log ends before a slot that {@link MarkWriter} has recorded. */
+final class MarkReader {
+  private final Bucket bucket;
+  private final LeaseStore leases;
+  private final LogDescriptor log;
+  private final Priority priority;
+
+  MarkReader(Bucket bucket, LeaseStore leases, LogDescriptor log, Priority priority) {
+    this.bucket = bucket;
+    this.leases = leases;
+    this.log = log;
+    this.priority = priority;
+  }
+
+  /** Returns the highest marked slot. It is 0 for a writer of an earlier release. */
+  CompletableFuture<Long> readMarkedSlot() {
+    return findWrittenLog().thenCompose(this::readMarks);
+  }
+
+  /**
+   * Fails with {@link CorruptObjectException} if {@code markedSlot} is above both {@code lastSlot}
+   * and the floor. The log must have been sealed, or listed after the marks were read.
+   */
+  CompletableFuture<Void> verifyLastSlot(long lastSlot, long markedSlot) {
+    return markedSlot <= lastSlot
+        ? completedFuture(null)
+        : leases
+            .readLease(log.getWriter(), priority)
+            .thenAccept(lease -> {
+              if (markedSlot > WrittenLogs.get(lease.value(), log).getFloorSlot()) {
+                throw LogReader.reportMissingSlot(log, markedSlot);
+              }
+            });
+  }
+
+  /** A mark is deleted only after the lease has stopped listing it. */
+  private CompletableFuture<Long> readMarks(WrittenLog written) {
+    return CorruptObjectException.recoverWith(
+        Futures.mapAll(
+                LogKeys.listMarkKeys(log, written.getFirstMark(), written.getEndMark()),
+                key -> bucket.read(key, LogMark.parser(), priority))
+            .thenApply(
+                marks -> marks.stream().mapToLong(mark -> mark.value().getSlot()).max().orElse(0)),
+        corruption ->
+            findWrittenLog()
+                .thenCompose(current ->
+                    current.getFirstMark() == written.getFirstMark()
+                            && current.getEndMark() == written.getEndMark()
+                        ? failedFuture(corruption)
+                        : readMarks(current)));
+  }
+
+  /** A damaged lease lists no mark, so that the log's other clients can still be recovered. */
+  private CompletableFuture<WrittenLog> findWrittenLog() {
+    return CorruptObjectException.recoverWith(
+        leases
+            .readLease(log.getWriter(), priority)
+            .thenApply(lease -> WrittenLogs.get(lease.value(), log)),
+        _ -> completedFuture(WrittenLog.getDefaultInstance()));
+  }
+}

@@ -1,0 +1,131 @@
+package io.cellfleet.core.storage.state;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.cellfleet.core.proto.CellChange;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.spi.ExecutionResult;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One immutable version of a cell.
+ *
+ * @param version the number of commands that have written to the cell
+ * @param data the keys of the cell's code, and the {@link SystemKeys}
+ * @param replies the key space of {@link IdempotencyRecords}
+ * @param wakeupDateSeconds when an alarm or the outbox next needs the owner to act, or 0
+ */
+public record CellState(long version, Table data, Table replies, long wakeupDateSeconds) {
+  /** The {@link #wakeupDateSeconds} of a cell whose outbox has an entry. */
+  public static final long IMMEDIATE_WAKEUP = 1;
+
+  public static final CellState EMPTY = new CellState(0, Table.EMPTY, Table.EMPTY, 0);
+
+  /**
+   * Decodes whole states, as {@link #toChange} or a merge of all of a cell's changes yields them.
+   */
+  public static Map<CellId, CellState> buildStates(List<CellChange> changes) {
+    Map<CellId, CellState> states = new LinkedHashMap<>();
+    changes.forEach(change -> states.put(CellId.of(change), EMPTY.applyChange(change)));
+    return states;
+  }
+
+  /**
+   * Returns false if this state includes {@code change}, which is from the same cell's history. The
+   * version cannot tell that of a change that only adds records, but applying one twice is
+   * harmless.
+   */
+  public boolean mayLackChange(CellChange change) {
+    return change.getVersion() > version || change.getPreviousVersion() == version;
+  }
+
+  /** Returns the state after {@code change}, which must start at this version. */
+  public CellState applyChange(CellChange change) {
+    CellChanges.checkSuccessor(version, change);
+    return new CellState(
+        change.getVersion(),
+        data.applyRun(change.getData()),
+        replies.applyRun(change.getReplies()),
+        change.getWakeupDateSeconds());
+  }
+
+  /**
+   * Returns the change that a command makes to this state: its mutations and its idempotency
+   * record. Without mutations it keeps the version.
+   */
+  public CellChange createChange(
+      CellId cellId, CellRequest command, ExecutionResult.Answered result, long dateSeconds) {
+    long newVersion = result.mutations().isEmpty() ? version : version + 1;
+    ByteString mutations = UnsafeByteOperations.unsafeWrap(SortedRun.encode(result.mutations()));
+    ByteString records = IdempotencyRecords.encodeRecord(command, newVersion, result, dateSeconds);
+    if (result.mutations().containsKey(SystemKeys.RANGE_TOMBSTONE)) {
+      // The purge must wait for every record, even one that was stamped with a date in the future.
+      records = IdempotencyRecords.addFutureRecords(records, replies, dateSeconds);
+    }
+    return newChangeBuilder(cellId)
+        .setWakeupDateSeconds(computeWakeupAfter(result))
+        .setPreviousVersion(version)
+        .setVersion(newVersion)
+        .setData(mutations)
+        .setReplies(records)
+        .build();
+  }
+
+  /** Returns the change after which {@code record} lasts as if written at {@code dateSeconds}. */
+  public CellChange createRenewal(
+      CellId cellId, IdempotencyRecords.IdempotencyRecord record, long dateSeconds) {
+    return newChangeBuilder(cellId)
+        .setWakeupDateSeconds(wakeupDateSeconds)
+        .setPreviousVersion(version)
+        .setVersion(version)
+        .setReplies(IdempotencyRecords.encodeRenewal(record, dateSeconds))
+        .setRenewsDeletedRecord(data.get(SystemKeys.RANGE_TOMBSTONE) != null)
+        .build();
+  }
+
+  /** Returns the change that leads from the empty state to this one. */
+  public CellChange toChange(CellId cellId) {
+    return newChangeBuilder(cellId)
+        .setVersion(version)
+        .setWakeupDateSeconds(wakeupDateSeconds)
+        .setData(data.toRun())
+        .setReplies(replies.toRun())
+        .build();
+  }
+
+  /**
+   * Returns this version without the idempotency records written before {@code horizonDateSeconds}.
+   */
+  public CellState expireReplies(long horizonDateSeconds) {
+    Table remaining = replies.removeBelow(IdempotencyRecords.getLowestKey(horizonDateSeconds));
+    return remaining.getEncodedBytes() == replies.getEncodedBytes()
+        ? this
+        : new CellState(version, data, remaining, wakeupDateSeconds);
+  }
+
+  public long getHeapBytes() {
+    return data.getHeapBytes() + replies.getHeapBytes();
+  }
+
+  /** Returns about how many bytes of this version {@code previous} does not hold too. */
+  public long countUnsharedBytes(CellState previous) {
+    return data.countUnsharedBytes(previous.data) + replies.countUnsharedBytes(previous.replies);
+  }
+
+  private long computeWakeupAfter(ExecutionResult result) {
+    if (!Iterables.any(result.mutations().keySet(), SystemKeys::isSystemKey)) {
+      return wakeupDateSeconds;
+    }
+    Table newData = data.applyResult(result);
+    return Outbox.countBytes(newData) == 0
+        ? Alarms.getEarliestDateSeconds(newData)
+        : IMMEDIATE_WAKEUP;
+  }
+
+  private static CellChange.Builder newChangeBuilder(CellId cellId) {
+    return CellChange.newBuilder().setType(cellId.type()).setId(cellId.id()).setHash(cellId.hash());
+  }
+}

@@ -1,0 +1,95 @@
+package io.cellfleet.core.storage.state;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.Acknowledgement;
+import io.cellfleet.core.proto.OutboxEntry;
+import io.cellfleet.core.spi.StateSnapshot;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * The messages that a cell has sent, ordered by receiver and then by sequence, so that a receiver
+ * that fails delays only its own. {@link Inbox} describes their life cycle.
+ */
+public final class Outbox {
+  /** Above what one wakeup selects, except on a node of protocol revision 0. */
+  private static final int MAX_ACKNOWLEDGED_KEYS = 2_048;
+
+  private Outbox() {}
+
+  /** Gives {@code message} the cell's next sequence number and stores it. */
+  public static void addMessage(Transaction transaction, OutboxEntry.Builder message) {
+    ByteString lastSequence = transaction.readKey(SystemKeys.OUTBOX_SEQUENCE);
+    OutboxEntry entry =
+        message
+            .setSequence(lastSequence == null ? 1 : SystemKeys.decodeLong(lastSequence) + 1)
+            .build();
+    transaction.writeKey(SystemKeys.OUTBOX_SEQUENCE, SystemKeys.encodeLong(entry.getSequence()));
+    transaction.writeKey(getKey(entry), entry.toByteString());
+  }
+
+  public static ByteString getKey(OutboxEntry entry) {
+    return getQueuePrefix(getReceiverHash(entry))
+        .concat(SystemKeys.encodeLong(entry.getSequence()));
+  }
+
+  public static long getReceiverHash(OutboxEntry entry) {
+    return CellId.computeHash(entry.getType(), entry.getId());
+  }
+
+  /** Returns the lowest hash of a receiver from {@code minHash} on, or {@link Long#MAX_VALUE}. */
+  public static long findReceiverHash(Table data, long minHash) {
+    Map.Entry<ByteString, ByteString> first = data.findCeiling(getQueuePrefix(minHash));
+    return first != null && first.getKey().startsWith(SystemKeys.OUTBOX_PREFIX)
+        ? SystemKeys.decodeLong(first.getKey().substring(SystemKeys.OUTBOX_PREFIX.size()))
+        : Long.MAX_VALUE;
+  }
+
+  /** Reads the entries for one receiver lazily, in the order of their sequence numbers. */
+  public static Stream<OutboxEntry> streamQueue(Table data, long receiverHash) {
+    return streamEntries(data, getQueuePrefix(receiverHash));
+  }
+
+  /**
+   * Advances the entries that {@code acknowledgement} names. A repeated or late one changes
+   * nothing. A later wakeup repeats the steps of the keys beyond {@link #MAX_ACKNOWLEDGED_KEYS}.
+   */
+  public static void applyAcknowledgement(
+      Transaction transaction, Acknowledgement acknowledgement) {
+    for (ByteString key :
+        Iterables.limit(acknowledgement.getDeliveredKeysList(), MAX_ACKNOWLEDGED_KEYS)) {
+      ByteString value = transaction.readKey(key);
+      if (value != null) {
+        transaction.writeKey(
+            key,
+            SystemKeys.parseValue(value, OutboxEntry.parser()).toBuilder()
+                .setDelivered(true)
+                .clearArgument()
+                .build()
+                .toByteString());
+      }
+    }
+    Iterables.limit(acknowledgement.getReleasedKeysList(), MAX_ACKNOWLEDGED_KEYS)
+        .forEach(transaction::deleteKey);
+  }
+
+  /** Reads all entries lazily, ordered by receiver and then by sequence. */
+  public static Stream<OutboxEntry> streamEntries(StateSnapshot state) {
+    return streamEntries(state, SystemKeys.OUTBOX_PREFIX);
+  }
+
+  private static Stream<OutboxEntry> streamEntries(StateSnapshot state, ByteString prefix) {
+    return SystemKeys.streamPrefix(state, prefix, prefix)
+        .map(entry -> SystemKeys.parseValue(entry.getValue(), OutboxEntry.parser()));
+  }
+
+  /** Returns the encoded size of all entries. */
+  public static long countBytes(Table data) {
+    return data.countBytes(SystemKeys.OUTBOX_PREFIX, SystemKeys.RECEIPT_PREFIX);
+  }
+
+  private static ByteString getQueuePrefix(long receiverHash) {
+    return SystemKeys.OUTBOX_PREFIX.concat(SystemKeys.encodeLong(receiverHash));
+  }
+}

@@ -1,0 +1,183 @@
+package io.cellfleet.core.storage.schema;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.FleetNode;
+import io.cellfleet.core.base.config.NodeConfig;
+import io.cellfleet.core.base.config.Tuning;
+import io.cellfleet.core.proto.ApplicationSchema;
+import io.cellfleet.core.proto.RecordedSchema;
+import io.cellfleet.core.proto.SchemaMember;
+import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.testing.TestEnvironment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SchemaStoreTest {
+  private TestEnvironment environment = new TestEnvironment(1);
+
+  @Test
+  void refusedNodeWritesNeitherSchemaNorLease() {
+    assertThat(runLoop(recordSchema("account"))).isCompleted();
+    ByteString recorded = environment.store.objects.get(SchemaStore.KEY);
+
+    assertThat(startNode("wallet").exceptionNow()).hasMessageContaining("account was removed");
+    assertThat(startNode().exceptionNow())
+        .hasMessageContaining("[account], and this node has no application");
+
+    assertThat(environment.store.objects).hasSize(1).containsEntry(SchemaStore.KEY, recorded);
+  }
+
+  @Test
+  void runningFleetWithoutSchemaRecordsOnlyItsOwnApplication() {
+    assertThat(startNode("account")).isCompleted();
+    environment.store.objects.remove(SchemaStore.KEY);
+
+    assertThat(startNode("game")).isCompletedExceptionally();
+    assertThat(environment.store.objects).doesNotContainKey(SchemaStore.KEY);
+    assertThat(startNode("account")).isNotCompletedExceptionally();
+    assertThat(environment.store.objects).containsKey(SchemaStore.KEY);
+  }
+
+  @Test
+  void acceptsOneOfTwoConflictingVersionsThatStartTogether() {
+    for (int seed = 0; seed < 50; seed++) {
+      environment = new TestEnvironment(seed);
+      environment.store.failureRate = 0.2;
+      List<CompletableFuture<Void>> starts =
+          runLoop(
+              Stream.of("account", "wallet", "account", "wallet").map(this::recordSchema).toList());
+
+      assertThat(starts).allMatch(CompletableFuture::isDone);
+      assertThat(starts.stream().map(CompletableFuture::isCompletedExceptionally).toList())
+          .as("seed=%d", seed)
+          .isIn(List.of(true, false, true, false), List.of(false, true, false, true));
+    }
+  }
+
+  @Test
+  void recordedVersionOnlyReads() {
+    assertThat(runLoop(recordSchema("cart"))).isCompleted();
+    assertThat(runLoop(recordSchema("account", "cart"))).isCompleted();
+    List<StoreRequest> requests = new ArrayList<>();
+    environment.store.handler =
+        request -> {
+          requests.add(request);
+          return environment.store.applyRequest(request);
+        };
+
+    assertThat(runLoop(recordSchema("cart"))).isCompleted();
+
+    assertThat(requests).containsOnly(new StoreRequest.Get(SchemaStore.KEY));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cart.line", "cart.expire()"})
+  void refusesRemovalOfFieldWhileVersionThatRequiresItRuns(String parentPath) {
+    boolean method = parentPath.endsWith("()");
+    ApplicationSchema parents =
+        createSchema("cart").toBuilder()
+            .addMembers(
+                SchemaMember.newBuilder()
+                    .setPath(parentPath)
+                    .setKind(method ? SchemaMember.Kind.METHOD : SchemaMember.Kind.STATE)
+                    .setTriggerTarget(method))
+            .build();
+    SchemaMember time =
+        SchemaMember.newBuilder()
+            .setPath(parentPath + ".time")
+            .setKind(SchemaMember.Kind.RECORD_COMPONENT)
+            .build();
+    var required =
+        parents.toBuilder().addMembers(time.toBuilder().addTypes("Instant").setRequired(!method));
+    var optional = parents.toBuilder().addMembers(time.toBuilder().addTypes("Optional<Instant>"));
+    var removed = parents.toBuilder().addReplacedPaths(time.getPath());
+    FleetNode first = createNode("v1", required);
+    assertThat(runLoop(first.start())).isCompleted();
+    FleetNode canary = createNode("v2", optional);
+    assertThat(runLoop(canary.start())).isCompleted();
+    assertThat(runLoop(canary.stop())).isCompleted();
+
+    assertThat(runLoop(createNode("v3", removed).start()))
+        .isCompletedExceptionally()
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContaining("the running version v1 cannot read");
+
+    assertThat(runLoop(first.stop())).isCompleted();
+    assertThat(runLoop(createNode("v2", optional).start())).isCompleted();
+    assertThat(runLoop(createNode("v3", removed).start())).isCompleted();
+  }
+
+  @Test
+  void refusesToStartOnDamagedObject() {
+    environment.store.objects.put(SchemaStore.KEY, ByteString.copyFromUtf8("damaged object"));
+    assertThat(startNode("account").exceptionNow()).isInstanceOf(CorruptObjectException.class);
+  }
+
+  @Test
+  void dropsOldestHistoryAtItsSizeLimit() {
+    RecordedSchema.Builder full = RecordedSchema.newBuilder();
+    LongStream.range(0, SchemaHistory.MAX_FINGERPRINT_COUNT)
+        .forEach(index -> {
+          full.addFingerprints(index);
+          full.addMembersBuilder()
+              .setRemoved(true)
+              .getMemberBuilder()
+              .setPath(index + "." + "x".repeat(500));
+        });
+
+    RecordedSchema updated = SchemaHistory.addVersion(full.build(), createSchema("cart"));
+
+    assertThat(updated.getSerializedSize()).isLessThanOrEqualTo(SchemaHistory.MAX_RECORDED_BYTES);
+    assertThat(updated.getFingerprintsCount()).isEqualTo(SchemaHistory.MAX_FINGERPRINT_COUNT);
+    assertThat(updated.getMembers(0).getMember().getPath()).isEqualTo("cart");
+    assertThat(updated.getMembers(1)).isEqualTo(full.getMembers(0));
+  }
+
+  private CompletableFuture<Void> recordSchema(String... cellTypes) {
+    var versionCheck = new RunningVersionCheck("v1", () -> completedFuture(List.of()));
+    return new SchemaStore(environment.createBucket(), createSchema(cellTypes), versionCheck)
+        .recordSchema(completedFuture(null));
+  }
+
+  private static ApplicationSchema createSchema(String... cellTypes) {
+    return TestEnvironment.createConfig(cellTypes).schema();
+  }
+
+  private CompletableFuture<Void> startNode(String... cellTypes) {
+    return runLoop(
+        new FleetNode(TestEnvironment.createConfig(cellTypes), environment.services).start());
+  }
+
+  private FleetNode createNode(String appVersion, ApplicationSchema.Builder schema) {
+    var config =
+        new NodeConfig(
+            appVersion,
+            "localhost",
+            1,
+            "",
+            appVersion,
+            schema.build(),
+            "",
+            1L << 30,
+            Duration.ofMillis(2),
+            Tuning.DEFAULT);
+    return new FleetNode(config, environment.services);
+  }
+
+  private <T> T runLoop(T operation) {
+    environment.loop.runFor(Duration.ofSeconds(30));
+    return operation;
+  }
+}

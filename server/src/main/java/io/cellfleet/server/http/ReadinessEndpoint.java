@@ -1,0 +1,85 @@
+package io.cellfleet.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.Node;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+
+/**
+ * Answers the health checks on one listener, and detects whether anything polls them.
+ *
+ * <p>Not thread-safe. The event loop owns each instance.
+ */
+public final class ReadinessEndpoint implements Route.PublicEndpoint {
+  /** The empty path is {@code /}, which most load balancers check by default. */
+  private static final Set<String> CELL_LISTENER_PATHS = Set.of("", "/readyz");
+
+  /** HAProxy's default check has the method OPTIONS. */
+  private static final Set<HttpMethod> METHODS =
+      Set.of(HttpMethod.GET, HttpMethod.HEAD, HttpMethod.OPTIONS);
+
+  private final Future<Node> nodeFuture;
+  private final HealthCheckHistory history = new HealthCheckHistory();
+
+  public ReadinessEndpoint(Future<Node> nodeFuture) {
+    this.nodeFuture = nodeFuture;
+  }
+
+  static Problem describeNotReady(String state) {
+    return new Problem(
+        HttpResponseStatus.SERVICE_UNAVAILABLE, "not_ready", "The node's state is " + state);
+  }
+
+  /** Returns {@code cellApi} with the health check routes, which need no token. Thread-safe. */
+  public HttpApi addRoutes(HttpApi cellApi) {
+    return request ->
+        !request.uri().startsWith("/v1/") && isHealthCheck(request)
+            ? this
+            : cellApi.findRoute(request);
+  }
+
+  public boolean isPolled() {
+    return history.isPolled(System.nanoTime());
+  }
+
+  /** Returns how long the checks must fail until their sender stops using the node, or zero. */
+  public Duration estimateDetectionTime() {
+    return history.estimateDetectionTime(System.nanoTime());
+  }
+
+  @Override
+  public CompletableFuture<FullHttpResponse> serve(ByteString body) {
+    if (!nodeFuture.isDone()) {
+      return completedFuture(describeNotReady("starting").toResponse());
+    }
+    Node node = nodeFuture.resultNow();
+    return node.confirmReadiness()
+        .thenApply(ready -> {
+          if (!ready) {
+            return describeNotReady(
+                    node.isReady()
+                        ? "unconfirmed by the store and its peers"
+                        : node.getReport().state())
+                .toResponse();
+          }
+          history.recordSuccess(System.nanoTime());
+          return Responses.create(
+              HttpResponseStatus.OK, AdminApi.PLAIN_TEXT, Unpooled.copiedBuffer("ok\n", UTF_8));
+        });
+  }
+
+  private static boolean isHealthCheck(HttpRequest request) {
+    return METHODS.contains(request.method())
+        && CELL_LISTENER_PATHS.contains(RequestTarget.parse(request.uri()).path());
+  }
+}
