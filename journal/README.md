@@ -16,6 +16,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Replies without a write](replies-without-writes.md)
 - [Pause detection](pause-detection.md)
 - [A cell's state in memory](cell-state.md)
+- [One layer format for key files, large shards, paged cells and snapshots](layer-format.md)
 
 ## Ownership and failover
 
