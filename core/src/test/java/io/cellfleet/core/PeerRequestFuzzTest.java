@@ -58,7 +58,8 @@ public class PeerRequestFuzzTest {
           "",
           64 << 20,
           Duration.ofMillis(4),
-          Tuning.DEFAULT);
+          Tuning.DEFAULT,
+          /* postponesFinalization= */ false);
   private static final long SEED = 1;
   private static final String INCARNATION =
       startNode(new TestEnvironment(SEED)).getReport().incarnation();

@@ -118,7 +118,8 @@ final class VersionedFleet {
             config.zone(),
             config.memoryLimitBytes(),
             config.commitInterval(),
-            config.tuning()),
+            config.tuning(),
+            config.postponesFinalization()),
         new NodeEnvironment(
             environment.clock(),
             environment.scheduler(),

@@ -29,11 +29,6 @@ final class NodeOptions extends OptionGroup {
 
   private static final int MAX_HEAP_PERCENT = 70;
 
-  enum ReadCheck {
-    WITNESS,
-    BUCKET
-  }
-
   @Option(
       names = "--bucket",
       required = true,
@@ -91,12 +86,11 @@ final class NodeOptions extends OptionGroup {
           "The least time between the PUTs of a shared log. Longer is cheaper and slower.")
   Duration commitInterval;
 
-  // These two have no effect. They are accepted so that a node starts with its existing flags.
-  @Option(names = "--read-check", hidden = true)
-  @Nullable ReadCheck readCheck;
-
-  @Option(names = "--machine-id", hidden = true)
-  @Nullable String machineId;
+  @Option(
+      names = "--postpone-finalization",
+      description =
+          "Keeps a rollback to the previous release of cellfleet possible, until this node stops or 'cellfleet finalize' runs.")
+  boolean postponesFinalization;
 
   @Option(names = "--shards-per-node", hidden = true)
   int shardsPerNode = Tuning.DEFAULT.shardsPerNode();
@@ -141,7 +135,8 @@ final class NodeOptions extends OptionGroup {
                 zone,
                 memoryLimit,
                 commitInterval,
-                tuning));
+                tuning,
+                postponesFinalization));
   }
 
   /** Nodes with different JARs must differ in version, or a new method gets 404 during a deploy. */

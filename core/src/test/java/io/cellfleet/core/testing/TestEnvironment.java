@@ -87,6 +87,11 @@ public final class TestEnvironment {
   }
 
   static NodeConfig createConfig(String nodeId, long memoryLimitBytes, String... cellTypes) {
+    return createConfig(nodeId, memoryLimitBytes, /* postponesFinalization= */ false, cellTypes);
+  }
+
+  static NodeConfig createConfig(
+      String nodeId, long memoryLimitBytes, boolean postponesFinalization, String... cellTypes) {
     ApplicationSchema.Builder schema = ApplicationSchema.newBuilder();
     List.of(cellTypes).forEach(name -> schema.addMembersBuilder().setPath(name));
     return new NodeConfig(
@@ -99,7 +104,8 @@ public final class TestEnvironment {
         "",
         memoryLimitBytes,
         Duration.ofMillis(2),
-        Tuning.DEFAULT);
+        Tuning.DEFAULT,
+        postponesFinalization);
   }
 
   /** The default cell method: it stores its argument and returns it. */

@@ -121,7 +121,8 @@ final class TemporaryFleet implements AutoCloseable {
                     /* zone= */ "warm-up",
                     /* memoryLimitBytes= */ 32 << 20,
                     /* commitInterval= */ Duration.ofMillis(4),
-                    TUNING));
+                    TUNING,
+                    /* postponesFinalization= */ false));
     NodeServer server = NodeServer.bind(serverConfig, factory);
     servers.add(server);
     return server.startNode().thenRun(() -> client.startCellRequests(server.getCellAddress()));

@@ -47,7 +47,8 @@ public final class TestConfigs {
         /* zone= */ "a",
         /* memoryLimitBytes= */ 64 << 20,
         /* commitInterval= */ Duration.ofMillis(4),
-        tuning);
+        tuning,
+        /* postponesFinalization= */ false);
   }
 
   public static PauseDetector createPauseDetector(NodeEventLoop loop) {

@@ -17,7 +17,11 @@ import java.util.concurrent.CompletableFuture;
 public final class SimulatedNodes {
   /** What all nodes of a fleet have in common. */
   public record Settings(
-      String zone, long memoryLimitBytes, Duration commitInterval, Tuning tuning) {
+      String zone,
+      long memoryLimitBytes,
+      Duration commitInterval,
+      Tuning tuning,
+      boolean postponesFinalization) {
     public NodeConfig createConfig(String nodeId, String hostName, int port, String appVersion) {
       return new NodeConfig(
           nodeId,
@@ -29,7 +33,8 @@ public final class SimulatedNodes {
           zone,
           memoryLimitBytes,
           commitInterval,
-          tuning);
+          tuning,
+          postponesFinalization);
     }
   }
 

@@ -76,7 +76,8 @@ public final class Fleet {
             "zone" + fleetIndex,
             scenario.memoryLimitBytes(),
             scenario.commitInterval(),
-            scenario.tuning());
+            scenario.tuning(),
+            /* postponesFinalization= */ false);
     addressCount = fleetIndex * ADDRESSES_PER_FLEET;
   }
 

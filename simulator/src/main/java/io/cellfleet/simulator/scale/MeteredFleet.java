@@ -48,7 +48,11 @@ final class MeteredFleet {
     this.options = options;
     this.settings =
         new SimulatedNodes.Settings(
-            "zone", /* memoryLimitBytes= */ 1L << 30, Duration.ofMillis(2), options.buildTuning());
+            "zone",
+            /* memoryLimitBytes= */ 1L << 30,
+            Duration.ofMillis(2),
+            options.buildTuning(),
+            /* postponesFinalization= */ false);
     this.system = system;
     this.random = random;
     this.store = store;

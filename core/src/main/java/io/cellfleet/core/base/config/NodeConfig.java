@@ -12,6 +12,8 @@ import java.time.Duration;
  * @param memoryLimitBytes the bound on resident cell state
  * @param commitInterval the minimum time between the PUTs of a shared log; a longer one costs less
  *     and commits later
+ * @param postponesFinalization whether this node prevents the automatic finalization of the cluster
+ *     version, also that of a new bucket
  */
 public record NodeConfig(
     String nodeId,
@@ -23,7 +25,8 @@ public record NodeConfig(
     String zone,
     long memoryLimitBytes,
     Duration commitInterval,
-    Tuning tuning) {
+    Tuning tuning,
+    boolean postponesFinalization) {
   /**
    * Returns the backlog at which commands are refused. It bounds the work of a drain or a recovery.
    */

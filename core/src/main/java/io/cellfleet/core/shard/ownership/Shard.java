@@ -7,6 +7,7 @@ import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.bucket.FormatVersion;
 import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellChanges;
@@ -56,6 +57,15 @@ public final class Shard {
 
   public long getGeneration() {
     return record.value().getGeneration();
+  }
+
+  /**
+   * Returns whether this shard may store what the previous release would misread. Once true, it is
+   * true for every later owner and for the shard's children, and the owner's {@code
+   * LeaseKeeper.isFleetFinalized} is true too.
+   */
+  public boolean usesFormat2() {
+    return FormatVersion.isFormat2(record.value());
   }
 
   public List<Layer> getLayers() {

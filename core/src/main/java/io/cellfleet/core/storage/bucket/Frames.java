@@ -17,16 +17,17 @@ import java.util.zip.CRC32C;
 /**
  * Frames a message for storage: the magic bytes {@code CLF}, a format version byte, the CRC32C of
  * the payload, and the payload. The checksum also covers the object's key, so an object that was
- * copied to another key is rejected.
+ * copied to another key is rejected. The version byte must equal the payload's {@link
+ * FormatVersion}.
  */
 public final class Frames {
   /**
-   * Precedes the frame of an indexed block that has a reference. A node of protocol revision 0
-   * would skip that record, and rejects the block instead.
+   * Precedes the frame of an indexed block that has a reference. It is part of format 1, whose
+   * readers expect it.
    */
   public static final ByteString REFERENCE_MARKER = ByteString.copyFromUtf8("REFS");
 
-  private static final int MAGIC_AND_VERSION = 0x434c4601;
+  private static final int MAGIC = 0x434c4600;
   private static final int HEADER_BYTES = 8;
 
   private Frames() {}
@@ -37,8 +38,13 @@ public final class Frames {
   public static boolean hasHeader(ByteString bytes) {
     int offset = bytes.startsWith(REFERENCE_MARKER) ? REFERENCE_MARKER.size() : 0;
     return bytes.size() >= offset + HEADER_BYTES
-        && bytes.substring(offset, offset + HEADER_BYTES).asReadOnlyByteBuffer().getInt()
-            == MAGIC_AND_VERSION;
+        && isKnownFormat(
+            bytes.substring(offset, offset + HEADER_BYTES).asReadOnlyByteBuffer().getInt());
+  }
+
+  private static boolean isKnownFormat(int magicAndVersion) {
+    return magicAndVersion == MAGIC + FormatVersion.FORMAT_1
+        || magicAndVersion == MAGIC + FormatVersion.FORMAT_2;
   }
 
   public static ByteString encode(String key, MessageLite message) {
@@ -49,22 +55,22 @@ public final class Frames {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-    return addHeader(key, frame);
+    return addHeader(key, FormatVersion.getVersion(message), frame);
   }
 
-  /** Frames a message that is the concatenation of {@code parts}. */
+  /** Frames a message of format 1 that is the concatenation of {@code parts}. */
   public static ByteString encodeParts(String key, List<ByteString> parts) {
     ByteBuffer frame =
         ByteBuffer.allocate(HEADER_BYTES + parts.stream().mapToInt(ByteString::size).sum());
     frame.position(HEADER_BYTES);
     parts.forEach(part -> part.copyTo(frame));
-    return addHeader(key, frame.array());
+    return addHeader(key, FormatVersion.FORMAT_1, frame.array());
   }
 
-  private static ByteString addHeader(String key, byte[] frame) {
+  private static ByteString addHeader(String key, int version, byte[] frame) {
     int payloadBytes = frame.length - HEADER_BYTES;
     ByteBuffer.wrap(frame)
-        .putInt(MAGIC_AND_VERSION)
+        .putInt(MAGIC + version)
         .putInt(computeChecksum(key, ByteBuffer.wrap(frame, HEADER_BYTES, payloadBytes)));
     return UnsafeByteOperations.unsafeWrap(frame);
   }
@@ -80,9 +86,11 @@ public final class Frames {
     ByteString contiguous = UnsafeByteOperations.unsafeWrap(frame.toByteArray());
     ByteBuffer buffer = contiguous.asReadOnlyByteBuffer();
     int format = buffer.getInt();
-    if (format != MAGIC_AND_VERSION) {
+    if (!isKnownFormat(format)) {
       throw new CorruptObjectException(
-          key, "has format=%08x, expected %08x".formatted(format, MAGIC_AND_VERSION));
+          key,
+          "has format=%08x, expected %08x or %08x"
+              .formatted(format, MAGIC + FormatVersion.FORMAT_1, MAGIC + FormatVersion.FORMAT_2));
     }
     int expectedChecksum = buffer.getInt();
     int checksum = computeChecksum(key, buffer);
@@ -92,7 +100,14 @@ public final class Frames {
     }
     CodedInputStream payload = contiguous.substring(HEADER_BYTES).newCodedInput();
     payload.enableAliasing(true);
-    return parseStream(key, payload, parser);
+    T message = parseStream(key, payload, parser);
+    // The checksum does not cover the version byte.
+    int expectedFormat = MAGIC + FormatVersion.getVersion((MessageLite) message);
+    if (format != expectedFormat) {
+      throw new CorruptObjectException(
+          key, "has format=%08x, expected %08x".formatted(format, expectedFormat));
+    }
+    return message;
   }
 
   /**

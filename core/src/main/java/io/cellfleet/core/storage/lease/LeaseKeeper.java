@@ -9,6 +9,7 @@ import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.spi.Scheduler;
 import io.cellfleet.core.storage.bucket.CasResult;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.bucket.FormatVersion;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.bucket.Versioned;
 import java.time.Duration;
@@ -79,6 +80,14 @@ public final class LeaseKeeper {
   /** Returns the lease as last confirmed by the store. */
   public Lease getPublishedLease() {
     return published;
+  }
+
+  /**
+   * Returns whether the published lease has format 2. The cluster version is then final, and no
+   * node of the previous release is a peer of this incarnation or can recover it.
+   */
+  public boolean isFleetFinalized() {
+    return FormatVersion.isFormat2(published);
   }
 
   /** Returns the sequence up to which no version of the lease from its mark on needs a log. */

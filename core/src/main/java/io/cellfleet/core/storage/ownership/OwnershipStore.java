@@ -207,6 +207,7 @@ public final class OwnershipStore {
             .setShard(parent.value().getShard())
             .setOwner(parent.value().getOwner())
             .setGeneration(parent.value().getGeneration())
+            .setFormatVersion(parent.value().getFormatVersion())
             .setSplitState(SplitState.SPLIT_COMPLETE);
     return Futures.mapAll(
             parent.value().getChildrenList(), child -> writeRecord(child, null, Priority.OWNERSHIP))

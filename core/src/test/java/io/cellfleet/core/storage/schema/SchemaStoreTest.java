@@ -172,7 +172,8 @@ class SchemaStoreTest {
             "",
             1L << 30,
             Duration.ofMillis(2),
-            Tuning.DEFAULT);
+            Tuning.DEFAULT,
+            /* postponesFinalization= */ false);
     return new FleetNode(config, environment.services);
   }
 
