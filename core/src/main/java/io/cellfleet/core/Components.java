@@ -305,7 +305,7 @@ final class Components {
             clock,
             messageGate,
             new DateCheck(scope, clock, barrier),
-            membership::hasOlderRevision);
+            membership);
     var evictor = new CellEvictor(scope, shards, memory, horizon, runner::isBusy, counters);
     var router =
         new Router(

@@ -24,11 +24,7 @@ import java.util.Optional;
  * @param stampSeconds the date of new idempotency records
  */
 record CommandEvaluator(
-    NodeConfig config,
-    long horizonDateSeconds,
-    long retentionStartSeconds,
-    long stampSeconds,
-    boolean hasOlderRevision) {
+    NodeConfig config, long horizonDateSeconds, long retentionStartSeconds, long stampSeconds) {
   private static final CommandOutcome TOO_MANY_RECORDS =
       new CommandOutcome.Refusal(
           CellErrors.buildOverloadResponse("idempotency records for this cell"));
@@ -47,7 +43,7 @@ record CommandEvaluator(
                 : evaluateRepeat(invocation, state, record.get()));
       }
     }
-    return hasRoomForRecord(state) ? Optional.empty() : Optional.of(TOO_MANY_RECORDS);
+    return hasCapacityForRecord(state) ? Optional.empty() : Optional.of(TOO_MANY_RECORDS);
   }
 
   /**
@@ -64,9 +60,9 @@ record CommandEvaluator(
 
   /**
    * An incarnation that starts without a peer expires no record for as long as the retention lasts.
-   * Meanwhile it has room for the previous owner's records beside its own.
+   * Meanwhile it has capacity for the previous owner's records beside its own.
    */
-  private boolean hasRoomForRecord(CellState state) {
+  private boolean hasCapacityForRecord(CellState state) {
     long limitBytes = config.getMaxReplyBytes();
     long totalBytes = state.replies().getEncodedBytes();
     return totalBytes < limitBytes
@@ -108,11 +104,7 @@ record CommandEvaluator(
     }
     // A system command checks the state for its own repeats, and its record would count as a
     // receipt.
-    if (invocation.attempt().getSoleAttempt()
-        || SystemCommands.isSystemCommand(invocation.request())) {
-      return false;
-    }
-    // An owner of the older revision ignores a recorded rejection, which would thus not be final.
-    return result instanceof ExecutionResult.Returned || !hasOlderRevision;
+    return !invocation.attempt().getSoleAttempt()
+        && !SystemCommands.isSystemCommand(invocation.request());
   }
 }

@@ -5,6 +5,8 @@ import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.core.storage.state.IdempotencyRecords.IdempotencyRecord;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * What a command does to one state of its cell. It has no effect until the event loop applies it.
@@ -28,6 +30,14 @@ sealed interface CommandOutcome {
 
   /** The command has not run. */
   record Refusal(CellResponse response) implements CommandOutcome {}
+
+  /**
+   * The command has not run, and leaves its queue so that it delays no other.
+   *
+   * @param preparation is called on the event loop, and yields the invocation to queue again,
+   *     unless it has answered that invocation
+   */
+  record Deferral(Supplier<CompletableFuture<Invocation>> preparation) implements CommandOutcome {}
 
   /** The command has run, and {@link CommandEvaluator#evaluateResult} has yet to. */
   record Unevaluated(ExecutionResult result) implements CommandOutcome {}

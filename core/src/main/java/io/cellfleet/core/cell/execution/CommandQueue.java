@@ -7,7 +7,6 @@ import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
-import io.cellfleet.core.storage.state.ApplicationState;
 import io.cellfleet.core.storage.state.CellState;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -89,13 +88,7 @@ final class CommandQueue {
     }
     speculativeOutcomes.clear();
     if (first.request().getRestore()) {
-      return scope.compute(() ->
-          evaluator
-              .findEarlyOutcome(first, state)
-              .orElseGet(() ->
-                  new CommandOutcome.Unevaluated(
-                      ApplicationState.computeReplacement(
-                          state.data(), first.request().getArgument()))));
+      return scope.compute(() -> RestoreRequests.executeCommand(first, state, evaluator));
     }
     if (SystemCommands.isSystemCommand(first.request())) {
       Optional<CommandOutcome> refusal = evaluator.findEarlyOutcome(first, state);

@@ -1,0 +1,120 @@
+package io.cellfleet.core.cell.execution;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cellfleet.core.base.config.NodeConfig;
+import io.cellfleet.core.base.trace.Stage;
+import io.cellfleet.core.log.CommitLog;
+import io.cellfleet.core.log.RollUpWriter;
+import io.cellfleet.core.proto.CellChange;
+import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.proto.ForwardResponse;
+import io.cellfleet.core.proto.LogRecord;
+import io.cellfleet.core.shard.ownership.ResidentCell;
+import io.cellfleet.core.shard.ownership.Shard;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Appends a command's change to the log, and applies it to the cell in the same event loop task.
+ *
+ * <p>Not thread-safe. The node's event loop owns each instance.
+ */
+final class ChangeAppender {
+  private final NodeConfig config;
+  private final AdmissionControl admission;
+  private final CellAccess access;
+  private final ResponseGate gate;
+  private final CommitLog commitLog;
+  private final RollUpWriter rollUps;
+  private final MessageGate messageGate;
+
+  ChangeAppender(
+      NodeConfig config,
+      AdmissionControl admission,
+      CellAccess access,
+      ResponseGate gate,
+      CommitLog commitLog,
+      RollUpWriter rollUps,
+      MessageGate messageGate) {
+    this.config = config;
+    this.admission = admission;
+    this.access = access;
+    this.gate = gate;
+    this.commitLog = commitLog;
+    this.rollUps = rollUps;
+    this.messageGate = messageGate;
+  }
+
+  /**
+   * Appends the change of {@code write} and sends {@code answer} after its commit, or else refuses
+   * or redirects {@code invocation}. Completes before the commit.
+   */
+  CompletableFuture<Void> logChange(
+      Invocation invocation, CommandOutcome.Logged write, ForwardResponse.Builder answer) {
+    return admission.admitChange(
+        invocation,
+        write.change().getSerializedSize(),
+        () ->
+            prepareRecord(invocation, write.change())
+                .thenCompose(record -> appendIfOwned(invocation, write, answer, record)));
+  }
+
+  /** The shard may have been frozen while the cell code ran, so access is checked again. */
+  private CompletableFuture<Void> appendIfOwned(
+      Invocation invocation,
+      CommandOutcome.Logged write,
+      ForwardResponse.Builder answer,
+      LogRecord.Builder record) {
+    return access
+        .accessCell(
+            invocation,
+            (shard, cell) -> appendWrite(invocation, write, answer, record, shard, cell))
+        .thenRun(() -> {
+          if (record.hasReference() && record.getSequence() == 0) {
+            rollUps.discardLargeChange(record.getReference());
+          }
+        });
+  }
+
+  private CompletableFuture<Void> appendWrite(
+      Invocation invocation,
+      CommandOutcome.Logged write,
+      ForwardResponse.Builder answer,
+      LogRecord.Builder record,
+      Shard shard,
+      ResidentCell cell) {
+    // Under the same generation the state is unchanged: this command is still first in its queue.
+    checkState(
+        cell.getAppliedState().version() == write.change().getPreviousVersion(),
+        "Cell %s changed while a command ran on version=%s",
+        cell.getId(),
+        write.change().getPreviousVersion());
+    if (messageGate.isBlocked(invocation.request())) {
+      invocation.refuseRequest(
+          CellErrors.buildResponse(
+              ErrorKind.OVERLOADED, "messages_paused", "A backup has paused messages"));
+      return completedFuture(null);
+    }
+    long sequence = commitLog.appendRecord(record.setGeneration(shard.getGeneration()));
+    admission.retainVersion(sequence, write.newState().countUnsharedBytes(cell.getAppliedState()));
+    shard.applyChange(cell, write.newState(), write.change(), sequence);
+
+    gate.releaseWrite(invocation, sequence, cell, answer);
+    return completedFuture(null);
+  }
+
+  /**
+   * A large change is uploaded before it gets a sequence number, so it delays only its own cell.
+   */
+  private CompletableFuture<LogRecord.Builder> prepareRecord(
+      Invocation invocation, CellChange change) {
+    if (change.getSerializedSize() <= config.tuning().largeRecordBytes()) {
+      return completedFuture(LogRecord.newBuilder().setChange(change));
+    }
+    invocation.timer().startStage(Stage.UPLOAD);
+    return rollUps
+        .writeLargeChange(change)
+        .thenApply(reference -> LogRecord.newBuilder().setReference(reference));
+  }
+}

@@ -1,0 +1,38 @@
+package io.cellfleet.core.cell.execution;
+
+import io.cellfleet.core.base.config.NodeConfig;
+import io.cellfleet.core.base.time.ExpiryHorizon;
+import io.cellfleet.core.cluster.membership.Membership;
+import io.cellfleet.core.shard.ownership.Shard;
+
+/**
+ * Copies the node's current dates and settings into a {@link CommandEvaluator}, which a worker can
+ * then use.
+ *
+ * <p>Not thread-safe. The node's event loop owns each instance.
+ */
+final class EvaluatorFactory {
+  private final NodeConfig config;
+  private final ExpiryHorizon horizon;
+  private final Membership membership;
+
+  EvaluatorFactory(NodeConfig config, ExpiryHorizon horizon, Membership membership) {
+    this.config = config;
+    this.horizon = horizon;
+    this.membership = membership;
+  }
+
+  /** Returns the evaluator for the commands of {@code shard}. */
+  CommandEvaluator createEvaluator(Shard shard) {
+    return new CommandEvaluator(
+        config,
+        horizon.getDateSeconds(),
+        horizon.getRetentionStartSeconds(),
+        horizon.getStampSeconds());
+  }
+
+  /** Returns the date of an idempotency record that is written now. */
+  long getStampSeconds() {
+    return horizon.getStampSeconds();
+  }
+}

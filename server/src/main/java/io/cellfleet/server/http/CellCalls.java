@@ -1,0 +1,70 @@
+package io.cellfleet.server.http;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.Node;
+import io.cellfleet.core.cell.routing.ClientRequest;
+import io.cellfleet.core.proto.CellReply;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.executor.codec.DecimalQuoter;
+import io.cellfleet.server.trace.RequestTracer;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.util.AsciiString;
+import org.jspecify.annotations.Nullable;
+
+/** Passes a parsed request to the node, and completes its response with decimals and timing. */
+final class CellCalls {
+  private static final AsciiString SERVER_TIMING = AsciiString.cached("Server-Timing");
+
+  private final Node node;
+  private final RequestTracer tracer;
+
+  CellCalls(Node node, RequestTracer tracer) {
+    this.node = node;
+    this.tracer = tracer;
+  }
+
+  Call prepareCall(
+      CellRequest.Builder cellRequest,
+      ByteString argument,
+      long maxDeadlineDateSeconds,
+      @Nullable DecimalQuoter quoter) {
+    var request =
+        ClientRequest.of(cellRequest.setArgument(argument).build())
+            .withMaxDeadline(maxDeadlineDateSeconds);
+    return new Call(
+        /* needsAdmission= */ true,
+        waitedNanos -> {
+          long startNanos = System.nanoTime() - waitedNanos;
+          return node.handleClientRequest(request, waitedNanos)
+              .thenApply(response ->
+                  new Call.Result(
+                      response.outcome().getReply().getBody().size(),
+                      () ->
+                          encodeTracedResponse(
+                              request.request(),
+                              quoteDecimals(response.toCellResponse(), quoter),
+                              startNanos)));
+        });
+  }
+
+  /** The owner and its idempotency records have only the form with numbers. */
+  private static CellResponse quoteDecimals(CellResponse response, @Nullable DecimalQuoter quoter) {
+    CellReply reply = response.getReply();
+    if (quoter == null || !response.hasReply() || reply.getRejected()) {
+      return response;
+    }
+    return response.toBuilder()
+        .setReply(reply.toBuilder().setBody(quoter.quoteDecimals(reply.getBody())))
+        .build();
+  }
+
+  private FullHttpResponse encodeTracedResponse(
+      CellRequest request, CellResponse cellResponse, long startNanos) {
+    FullHttpResponse response = CellResponses.encodeResponse(cellResponse);
+    tracer
+        .finishRequest(request, cellResponse, startNanos, System.nanoTime())
+        .ifPresent(timing -> response.headers().add(SERVER_TIMING, timing));
+    return response;
+  }
+}

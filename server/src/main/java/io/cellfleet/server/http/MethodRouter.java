@@ -1,0 +1,201 @@
+package io.cellfleet.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.Node;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.executor.Application;
+import io.cellfleet.executor.CellMethod;
+import io.cellfleet.executor.MethodKind;
+import io.cellfleet.executor.Names;
+import io.cellfleet.executor.RequestLimits;
+import io.cellfleet.executor.codec.DecimalQuoter;
+import io.cellfleet.executor.codec.PercentEncoding;
+import io.cellfleet.server.trace.TraceParent;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.AsciiString;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Translates {@code /v1/cells/{type}/{id}/{method}} and its headers to a request for the node. */
+final class MethodRouter {
+  static final String PATH_PREFIX = "/v1/cells/";
+
+  private static final Splitter SEGMENT_SPLITTER = Splitter.on('/');
+
+  private static final int MAX_IDEMPOTENCY_KEY_BYTES = RequestLimits.MAX_IDEMPOTENCY_KEY_BYTES;
+
+  private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
+  private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
+  private static final AsciiString CELL_DEADLINE = AsciiString.cached("Cell-Deadline");
+  private static final AsciiString CELL_DECIMALS = AsciiString.cached("Cell-Decimals");
+
+  private static final Problem COMMAND_WITH_QUERY_STRING =
+      new Problem(
+          HttpResponseStatus.BAD_REQUEST,
+          "invalid_argument",
+          "Expected a command's argument in the JSON body, got a query string");
+  private static final Problem QUERY_WITH_BODY =
+      new Problem(
+          HttpResponseStatus.BAD_REQUEST,
+          "invalid_argument",
+          "Expected a query's argument in the query string, got a body");
+  private static final Problem INVALID_DEADLINE =
+      new Problem(
+          HttpResponseStatus.BAD_REQUEST,
+          "invalid_deadline",
+          "Expected one Cell-Deadline, a positive number of seconds since 1970");
+  private static final Problem INVALID_DECIMAL_FORMAT =
+      new Problem(
+          HttpResponseStatus.BAD_REQUEST,
+          "invalid_decimal_format",
+          "Expected the value 'string' in the header Cell-Decimals");
+
+  private final Node node;
+  private final Application application;
+  private final CellCalls calls;
+
+  MethodRouter(Node node, Application application, CellCalls calls) {
+    this.node = node;
+    this.application = application;
+    this.calls = calls;
+  }
+
+  /** HEAD is served as GET, whose body the connection then omits. */
+  static HttpMethod getRoutedMethod(HttpRequest request) {
+    return request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
+  }
+
+  Route routeCell(HttpRequest request, RequestTarget target) {
+    List<String> segments =
+        target.path().startsWith(PATH_PREFIX)
+            ? SEGMENT_SPLITTER.splitToList(target.path().substring(PATH_PREFIX.length()))
+            : List.of();
+    if (segments.size() != 3) {
+      return new Problem(
+          HttpResponseStatus.NOT_FOUND,
+          "unknown_route",
+          "Expected the path /v1/cells/{type}/{id}/{method}, got '%s'".formatted(target.path()));
+    }
+    CellRequest.Builder cellRequest = CellRequest.newBuilder();
+    try {
+      cellRequest
+          .setType(PercentEncoding.decodeSegment(segments.get(0)))
+          .setId(PercentEncoding.decodeSegment(segments.get(1)))
+          .setMethod(PercentEncoding.decodeSegment(segments.get(2)));
+    } catch (IllegalArgumentException e) {
+      return new Problem(
+          HttpResponseStatus.BAD_REQUEST,
+          "invalid_path",
+          "Expected a path of percent-encoded UTF-8: " + e.getMessage());
+    }
+    try {
+      Names.checkId("cell id", cellRequest.getId());
+    } catch (IllegalArgumentException e) {
+      return new Problem(
+          HttpResponseStatus.BAD_REQUEST, "invalid_id", String.valueOf(e.getMessage()));
+    }
+    TraceParent.parseTraceId(request.headers().getAll(TRACEPARENT))
+        .ifPresent(cellRequest::setTraceId);
+    return routeMethod(request, cellRequest, target.query());
+  }
+
+  private Route routeMethod(HttpRequest request, CellRequest.Builder cellRequest, String query) {
+    String type = cellRequest.getType();
+    String method = cellRequest.getMethod();
+    Optional<CellMethod> target = application.findMethod(type, method);
+    Optional<MethodKind> kind = target.map(CellMethod::getKind);
+    if (kind.isEmpty() || kind.get() == MethodKind.HANDLER) {
+      return refuseMethod(
+          cellRequest,
+          () -> describeUnknownMethod(type, method, kind.isEmpty() && mayPeerHaveOtherMethods()));
+    }
+    boolean isCommand = kind.get() == MethodKind.COMMAND;
+    HttpMethod allowed = isCommand ? HttpMethod.POST : HttpMethod.GET;
+    if (!getRoutedMethod(request).equals(allowed)) {
+      Problem problem = Problem.forWrongMethod(type + "." + method, request.method(), allowed);
+      return refuseMethod(cellRequest, () -> problem);
+    }
+    String decimalFormat = request.headers().get(CELL_DECIMALS);
+    if (decimalFormat != null && !decimalFormat.equals("string")) {
+      return INVALID_DECIMAL_FORMAT;
+    }
+    DecimalQuoter quoter =
+        decimalFormat == null
+            ? null
+            : DecimalQuoter.findQuoter(target.orElseThrow().getResultType()).orElse(null);
+    if (isCommand) {
+      return query.isEmpty()
+          ? routeCommand(request, cellRequest, quoter)
+          : COMMAND_WITH_QUERY_STRING;
+    }
+    return new Route.MethodCall(
+        type,
+        method,
+        body ->
+            body.isEmpty()
+                ? calls.prepareCall(
+                    cellRequest, ByteString.copyFrom(query, ISO_8859_1), Long.MAX_VALUE, quoter)
+                : new Call(
+                    /* needsAdmission= */ false,
+                    _ ->
+                        CompletableFuture.completedFuture(
+                            new Call.Result(0, QUERY_WITH_BODY::toResponse))));
+  }
+
+  private Route.Endpoint refuseMethod(CellRequest.Builder cellRequest, Supplier<Problem> problem) {
+    return _ -> {
+      node.recordRefusedMethod(cellRequest.build());
+      return CompletableFuture.completedFuture(problem.get().toResponse());
+    };
+  }
+
+  /** A node without a live lease does not know its peers. */
+  private boolean mayPeerHaveOtherMethods() {
+    return !node.hasLiveLease() || node.hasMixedAppVersions();
+  }
+
+  private Problem describeUnknownMethod(String type, String method, boolean retryable) {
+    String detail = application.describeUnknownMethod(type, method);
+    return retryable
+        ? new Problem(
+            HttpResponseStatus.SERVICE_UNAVAILABLE,
+            "method_unavailable",
+            detail + ". Other nodes may run another version")
+        : new Problem(HttpResponseStatus.NOT_FOUND, "unknown_method", detail);
+  }
+
+  private Route routeCommand(
+      HttpRequest request, CellRequest.Builder cellRequest, @Nullable DecimalQuoter quoter) {
+    List<String> keys = request.headers().getAll(IDEMPOTENCY_KEY);
+    if (!keys.isEmpty()) {
+      String key = keys.getFirst();
+      if (keys.size() > 1 || key.isEmpty() || key.length() > MAX_IDEMPOTENCY_KEY_BYTES) {
+        return new Problem(
+            HttpResponseStatus.BAD_REQUEST,
+            "invalid_idempotency_key",
+            "Expected one Idempotency-Key of 1 to %d bytes, got %d, the first of %d bytes"
+                .formatted(MAX_IDEMPOTENCY_KEY_BYTES, keys.size(), key.length()));
+      }
+      cellRequest.setIdempotencyKey(key);
+    }
+    List<String> deadlines = request.headers().getAll(CELL_DEADLINE);
+    Long deadlineDateSeconds =
+        deadlines.isEmpty() ? Long.valueOf(Long.MAX_VALUE) : Longs.tryParse(deadlines.getFirst());
+    if (deadlines.size() > 1 || deadlineDateSeconds == null || deadlineDateSeconds <= 0) {
+      return INVALID_DEADLINE;
+    }
+    return new Route.MethodCall(
+        cellRequest.getType(),
+        cellRequest.getMethod(),
+        body -> calls.prepareCall(cellRequest.setCommand(true), body, deadlineDateSeconds, quoter));
+  }
+}
