@@ -27,6 +27,7 @@
     <module>client</module>
     <module>bench</module>
     <module>cli</module>
+    <module>faults</module>
   </modules>
 
   <properties>
@@ -48,6 +49,7 @@
     <cellfleet-client.allowed>*:cellfleet-api</cellfleet-client.allowed>
     <cellfleet-bench.allowed>*:cellfleet-api,*:cellfleet-client</cellfleet-bench.allowed>
     <cellfleet-cli.allowed>*:cellfleet-api,*:cellfleet-core,*:cellfleet-executor,*:cellfleet-server,*:cellfleet-client,*:cellfleet-store,*:cellfleet-bench</cellfleet-cli.allowed>
+    <cellfleet-faults.allowed>none</cellfleet-faults.allowed>
     <!-- Maven cannot nest property references, so the enforcer's configuration builds one with this. -->
     <dollar>$</dollar>
   </properties>

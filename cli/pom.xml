@@ -121,8 +121,6 @@
           <classesDirectory>${project.build.outputDirectory}</classesDirectory>
           <systemPropertyVariables>
             <cellfleet.launcher>${maven.multiModuleProjectDirectory}/bin/cellfleet</cellfleet.launcher>
-            <!-- Without the leading 0, Maven replaces the placeholder with an empty value. -->
-            <faults.forkNumber>0${surefire.forkNumber}</faults.forkNumber>
           </systemPropertyVariables>
           <environmentVariables>
             <CELLFLEET_SKIP_BUILD>1</CELLFLEET_SKIP_BUILD>

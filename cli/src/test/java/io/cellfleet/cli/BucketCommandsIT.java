@@ -3,11 +3,11 @@ package io.cellfleet.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.bench.fleet.LocalBucket;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.storage.bucket.Frames;
-import io.cellfleet.faults.BucketClient;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -37,7 +37,7 @@ class BucketCommandsIT {
   private static Path directory;
 
   private static NotebookFleet fleet;
-  private static BucketClient bucket;
+  private static LocalBucket bucket;
   private static int copyCount;
 
   @BeforeAll
@@ -134,7 +134,7 @@ class BucketCommandsIT {
           return exchange.getRequestURI().toString();
         };
 
-    try (var proxy = new StoreProxy(bucket.port(), replaceLayers)) {
+    try (var proxy = new StoreProxy(bucket.getPort(), replaceLayers)) {
       CommandResult result =
           fleet.runCommand(
               "export",
@@ -172,7 +172,7 @@ class BucketCommandsIT {
           return exchange.getRequestURI().toString();
         };
 
-    try (var proxy = new StoreProxy(bucket.port(), recordSignature)) {
+    try (var proxy = new StoreProxy(bucket.getPort(), recordSignature)) {
       CommandResult result =
           fleet.runCommand(
               "backup",

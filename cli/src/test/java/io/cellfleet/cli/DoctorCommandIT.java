@@ -3,7 +3,7 @@ package io.cellfleet.cli;
 import static io.cellfleet.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellfleet.faults.BucketClient;
+import io.cellfleet.bench.fleet.LocalBucket;
 import io.cellfleet.store.LocalStore;
 import io.cellfleet.store.LocalStoreConfig;
 import java.io.IOException;
@@ -37,7 +37,7 @@ class DoctorCommandIT {
 
       assertThat(result.exitCode()).isZero();
       assertThat(result.stdout()).contains("holds no fleet yet", "0 of 13 checks failed");
-      assertThat(new BucketClient(http, store.getEndpoint().getPort()).listKeys()).isEmpty();
+      assertThat(new LocalBucket(http, store.getEndpoint().getPort()).listKeys()).isEmpty();
     }
   }
 

@@ -2,8 +2,8 @@ package io.cellfleet.cli;
 
 import static org.awaitility.Awaitility.await;
 
+import io.cellfleet.bench.fleet.LocalBucket;
 import io.cellfleet.cli.dev.DevPorts;
-import io.cellfleet.faults.BucketClient;
 import io.cellfleet.store.LocalStore;
 import io.cellfleet.store.LocalStoreConfig;
 import java.io.IOException;
@@ -112,8 +112,8 @@ final class NotebookFleet implements AutoCloseable {
     return ports.getCellUrl(nodeIndex).getPort();
   }
 
-  BucketClient getBucket() {
-    return new BucketClient(http, store.getEndpoint().getPort());
+  LocalBucket getBucket() {
+    return new LocalBucket(http, store.getEndpoint().getPort());
   }
 
   /** Retries until the outcome is definite, and returns the HTTP status. */

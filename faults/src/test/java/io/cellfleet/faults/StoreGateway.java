@@ -81,10 +81,11 @@ final class StoreGateway implements Closeable {
     BucketClient store = bucket.get();
     var request =
         HttpRequest.newBuilder(
-                URI.create("http://127.0.0.1:" + store.port() + exchange.getRequestURI()))
+                URI.create("http://127.0.0.1:" + store.getPort() + exchange.getRequestURI()))
             .method(exchange.getRequestMethod(), BodyPublishers.ofByteArray(body));
     copyHeaders(exchange.getRequestHeaders(), request::header);
-    HttpResponse<byte[]> response = store.http().send(request.build(), BodyHandlers.ofByteArray());
+    HttpResponse<byte[]> response =
+        store.getHttpClient().send(request.build(), BodyHandlers.ofByteArray());
     copyHeaders(response.headers().map(), exchange.getResponseHeaders()::add);
     sendResponse(exchange, response.statusCode(), response.body());
   }

@@ -27,13 +27,13 @@ final class Host {
   private static final int PORTS_PER_FORK = 250;
 
   /** All scenarios of a run share the directory. */
-  private static final Path RESULT_DIRECTORY =
+  static final Path RESULT_DIRECTORY =
       CHECKOUT.resolve("results/faults-" + System.getProperty("faults.runId", "latest"));
 
   /** Below the ephemeral range, where a connection could occupy the port of a restarting node. */
   private static final int FIRST_PORT =
       Integer.getInteger("faults.basePort", 15_000)
-          + PORTS_PER_FORK * (Integer.parseInt(System.getProperty("faults.forkNumber")) - 1);
+          + PORTS_PER_FORK * Integer.getInteger("faults.forkIndex", 0);
 
   private static int nextPortOffset;
 

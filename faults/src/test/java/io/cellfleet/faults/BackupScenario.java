@@ -62,7 +62,7 @@ abstract class BackupScenario extends LedgerScenario {
             Host.LAUNCHER.toString(),
             command,
             "--bucket=s3://" + bucketPath,
-            "--endpoint=http://127.0.0.1:" + bucket.port(),
+            "--endpoint=http://127.0.0.1:" + bucket.getPort(),
             argument);
     builder
         .environment()

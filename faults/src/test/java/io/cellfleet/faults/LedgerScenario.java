@@ -27,7 +27,7 @@ abstract class LedgerScenario extends FleetScenario {
                 Host.LAUNCHER.toString(),
                 "node",
                 "--bucket=s3://" + bucketPath,
-                "--endpoint=http://127.0.0.1:" + bucket.port(),
+                "--endpoint=http://127.0.0.1:" + bucket.getPort(),
                 "--node-id=" + nodeId,
                 "--listen=127.0.0.1:" + port,
                 "--peer-listen=127.0.0.1:" + (port + 1),

@@ -112,7 +112,7 @@ class StagingScenarios extends BackupScenario {
         "--bucket=s3://cellfleet/remote",
         "--endpoint=" + otherEndpoint,
         "--to=s3://cellfleet/returned",
-        "--to-endpoint=http://127.0.0.1:" + bucket.port());
+        "--to-endpoint=http://127.0.0.1:" + bucket.getPort());
     checkCopies();
   }
 
@@ -186,7 +186,7 @@ class StagingScenarios extends BackupScenario {
         "the second store answers",
         TIMEOUT,
         () -> {
-          new BucketClient(bucket.http(), port)
+          new BucketClient(bucket.getHttpClient(), port)
               .setFaults(Map.of("errorRate", 0.1, "lostResponseRate", 0.1));
           return true;
         });
@@ -241,7 +241,7 @@ class StagingScenarios extends BackupScenario {
                 Host.LAUNCHER.toString(),
                 "restore",
                 "--from=s3://cellfleet/copy",
-                "--endpoint=http://127.0.0.1:" + bucket.port(),
+                "--endpoint=http://127.0.0.1:" + bucket.getPort(),
                 "--admin=" + entryNode.getAddress().adminUrl(),
                 RestoreClients.CELL)
             .redirectErrorStream(true)

@@ -1,15 +1,10 @@
-package io.cellfleet.faults;
+package io.cellfleet.bench.fleet;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.Parser;
-import io.cellfleet.bench.history.Json;
-import io.cellfleet.core.proto.Lease;
-import io.cellfleet.core.storage.bucket.Frames;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -19,21 +14,26 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.regex.Pattern;
-import tools.jackson.databind.JsonNode;
 
 /** Reads and changes the local store's objects, free of its injected latency. Thread-safe. */
-public record BucketClient(HttpClient http, int port) {
+public class LocalBucket {
   private static final Pattern LISTED_KEY = Pattern.compile("<Key>([^<]+)</Key>");
 
-  JsonNode fetchStatistics() throws IOException, InterruptedException {
-    return Json.MAPPER.readTree(sendRequest("GET", "_control/stats", new byte[0]));
+  private final HttpClient http;
+  private final int port;
+
+  public LocalBucket(HttpClient http, int port) {
+    this.http = http;
+    this.port = port;
   }
 
-  void setFaults(Map<String, Object> faults) throws IOException, InterruptedException {
-    sendRequest("PUT", "_control/faults", Json.MAPPER.writeValueAsBytes(faults));
+  public HttpClient getHttpClient() {
+    return http;
+  }
+
+  public int getPort() {
+    return port;
   }
 
   public List<String> listKeys() throws IOException, InterruptedException {
@@ -52,28 +52,16 @@ public record BucketClient(HttpClient http, int port) {
     var keys = new ArrayList<String>();
     for (String key : listKeys()) {
       HttpResponse<byte[]> response = fetchResponse("GET", "cellfleet/" + key, new byte[0]);
-      assertThat(response.statusCode()).as("status of key=%s", key).isIn(200, 404);
+      checkState(
+          response.statusCode() == 200 || response.statusCode() == 404,
+          "GET of key=%s got status=%s, expected 200 or 404",
+          key,
+          response.statusCode());
       if (new String(response.body(), ISO_8859_1).contains(text)) {
         keys.add(key);
       }
     }
     return keys;
-  }
-
-  Lease readLease(String incarnation) throws IOException, InterruptedException {
-    return readMessage("leases/" + incarnation, Lease.parser());
-  }
-
-  <T> T readMessage(String key, Parser<T> parser) throws IOException, InterruptedException {
-    return Frames.decode(key, ByteString.copyFrom(readObject(key)), parser);
-  }
-
-  <T> Optional<T> findMessage(String key, Parser<T> parser)
-      throws IOException, InterruptedException {
-    HttpResponse<byte[]> response = fetchResponse("GET", "cellfleet/" + key, new byte[0]);
-    return response.statusCode() == 404
-        ? Optional.empty()
-        : Optional.of(Frames.decode(key, ByteString.copyFrom(response.body()), parser));
   }
 
   public byte[] readObject(String key) throws IOException, InterruptedException {
@@ -88,14 +76,18 @@ public record BucketClient(HttpClient http, int port) {
     sendRequest("DELETE", "cellfleet/" + key, new byte[0]);
   }
 
-  private byte[] sendRequest(String verb, String path, byte[] body)
+  protected byte[] sendRequest(String verb, String path, byte[] body)
       throws IOException, InterruptedException {
     HttpResponse<byte[]> response = fetchResponse(verb, path, body);
-    assertThat(response.statusCode()).as("status of %s", response.request()).isBetween(200, 299);
+    checkState(
+        response.statusCode() / 100 == 2,
+        "%s got status=%s, expected 2xx",
+        response.request(),
+        response.statusCode());
     return response.body();
   }
 
-  private HttpResponse<byte[]> fetchResponse(String verb, String path, byte[] body)
+  protected HttpResponse<byte[]> fetchResponse(String verb, String path, byte[] body)
       throws IOException, InterruptedException {
     var request =
         HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/" + path))

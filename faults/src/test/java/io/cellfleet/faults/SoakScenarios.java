@@ -6,11 +6,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
 
 /** Repeats deploys and crashes for 30 minutes. The last node never restarts, so a leak shows. */
+@Tag("soak")
 class SoakScenarios extends FleetScenario {
   private static final Duration DURATION = Duration.ofMinutes(30);
 
