@@ -4,7 +4,7 @@
 queueing delay (29a73ca). It replaces the two shedders and the sweep's lag monitor of [overload.md](overload.md) and
 [response-deadline.md](response-deadline.md), which estimated capacity from late timers. `RequestDeadline` derives the request's
 timeouts from one deadline that starts at the socket. Alone, it [fails](#threads-that-share-one-core) `OverloadScenarios`. A second design passed about half
-of its runs, but slowed deploys and was removed. [A limit on the requests in progress](bug-overload-refusals.md) has since been added.
+of its runs, but slowed deploys and was removed. [A limit on the requests in progress](bugs/http/overload-refusals.md) has since been added.
 
 `OverloadScenarios` offers twice the capacity, without retries. These runs shared their machine, and one run of the earlier build failed
 (49% served, p99 515 ms), as did a variant with longer slices (p99 3,615 ms). The runs below passed, but with little margin, and they **miss the target of 80%**. Four times the capacity was not measured.

@@ -24,6 +24,6 @@ fleet. With the id, 100 of 100 reach the right one, with equal or different toke
 - Asking only the seeds after a mismatch was the first design. But a client can outlive its seeds' addresses, and would then follow
   whichever fleet took one. So a known node that still has the id also keeps it, although only seeds can supply a new one.
 - Seeds that disagree supply none. Preferring the oldest id would choose a foreign fleet over one that has just restarted.
-- At first no request waited for the id, and any id of the seeds replaced a vanished one. [That lost writes](bug-client-foreign-fleet.md).
+- At first no request waited for the id, and any id of the seeds replaced a vanished one. [That lost writes](bugs/client/client-foreign-fleet.md).
 
 A foreign node of the first release ignores the header, and takes requests until one of its tables reveals that it has no id.

@@ -77,7 +77,7 @@ After group a, I expected the narrower limit to be the fix. Group c did not conf
 
 ## With the concurrency limit
 
-Five runs of both variants were planned with [that limit](bug-overload-refusals.md), on six or seven cores of a shared machine. Time allowed seven of the ten scenarios, and **six failed**.
+Five runs of both variants were planned with [that limit](bugs/http/overload-refusals.md), on six or seven cores of a shared machine. Time allowed seven of the ten scenarios, and **six failed**.
 No earlier build ran beside them, so they show neither a gain nor a loss. No write was lost.
 
 | Cores | Load average | Join to service, s | With clients that ignore `/readyz` |
@@ -94,7 +94,7 @@ admitted as one from the outage, which `RetryBacklogTest` models.
 
 On eight cores of a busy machine, the scenario took 15.3 and 10.0 s, and at 83c3b02 31.3 and 9.0 s (one run each; the last shared its cores with a build). So that release is no better.
 The log of the first run showed a cause beside the backlog: the first node joined without peers, and had claimed 54 of 64 shards when they joined 2 s later.
-Their [races](bug-synchronized-bucket.md) and heap growth had outlasted its 1.2 s per rank.
+Their [races](bugs/damage/synchronized-bucket.md) and heap growth had outlasted its 1.2 s per rank.
 
 A node that finds over 32 orphans and no peer that has joined now waits 1 s. Waiting only for the first peer to appear still gave it 27 of 64 shards. In the 4 s after its join, it claims nothing in place of a joining peer. A node grows no heap while a peer restores.
 `ColdStartTest` had 64 of 64 claims on the first node without these rules. They delay the restart of a single node with that many shards by 1 s.

@@ -33,5 +33,5 @@ One run of four nodes with six closed-loop clients, read from a browser once a s
 Such clients' errors arrive 7.5 s apart, so the first design's window of five polls would show none between them. Rates now span
 twelve polls, at the price that a change takes 11 s to show in full.
 
-One flaw remained, and was [fixed later](bug-dashboard-pause-blames-store.md). A node that resumes from a pause has a lapsed lease until its next renewal, and the page blamed the store for
+One flaw remained, and was [fixed later](bugs/dashboard/dashboard-pause-blames-store.md). A node that resumes from a pause has a lapsed lease until its next renewal, and the page blamed the store for
 that in one poll.

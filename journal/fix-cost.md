@@ -14,7 +14,7 @@ found no violation. No run refused a request in the steady or deploy step, or to
 | 85d59ae | 118.2; 189.6 | 121.5; 193.0; 222.3 | 88.1 | 48.2 | 349; 22 | 871 | 953; 1,157 |
 
 The store and CPU columns are those of the steady step. A write takes about 70 ms longer at the median, which matches the second round
-trip of the [marks](bug-deleted-log-tail.md). Reads and CPU time are unchanged within the ranges. No fix was timed by itself, and nothing was tuned.
+trip of the [marks](bugs/damage/deleted-log-tail.md). Reads and CPU time are unchanged within the ranges. No fix was timed by itself, and nothing was tuned.
 
 ## After the later fixes
 
@@ -30,4 +30,4 @@ deploy step, and no takeover from a healthy node.
 | 83c3b02 | 48.9; 85.2 | 49.8; 86.1; 109.2 | 86.5; 109.3 | 100 | 46.0 | 290; 3 | 779 | 764; 1,145 |
 | be70a7d | 119.0; 191.5 | 120.3; 196.2; 291.6 | 91.9; 227.1 | 186 | 50.0 | 354; 28 | 869 | 1,889; 1,240 |
 
-The deploy's p99.9 has grown since 85d59ae, which matches the [wait for a version mark](bug-unmarked-version.md) in each handoff. CPU time per request is about 10% above that of 83c3b02.
+The deploy's p99.9 has grown since 85d59ae, which matches the [wait for a version mark](bugs/damage/unmarked-version.md) in each handoff. CPU time per request is about 10% above that of 83c3b02.

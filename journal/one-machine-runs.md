@@ -18,13 +18,13 @@ The rates are 7-20% of those of the workloads, so these runs say nothing about t
 The deploys moved each cell 1.36 and 1.33 times. No shard returned to a recent owner in any step, so this is no ping-pong.
 
 **The reproducing scripts** of the bugs known at 83c3b02 all ran once more, 103 of them at 72829a4 and four up to 454ea96. Two failed, both on MinIO without its documented settings:
-[lease versions](bug-minio-lease-versions.md) and a partial upload. The README lists them.
+[lease versions](bugs/store/minio-lease-versions.md) and a partial upload. The README lists them.
 All 107 ran again at 21ca59f, on five shared cores: 104 passed, the same two failed, and `fleet_crash_recovery_oom` did not reach the rate that it needs for a verdict.
 
 ## Part of the fault suite
 
 `bin/test-faults` ran at d8d3951 with seven fleets on 28 cores, at a load average of about 85, while builds used four other cores. I stopped it after 23 minutes, when **57 scenarios had finished**, so this is no whole run.
-Of these, 55 passed, among them `OverloadScenarios`, the throttled drain, and the two `StagingScenarios` that had [failed on shared cores](bug-weakened-checks.md). No write was lost.
+Of these, 55 passed, among them `OverloadScenarios`, the throttled drain, and the two `StagingScenarios` that had [failed on shared cores](bugs/verification/weakened-checks.md). No write was lost.
 
 | Failed | Check |
 | --- | --- |
@@ -46,7 +46,7 @@ All scenarios and the soak ran at be70a7d, with their deadlines: seven fleets at
 - In the soak, the heap, the bucket and the failover time stayed within their bounds, and its 18 failovers took 0.9-1.8 s.
 - The cold start ran five times in both variants, and passed all: service returned 2.9-6.2 s after the join.
 - `OverloadScenarios` ran once, not five times, and passed.
-- The longest drain on the throttled store took 30.9 s of its 40 s, against 15.6 s in an earlier run. Each handoff now [waits for a second write](bug-unmarked-version.md), which is the likely cause. Each figure is one run.
+- The longest drain on the throttled store took 30.9 s of its 40 s, against 15.6 s in an earlier run. Each handoff now [waits for a second write](bugs/damage/unmarked-version.md), which is the likely cause. Each figure is one run.
 - `JoinScenarios` took 8.4 s, and a cut from all peers at most 2.5 s. The pause of 1 s was fenced.
 
 **The reproducing scripts** ran again between 74be06d and be70a7d, and 104 of 107 passed. The two on MinIO failed as before. `fleet_crash_recovery_oom` again missed its rate on the busy machine, so it has no verdict

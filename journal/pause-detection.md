@@ -52,7 +52,7 @@ reset and was not applied. The node rejoined 0.8 s after SIGCONT.
 - Delay before the request reaches this machine: a proxy's queue, or a client's TCP retransmissions
   through a partition of more than 2 minutes. That needs a deadline from the client.
 - A request that the core already holds when the monotonic clock stops. The core's deadlines apply.
-- A suspension that stops both clocks, until the wall clock is corrected. The store's date [now shows it](bug-suspended-entry-node.md).
+- A suspension that stops both clocks, until the wall clock is corrected. The store's date [now shows it](bugs/idempotency/suspended-entry-node.md).
 
 ## A step of the wall clock
 

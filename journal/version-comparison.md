@@ -30,6 +30,6 @@ Only the chosen option was built. The figures in this table are computed, not me
 - Latency is judged by the median, and not in a node's first 20 s of serving. A version that is only slow therefore passes the canary
   and stops a few nodes later.
 - A response with status 429 was not sampled at first, since it says more about a node's load than about a method. It is now
-  [judged like latency](bug-gate-overload.md).
+  [judged like latency](bugs/rollout/gate-overload.md).
 - Rolling back a completed deploy makes the old version the candidate. If the bad version accepted what it should have rejected, that
   rollback needs `--allow-regressions`.

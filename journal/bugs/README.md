@@ -1,0 +1,244 @@
+# Bugs since 83c3b02
+
+Each entry says who found the bug, how it showed, its cause, its fix and its test.
+
+## Damaged and replaced objects
+
+- [A dead peer's damaged lease isolated the survivor](damage/damaged-peer-lease.md)
+- [Deleted or rolled-back objects gave older state](damage/deleted-log-tail.md)
+- [An earlier version of a lease or ownership record lost writes without an error](damage/earlier-version.md)
+- [A drain dropped writes after the repair of an ownership record](damage/handoff-conflict.md)
+- [An earlier lease let a paused former owner serve stale reads](damage/revived-owner.md)
+- [The repair of an earlier lease lost writes](damage/sweep-of-earlier-lease.md)
+- [A node on a synchronized copy joined the original fleet](damage/synchronized-bucket.md)
+- [An earlier version went unnoticed if its successor's writer crashed before the mark](damage/unmarked-version.md)
+- [One object that MinIO could not read stopped or throttled a whole node](damage/unreadable-objects.md)
+
+## Handoffs, fences and failover
+
+- [The cells of a node that was cut off from its peers were unavailable for over 10 s](ownership/cut-off-node.md)
+- [A node without its peers took shards back after its fence](ownership/cut-off-rejoin.md)
+- [A drain waited for compactions and splits](ownership/drain-behind-merges.md)
+- [The only serving node gave up its shards in favor of drained nodes](ownership/drained-majority-isolation.md)
+- [Failed handoffs added layers until no node could load a cell](ownership/failed-handoff-layers.md)
+- [A fenced node reported ready](ownership/ready-after-fence.md)
+- [A shard with a large cell never moved over a slow peer link](ownership/slow-peer-link-balance.md)
+- [`--read-check witness` served stale reads](ownership/suspended-witness.md)
+- [A drain on a throttled store could reach its deadline](ownership/throttled-drain.md)
+- [A fenced node answered 404 for a method of the new version](ownership/unknown-method-without-lease.md)
+
+## Idempotency and time
+
+- [A new owner expired no idempotency record for 3 minutes](idempotency/expiry-after-restart.md)
+- [A command's only attempt got `Idempotent-Replayed`](idempotency/first-attempt-replayed.md)
+- [A handoff notice's date was ignored after a read of the bucket](idempotency/handoff-notice-date.md)
+- [A command took effect after its 422](idempotency/key-reuse-delayed-forward.md)
+- [A lagging store `Date` at one node voided its idempotency records](idempotency/lagging-date-repeat.md)
+- [A command took effect twice within 2 minutes of a replay](idempotency/replay-window.md)
+- [A slow clock extended the 10 s deadline](idempotency/slow-clock-deadline.md)
+- [A pause of the store suspended the correction for a slow clock](idempotency/slow-clock-store-pause.md)
+- [A suspension that stops both clocks was not detected](idempotency/suspended-entry-node.md)
+
+## Alarms and messages
+
+- [One alarm that exceeded a limit blocked its cell's later alarms](wakeups/alarm-behind-quarantine.md)
+- [Alarms that read the time after some work never fired](wakeups/alarm-time-livelock.md)
+- [Messages for one receiver stopped all alarms and messages of their node](wakeups/blocked-messages.md)
+- [A repaired layer stayed damaged, and its alarms did not fire](wakeups/repaired-layer-alarms.md)
+
+## Erasure and cleanup
+
+- [A layer that arrived again kept deleted bytes](erasure/late-layer.md)
+- [A throttled log kept a deleted cell's bytes while it was idle](erasure/throttled-log-erasure.md)
+- [One unready node stopped the cleanup of ended incarnations](erasure/unready-node-erasure.md)
+- [An unpublished layer kept deleted bytes while nodes restarted in turn](erasure/unswept-shards.md)
+
+## Memory
+
+- [Queries of absent cells split shards](memory/absent-cell-splits.md)
+- [Cells in use grew a node beyond its heap](memory/busy-cells-memory.md)
+- [A fenced node kept its old cells on the heap](memory/fenced-incarnation-memory.md)
+- [Heap growth delayed a recovery and a stop](memory/heap-growth-delay.md)
+- [One cell's idempotency records crashed its owner and each next owner](memory/idempotency-record-memory.md)
+- [One large change ended a node with a small heap and a full cache](memory/large-change-memory.md)
+- [A burst of commands with large results ended both nodes](memory/large-command-results.md)
+- [The same cells could fail to load each time](memory/load-loses-turn.md)
+- [Compactions of large cells starved loads](memory/loads-behind-merges.md)
+- [A recovery read a log of unbounded size](memory/log-recovery-memory.md)
+- [Concurrent queries that returned long lists ended the node](memory/result-list-copy.md)
+- [A cell that loaded slowly was evicted before its use](memory/slow-load-eviction.md)
+- [A short stall of the store ended a node](memory/uncommitted-versions-memory.md)
+- [Queries of new ids grew a full node's heap without a bound](memory/unindexed-ranges.md)
+- [An unreadable layer delays other large loads (open)](memory/unreadable-layer-blocks-loads.md)
+
+## The schema check
+
+- [A library's cache added another type's state to the schema](schema/cache-as-registry.md)
+- [A valid application was refused for a state name that it never opens](schema/conditional-state-name.md)
+- [The schema check missed state that an enum constant from `valueOf` opens](schema/enum-lookup-state.md)
+- [A valid version was refused for state that only another cell type opens](schema/foreign-initializer-state.md)
+- [A shared record that implements an interface of the JDK hid a rename](schema/jdk-interface-methods.md)
+- [A logger in a utility class hid a rename from the schema check](schema/logger-hides-rename.md)
+- [The schema check missed a rename in one of the classes that open a state](schema/rename-in-one-class.md)
+- [A removed field could not return in one of a state's classes](schema/returning-field.md)
+- [Three gaps of the strict schema check](schema/schema-check-gaps.md)
+- [A stopped canary let the next version remove a required field](schema/stopped-canary-schema.md)
+- [A valid version was refused for a lambda of an enum that it never calls](schema/uncalled-enum-code.md)
+- [The schema check guessed which removals were renames](schema/undeclared-removals.md)
+- [The schema check missed state that a decoded value opens](schema/unscanned-state.md)
+- [The schema check missed state in a registry whose type does not name its objects](schema/untyped-registry.md)
+
+## Encoding stored values
+
+- [An acknowledged list of 1.6 MB could not be read](stored-values/constructor-garbage.md)
+- [An old version swapped or dropped the fields of a newer one](stored-values/equal-element-keys.md)
+- [Ordinary map keys made stored values unreadable](stored-values/map-key-collisions.md)
+- [Repeated reads reached the allocation limit sooner than on 83c3b02](stored-values/member-name-allocation.md)
+- [A write through a narrow record reverted the command's earlier write](stored-values/narrow-record-write.md)
+- [After a field's removal, an append to a very large list times out](stored-values/removed-field-append.md)
+- [After a field's removal, one read of a large list quarantined its cell](stored-values/removed-field-read.md)
+- [After a field's removal, a command that read a large list could store no record](stored-values/removed-field-second-access.md)
+- [A loop that scans and removes took quadratic time](stored-values/scan-after-remove.md)
+- [Elements that were stored in a second list got each other's newer fields](stored-values/shared-list-elements.md)
+- [A value was acknowledged that no call could read](stored-values/unreadable-value.md)
+
+## Loading and isolating cell code
+
+- [Cancelling one call damaged the calls of other cells](cell-code/cancelled-batch.md)
+- [Cell code stored its fallback after the JVM refused an allocation](cell-code/caught-heap-error.md)
+- [Concurrent reads of stored maps and lists ended the node](cell-code/decoded-collections.md)
+- [One cell's stack overflow broke a class for all cells of the node](cell-code/failed-initializer.md)
+- [The heap guard quarantined correct cells for memory that others retained](cell-code/heap-blame.md)
+- [Cell code that filled the heap ended its node](cell-code/heap-filling-cell.md)
+- [Methods of a package-private superclass were not served](cell-code/inherited-methods.md)
+- [Overwriting a large list quarantined its cell](cell-code/list-overwrite-quarantine.md)
+- [A looping constructor filled the heap on every retry](cell-code/looping-constructor.md)
+- [A running node read the resources of the next version](cell-code/replaced-jar-resources.md)
+- [A call that retained its reads was never quarantined](cell-code/retained-reads.md)
+- [The runtime's own garbage quarantined cells with large values](cell-code/state-access-allocation.md)
+
+## HTTP, load balancers and overload
+
+- [The documented load balancers refused valid requests](http/balancer-request-limits.md)
+- [Two short pauses make a half-loaded node refuse requests](http/consecutive-pauses.md)
+- [HAProxy with TCP checks failed requests when two nodes restarted at once](http/haproxy-concurrent-restarts.md)
+- [HAProxy with TCP checks failed requests while it still counted restarted nodes as down](http/haproxy-late-rise.md)
+- [Health checks without a token took the request budget](http/health-check-budget.md)
+- [Idle connections took every file descriptor](http/idle-connection-descriptors.md)
+- [A quiet node stopped before HAProxy had noticed](http/idle-node-stop.md)
+- [The documented nginx configuration refused bodies above 1 MiB](http/nginx-body-limit.md)
+- [nginx refused queries that the API accepts](http/nginx-request-line.md)
+- [A rolling restart of two nodes failed requests behind nginx](http/nginx-two-node-restart.md)
+- [Refusals took seconds under overload](http/overload-refusals.md)
+- [Refused requests and incomplete headers exhausted the heap](http/pipelined-refusal-memory.md)
+- [A slow start failed requests behind nginx](http/slow-start-refusals.md)
+- [Connections that sent one byte blocked a TLS port](http/stalled-handshakes.md)
+- [A node logged a false invariant violation at its shutdown deadline](http/stop-deadline-invariant-log.md)
+- [The limit on unauthenticated connections reset real clients, and let silent ones block a TLS port](http/unauthenticated-connection-limit.md)
+
+## Store connectors
+
+- [Expired credentials were never replaced](store/credentials-refresh.md)
+- [A recovery listed a long log page by page](store/long-log-listing.md)
+- [On versioned MinIO, the versions of a lease make its node unready (open)](store/minio-lease-versions.md)
+- [On MinIO, an interrupted upload delays a recovery by 30 s (open)](store/minio-partial-upload.md)
+- [A slow or endless listing stopped a recovery](store/slow-listing-recovery.md)
+- [The disk store served bytes that nobody wrote](store/store-directory-sync.md)
+
+## The Java client and generated clients
+
+- [A very long `attemptTimeout` made calls hang](client/client-attempt-timeout-overflow.md)
+- [The client could not decode a map whose keys collide](client/client-colliding-map-keys.md)
+- [A request that a proxy delayed applied its command twice](client/client-delayed-request.md)
+- [A rejection with an empty code was reported as an outage](client/client-empty-rejection-code.md)
+- [A running Java client followed its seed to a plain copy of the bucket](client/client-follows-copy.md)
+- [The Java client wrote to another fleet](client/client-foreign-fleet.md)
+- [A node without the store gave the client an old date, and commands failed on a healthy fleet](client/client-frozen-date.md)
+- [A hedge delay that equals the attempt timeout did not disable hedges](client/client-hedge-at-timeout.md)
+- [The Java client returned another request's result after a 1xx response](client/client-interim-response.md)
+- [A node without its peers made Java clients forget every healthy node](client/client-isolated-table.md)
+- [A running Java client followed a copy that was older than its tables](client/client-lapsed-lease-version.md)
+- [The Java client sent commands without a deadline to upgraded nodes](client/client-missing-date.md)
+- [Another fleet's node of the first release got the token](client/client-omitted-address-token.md)
+- [A paused client sent an expired hedge](client/client-paused-hedge.md)
+- [Behind a proxy whose default page has status 200, a command reached another fleet](client/client-proxy-default-page.md)
+- [Behind a proxy that repeats a POST, an applied command was reported as not applied](client/client-proxy-retry.md)
+- [A repeat reported an applied command as not applied](client/client-repeat-not-applied.md)
+- [The documented repeat applied a command twice](client/client-repeat-window.md)
+- [An idle Java client tried every replaced node before its working seed](client/client-replaced-nodes.md)
+- [The Java client read 19.90 as 19](client/client-result-coercion.md)
+- [A web server at a former node's address got the token](client/client-reused-address.md)
+- [An idle Java client waited 2 s for each removed node](client/client-sequential-refresh.md)
+- [A silent backend delayed the client's switch to its restarted fleet](client/client-slow-probes.md)
+- [The client kept retrying on a node without the store, while others were ready](client/client-stays-with-fenced-node.md)
+- [One host name with an underscore disabled a client's routing](client/client-underscore-host.md)
+- [The Java client mapped different ids to one cell](client/client-unpaired-surrogate.md)
+- [Generated clients rounded decimals and could not decode rejections](client/generated-clients.md)
+
+## Rollouts and their gate
+
+- [A drained node of an earlier version disabled the comparison](rollout/gate-drained-baseline.md)
+- [The gate passes a version whose messages fail in both versions (open)](rollout/gate-failing-messages.md)
+- [The gate passed a version whose handler rejected every message](rollout/gate-handler-rejection.md)
+- [The gate's memory check blocked the rollback that it had caused](rollout/gate-memory-rollback.md)
+- [The gate passed a version that lacked a heavily used method](rollout/gate-missing-method.md)
+- [A new field left the gate without a baseline (partly open)](rollout/gate-new-field-baseline.md)
+- [The gate stopped a correct version that added a field to an argument](rollout/gate-new-field.md)
+- [The gate stopped a correct version that added a method](rollout/gate-new-method.md)
+- [The gate passed a version that answered 429](rollout/gate-overload.md)
+- [The gate opened for a bad version once the old nodes had rejoined](rollout/gate-rejoined-baseline.md)
+- [A canary that needed 10 s to join was not observed](rollout/gate-slow-join.md)
+- [One crash during a manual rollback put the bad version on every node (partly open)](rollout/manual-rollback-reverted.md)
+- [A node without an application kept the application's cells unavailable](rollout/node-without-application.md)
+- ["Rolled back" was reported while a node went on to run the new version](rollout/rollback-draining-node.md)
+- [A rollback waited for a gate that its own canary closed](rollout/rollback-unready-canary.md)
+- [`rollout` never restarted a crashed node in a fleet of two](rollout/rollout-crashed-last-node.md)
+- [The canary's crash opened the gate](rollout/rollout-dead-canary.md)
+- [Repeating `rollout` stopped the last ready node](rollout/rollout-last-node.md)
+- [`rollout` succeeded although the upgraded nodes crashed](rollout/rollout-restarted-canary.md)
+- [A resumed rollout exited with 0 after an upgraded node had crashed](rollout/rollout-resumed-crash.md)
+- [A resumed surge succeeded with two nodes of one id](rollout/surge-duplicate-successor.md)
+- [A surge exited with 0 while an old node still served](rollout/surge-ineffective-stop.md)
+- [A resumed surge started extra nodes](rollout/surge-resume-node-ids.md)
+- [The rollback of a resumed surge left a node of the new version](rollout/surge-rollback-earlier-successor.md)
+- [A successor joined after "Rolled back"](rollout/surge-rollback-late-successor.md)
+- [A surge took an unrelated node for a successor](rollout/surge-successor-ids.md)
+- [A surge exited with 0 for a successor that it could not see](rollout/surge-unverified-successor.md)
+- [A surge could not deploy the version `1.1+b`](rollout/surge-version-label.md)
+
+## The dashboard and `status`
+
+- [A failure of the last hour was forgotten](dashboard/dashboard-forgotten-failure.md)
+- [The page of a drained node showed an open gate as closed](dashboard/dashboard-gate-of-drained-node.md)
+- [Light or waiting traffic was shown as none](dashboard/dashboard-light-traffic.md)
+- [A pause was shown as an unavailable store](dashboard/dashboard-pause-blames-store.md)
+- [A node that had rejoined and then stopped was shown as failed](dashboard/dashboard-rejoined-failure.md)
+- [Running nodes were shown as unreachable in a store outage](dashboard/dashboard-unreachable-in-outage.md)
+- [`status` exited with 0 for a node that was cut off from the store](dashboard/status-unjoined-node.md)
+
+## Backups, restores and inspection
+
+- [A backup kept cells that were deleted before it](backup/backup-deleted-cells.md)
+- [`backup` could not reach another region](backup/backup-other-region.md)
+- [A backup exited with 0 on a stale and corrupt copy](backup/backup-overlap.md)
+- [`doctor` passed a gateway behind which no recovery ends](backup/doctor-body-limit.md)
+- [`doctor` rejected a store that returns short listing pages](backup/doctor-short-page.md)
+- [`doctor` passed a bucket on which no node started](backup/doctor-unchecked-objects.md)
+- [A slow `export` reported damage in an intact fleet](backup/export-false-damage.md)
+- [`inspect` exited with 0 after a failed write of its output](backup/incomplete-output.md)
+- [Without a UTF-8 locale, non-ASCII arguments changed silently](backup/posix-locale.md)
+- [`restore --ca-certificate` could not read a bucket with a public certificate](backup/restore-bucket-authorities.md)
+- [A new fleet refuses a backup from before two deploys (open)](backup/restore-class-counts.md)
+- [A restore of cells that had grown ended their owner](backup/restore-grown-cells.md)
+- [A delayed request of an interrupted restore erased later writes](backup/restore-late-request.md)
+- [A restore bypassed the schema check](backup/restore-schema.md)
+- [A backup omitted a damaged segment that MinIO did not list](backup/unlisted-segment.md)
+
+## Tests and checks
+
+- [The alarm scenario deployed a failing version without `allowRegressions`](verification/alarm-scenario-gate.md)
+- [A long order id blocked an example cart](verification/example-order-id.md)
+- [Concurrent fault scenarios exhausted the test's file descriptors](verification/fault-test-descriptors.md)
+- [The simulator took a fenced node for a voter](verification/simulator-minority-check.md)
+- [The test kit accepted requests that a node refuses](verification/test-kit-request-sizes.md)
+- [Checks that were weaker than the promises](verification/weakened-checks.md)
