@@ -7,6 +7,10 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.Counters;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.config.NodeConfig;
+import io.cellfleet.core.base.lifecycle.IncarnationContext;
+import io.cellfleet.core.base.lifecycle.Lifecycle;
+import io.cellfleet.core.base.lifecycle.NodeState;
+import io.cellfleet.core.base.lifecycle.Registry;
 import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.cell.execution.CellErrors;
 import io.cellfleet.core.cell.routing.ClientRequest;
@@ -125,9 +129,9 @@ public final class FleetNode implements Node {
   @Override
   public CompletableFuture<ClientResponse> handleClientRequest(
       ClientRequest request, long waitedNanos) {
-    return incarnation == null || !incarnation.state().isAcceptingRequests()
+    return incarnation == null || !incarnation.lifecycle.isAcceptingRequests()
         ? completedFuture(ClientResponse.of(NOT_JOINED))
-        : incarnation.router().routeClientRequest(request, waitedNanos);
+        : incarnation.cells.router.routeClientRequest(request, waitedNanos);
   }
 
   @Override
@@ -138,7 +142,7 @@ public final class FleetNode implements Node {
   @Override
   public void recordQueueingDelay(long delayNanos) {
     if (incarnation != null) {
-      incarnation.eventLoop().recordDelay(delayNanos);
+      incarnation.cluster.eventLoop.recordDelay(delayNanos);
     }
   }
 
@@ -146,17 +150,17 @@ public final class FleetNode implements Node {
   public CompletableFuture<ByteString> handlePeerRequest(ByteString request, long waitedNanos) {
     return incarnation == null
         ? completedFuture(ByteString.EMPTY)
-        : incarnation.dispatcher().handleRequest(request, waitedNanos);
+        : incarnation.dispatcher.handleRequest(request, waitedNanos);
   }
 
   @Override
   public Optional<PeerAddress> getPeerAddress() {
-    return incarnation == null ? Optional.empty() : Optional.of(incarnation.address());
+    return incarnation == null ? Optional.empty() : Optional.of(incarnation.address);
   }
 
   @Override
   public boolean isReady() {
-    return incarnation != null && incarnation.state().getReportedState() == NodeState.READY;
+    return incarnation != null && incarnation.lifecycle.getReportedState() == NodeState.READY;
   }
 
   @Override
@@ -164,18 +168,19 @@ public final class FleetNode implements Node {
     return incarnation == null || !isReady()
         ? completedFuture(false)
         : scope
-            .limitWait(incarnation.readiness().confirmLease(), READINESS_TIMEOUT, false)
+            .limitWait(incarnation.cluster.readiness.confirmLease(), READINESS_TIMEOUT, false)
             .thenApply(confirmed -> confirmed && isReady());
   }
 
   @Override
   public boolean hasLiveLease() {
-    return incarnation != null && incarnation.state().hasLiveLease();
+    return incarnation != null && incarnation.hasLiveLease();
   }
 
   @Override
   public boolean hasMixedAppVersions() {
-    return incarnation != null && incarnation.membership().hasOtherAppVersion(config.appVersion());
+    return incarnation != null
+        && incarnation.cluster.membership.hasOtherAppVersion(config.appVersion());
   }
 
   @Override
@@ -190,7 +195,7 @@ public final class FleetNode implements Node {
 
   @Override
   public String getLeaseVersion() {
-    return incarnation == null ? "" : incarnation.state().getLeaseVersion();
+    return incarnation == null ? "" : incarnation.getLeaseVersion();
   }
 
   @Override
@@ -203,8 +208,8 @@ public final class FleetNode implements Node {
   @Override
   public boolean hasOlderRevision() {
     return incarnation == null
-        || incarnation.state().getState() == NodeState.STARTING
-        || incarnation.membership().hasOlderRevision();
+        || incarnation.lifecycle.getState() == NodeState.STARTING
+        || incarnation.cluster.membership.hasOlderRevision();
   }
 
   @Override
@@ -219,7 +224,7 @@ public final class FleetNode implements Node {
   @Override
   public NodeReport getReport() {
     if (incarnation != null) {
-      return incarnation.reporter().buildReport();
+      return incarnation.reporter.buildReport();
     }
     NodeState state =
         stopRequested ? NodeState.STOPPED : drainRequested ? NodeState.DRAINED : NodeState.STARTING;
@@ -241,7 +246,7 @@ public final class FleetNode implements Node {
   public CompletableFuture<List<NodeDescription>> describeFleet() {
     return incarnation == null
         ? completedFuture(List.of())
-        : scope.limitWait(incarnation.reporter().describeFleet(), FLEET_QUERY_TIMEOUT, List.of());
+        : scope.limitWait(incarnation.reporter.describeFleet(), FLEET_QUERY_TIMEOUT, List.of());
   }
 
   @Override
@@ -251,7 +256,7 @@ public final class FleetNode implements Node {
 
   @Override
   public List<OwnerRoutes> listRoutes() {
-    return incarnation == null ? List.of() : incarnation.reporter().listRoutes();
+    return incarnation == null ? List.of() : incarnation.reporter.listRoutes();
   }
 
   @Override
@@ -260,7 +265,7 @@ public final class FleetNode implements Node {
         GateDecision.forReasons(List.of("Node " + config.nodeId() + " is not ready"));
     return incarnation == null || !isReady()
         ? completedFuture(notReady)
-        : scope.limitWait(incarnation.gate().checkGate(query), FLEET_QUERY_TIMEOUT, notReady);
+        : scope.limitWait(incarnation.rollout.gate.checkGate(query), FLEET_QUERY_TIMEOUT, notReady);
   }
 
   @Override
@@ -269,7 +274,7 @@ public final class FleetNode implements Node {
     if (incarnation == null) {
       drained.complete(null);
     } else {
-      scope.spawn(incarnation.leave().drainShards().thenRun(() -> drained.complete(null)));
+      scope.spawn(incarnation.leave.drainShards().thenRun(() -> drained.complete(null)));
     }
     return drained;
   }
@@ -281,31 +286,34 @@ public final class FleetNode implements Node {
     if (incarnation == null) {
       finishStop();
     } else {
-      incarnation.leave().retireLease();
+      incarnation.leave.retireLease();
     }
     return stopped;
   }
 
   private void startIncarnation(Optional<String> predecessor) {
-    Incarnation next =
-        Components.createIncarnation(
-            config, environment, clock, counters, identity, history, this::handleIncarnationEnd);
+    var lifecycle = new Lifecycle(environment, this::handleIncarnationEnd);
+    var context =
+        new IncarnationContext(config, environment, clock, counters, lifecycle, new Registry());
+    var next = new Incarnation(context, identity, history);
     incarnation = next;
     counters.increment(Counters.Event.INCARNATIONS_STARTED);
     if (config.schema().getMembersCount() == 0) {
-      ApplicationCheck.watchForApplication(next.membership(), () -> scope.spawn(drain()));
+      ApplicationCheck.watchForApplication(next.cluster.membership, () -> scope.spawn(drain()));
     }
     if (drainRequested) {
       scope.spawn(drain());
     }
-    next.scope().spawn(next.join().startServing(predecessor).thenRun(() -> started.complete(null)));
+    context
+        .scope()
+        .spawn(next.join.startServing(predecessor).thenRun(() -> started.complete(null)));
   }
 
   private void handleIncarnationEnd() {
     Incarnation ended = requireNonNull(incarnation);
     incarnation = null;
-    ended.router().failPendingRequests(NOT_JOINED);
-    ended.dispatcher().failPendingRequests();
+    ended.cells.router.failPendingRequests(NOT_JOINED);
+    ended.dispatcher.failPendingRequests();
     environment.executor().releaseResults();
     if (drainRequested) {
       drained.complete(null);
@@ -313,7 +321,7 @@ public final class FleetNode implements Node {
     if (stopRequested) {
       finishStop();
     } else {
-      String predecessor = ended.address().incarnation();
+      String predecessor = ended.address.incarnation();
       scope.spawn(
           scope
               .sleep(rejoinBackoff.computeNextDelay())
@@ -325,7 +333,7 @@ public final class FleetNode implements Node {
   /** Ends all activity at once, as a crash does. No pending future completes afterwards. */
   public void close() {
     if (incarnation != null) {
-      incarnation.scope().close();
+      incarnation.lifecycle.getScope().close();
     }
     scope.close();
   }

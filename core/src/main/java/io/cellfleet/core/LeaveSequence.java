@@ -1,20 +1,23 @@
 package io.cellfleet.core;
 
 import io.cellfleet.core.base.async.TaskScope;
-import io.cellfleet.core.cell.execution.AdmissionControl;
-import io.cellfleet.core.cell.routing.Router;
+import io.cellfleet.core.base.lifecycle.IncarnationContext;
+import io.cellfleet.core.base.lifecycle.Lifecycle;
+import io.cellfleet.core.cluster.ClusterSubsystem;
 import io.cellfleet.core.cluster.membership.PeerClient;
 import io.cellfleet.core.cluster.membership.StatusExchange;
 import io.cellfleet.core.log.LogHost;
+import io.cellfleet.core.log.LogSubsystem;
 import io.cellfleet.core.operations.placement.Drainer;
+import io.cellfleet.core.operations.placement.PlacementSubsystem;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.shard.ownership.OwnedShards;
-import io.cellfleet.core.shard.recovery.LogRecovery;
+import io.cellfleet.core.shard.ownership.OwnershipSubsystem;
+import io.cellfleet.core.storage.StorageSubsystem;
 import io.cellfleet.core.storage.bucket.DeletionQueue;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,58 +29,41 @@ final class LeaveSequence {
   private static final Duration ROLE_HANDOVER_TIMEOUT = Duration.ofSeconds(2);
 
   private final TaskScope scope;
-  private final IncarnationState state;
+  private final Lifecycle lifecycle;
   private final DeletionQueue deletions;
   private final LeaseKeeper lease;
   private final PeerClient peers;
   private final StatusExchange statuses;
   private final OwnedShards shards;
   private final LogHost logHost;
-  private final LogRecovery recovery;
-  private final AdmissionControl admission;
-  private final Router router;
   private final Drainer drainer;
-  private final Consumer<String> endIncarnation;
 
   LeaveSequence(
-      TaskScope scope,
-      IncarnationState state,
-      DeletionQueue deletions,
-      LeaseKeeper lease,
-      PeerClient peers,
-      StatusExchange statuses,
-      OwnedShards shards,
-      LogHost logHost,
-      LogRecovery recovery,
-      AdmissionControl admission,
-      Router router,
-      Drainer drainer,
-      Consumer<String> endIncarnation) {
-    this.scope = scope;
-    this.state = state;
-    this.deletions = deletions;
-    this.lease = lease;
-    this.peers = peers;
-    this.statuses = statuses;
-    this.shards = shards;
-    this.logHost = logHost;
-    this.recovery = recovery;
-    this.admission = admission;
-    this.router = router;
-    this.drainer = drainer;
-    this.endIncarnation = endIncarnation;
+      IncarnationContext context,
+      StorageSubsystem storage,
+      ClusterSubsystem cluster,
+      OwnershipSubsystem ownership,
+      LogSubsystem log,
+      PlacementSubsystem placement) {
+    scope = context.scope();
+    lifecycle = context.lifecycle();
+    deletions = storage.deletions;
+    lease = storage.lease;
+    peers = cluster.peers;
+    statuses = cluster.statuses;
+    shards = ownership.shards;
+    logHost = log.host;
+    drainer = placement.drainer;
   }
 
   CompletableFuture<Void> drainShards() {
-    if (!state.isDraining()) {
+    if (!lifecycle.isDraining()) {
       logger.info("Draining {} shards", shards.getShardCount());
-      state.markDraining();
+      lifecycle.beginDrain();
       statuses.announceChange();
       scope.runGuarded(drainer::startMoves);
     }
-    return scope
-        .waitUntil(() -> state.getState() == NodeState.DRAINED)
-        .thenRun(drainer::markDrained);
+    return scope.waitUntil(lifecycle::isDrained).thenRun(drainer::markDrained);
   }
 
   /**
@@ -85,23 +71,24 @@ final class LeaveSequence {
    * then.
    */
   void retireLease() {
-    if (state.isRetiring()) {
+    if (lifecycle.isRetiring()) {
       return;
     }
-    state.markRetiring();
+    CompletableFuture<Void> drained = drainShards();
+    lifecycle.beginRetirement();
     scope.spawn(
-        drainShards()
+        drained
             .thenRun(deletions::sendBatch)
             .thenCompose(
                 _ -> CompletableFuture.allOf(statuses.exchangeWithAll(), awaitRoleHandover()))
-            .thenCompose(_ -> scope.waitUntil(this::isIdle))
+            .thenCompose(_ -> scope.waitUntil(lifecycle::canRetireLease))
             .thenCompose(_ -> {
               shards.close();
               return lease.updateLeaseNow(draft ->
                   logHost.closeLogs(draft.setState(LeaseState.RETIRED).clearRollUps().clearLogs()));
             })
             .thenCompose(_ -> peers.announceEndedLease(lease.getPublishedLease()))
-            .thenRun(() -> endIncarnation.accept("it has retired")));
+            .thenRun(() -> lifecycle.endIncarnation("it has retired")));
   }
 
   /**
@@ -112,13 +99,5 @@ final class LeaveSequence {
     long startNanos = scope.readNanos();
     return scope.waitUntil(() ->
         logHost.isIdleFor(ROLE_IDLE_PERIOD) || scope.hasElapsed(startNanos, ROLE_HANDOVER_TIMEOUT));
-  }
-
-  private boolean isIdle() {
-    return state.isJoined()
-        && state.getState() == NodeState.DRAINED
-        && router.getPendingRequestCount() == 0
-        && admission.getInvocationCount() == 0
-        && !recovery.isRunning();
   }
 }

@@ -3,36 +3,35 @@ package io.cellfleet.core;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.base.async.Counters;
-import io.cellfleet.core.base.async.EventLoopMonitor;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.config.NodeConfig;
-import io.cellfleet.core.cell.routing.Router;
+import io.cellfleet.core.base.lifecycle.IncarnationContext;
+import io.cellfleet.core.base.lifecycle.Lifecycle;
+import io.cellfleet.core.base.lifecycle.NodeState;
+import io.cellfleet.core.base.lifecycle.Registry;
+import io.cellfleet.core.cluster.ClusterSubsystem;
 import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.cluster.membership.PeerClient;
-import io.cellfleet.core.log.CommitLog;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.proto.PeerRequest;
+import io.cellfleet.core.proto.PeerRequest.BodyCase;
 import io.cellfleet.core.proto.Route;
+import io.cellfleet.core.shard.ShardStateSubsystem;
 import io.cellfleet.core.shard.activity.ActivityMonitor;
-import io.cellfleet.core.shard.activity.MoveHistory;
-import io.cellfleet.core.shard.activity.ProcessHistory;
-import io.cellfleet.core.shard.memory.CellEvictor;
-import io.cellfleet.core.shard.memory.CellLoader;
+import io.cellfleet.core.shard.activity.ActivitySubsystem;
 import io.cellfleet.core.shard.memory.MemoryBudget;
 import io.cellfleet.core.shard.ownership.OwnedShards;
+import io.cellfleet.core.shard.ownership.OwnershipSubsystem;
 import io.cellfleet.core.shard.ownership.RouteTable;
-import io.cellfleet.core.shard.ownership.Shard;
-import io.cellfleet.core.shard.recovery.FailureDetector;
-import io.cellfleet.core.shard.recovery.RecoveryFailures;
+import io.cellfleet.core.storage.StorageSubsystem;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
 import io.cellfleet.core.storage.ownership.ShardId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -45,88 +44,47 @@ final class Reporter {
   private final TaskScope scope;
   private final NodeConfig config;
   private final Counters counters;
-  private final IncarnationState state;
-  private final OwnedShards shards;
+  private final Lifecycle lifecycle;
+  private final Registry registry;
   private final LeaseKeeper lease;
   private final Membership membership;
   private final PeerClient peers;
+  private final OwnedShards shards;
   private final RouteTable routes;
-  private final MoveHistory moves;
-  private final ProcessHistory history;
-  private final ActivityMonitor activity;
-  private final EventLoopMonitor eventLoop;
-  private final CommitLog commitLog;
+  private final ActivityMonitor activityMonitor;
   private final MemoryBudget memory;
-  private final CellEvictor evictor;
-  private final CellLoader loader;
-  private final RecoveryFailures recoveryFailures;
-  private final FailureDetector detector;
-  private final Router router;
   private CompletableFuture<List<NodeDescription>> fleet = completedFuture(List.of());
   private long fleetRefreshNanos;
 
   Reporter(
-      TaskScope scope,
-      NodeConfig config,
-      Counters counters,
-      IncarnationState state,
-      OwnedShards shards,
-      LeaseKeeper lease,
-      Membership membership,
-      PeerClient peers,
-      RouteTable routes,
-      MoveHistory moves,
-      ProcessHistory history,
-      ActivityMonitor activity,
-      EventLoopMonitor eventLoop,
-      CommitLog commitLog,
-      MemoryBudget memory,
-      CellEvictor evictor,
-      CellLoader loader,
-      RecoveryFailures recoveryFailures,
-      FailureDetector detector,
-      Router router) {
-    this.scope = scope;
-    this.config = config;
-    this.counters = counters;
-    this.state = state;
-    this.shards = shards;
-    this.lease = lease;
-    this.membership = membership;
-    this.peers = peers;
-    this.routes = routes;
-    this.moves = moves;
-    this.history = history;
-    this.activity = activity;
-    this.eventLoop = eventLoop;
-    this.commitLog = commitLog;
-    this.memory = memory;
-    this.evictor = evictor;
-    this.loader = loader;
-    this.recoveryFailures = recoveryFailures;
-    this.detector = detector;
-    this.router = router;
+      IncarnationContext context,
+      StorageSubsystem storage,
+      ClusterSubsystem cluster,
+      OwnershipSubsystem ownership,
+      ActivitySubsystem activity,
+      ShardStateSubsystem shardState) {
+    scope = context.scope();
+    config = context.config();
+    counters = context.counters();
+    lifecycle = context.lifecycle();
+    registry = context.registry();
+    lease = storage.lease;
+    membership = cluster.membership;
+    peers = cluster.peers;
+    shards = ownership.shards;
+    routes = ownership.routes;
+    activityMonitor = activity.monitor;
+    memory = shardState.memory;
+    registry.addPeerHandler(
+        BodyCase.DESCRIBE_NODE, (_, response) -> response.setDescription(describeNode()));
   }
 
   NodeReport buildReport() {
-    Map<String, Long> gauges = new TreeMap<>(activity.getGauges());
-    gauges.put("peers", (long) membership.getMembers().size());
-    gauges.put("suspected_peers", (long) detector.listSuspects().size());
-    gauges.put("failed_recoveries", (long) recoveryFailures.listOwnFailures().size());
-    gauges.put("damaged_shards", shards.sumOverShards(shard -> shard.isDamaged() ? 1 : 0));
-    gauges.put(
-        "lease_age_milliseconds",
-        state.getReportedState() == NodeState.STARTING ? 0 : lease.getAge().toMillis());
-    gauges.put("pending_requests", (long) router.getPendingRequestCount());
-    gauges.put("pending_request_age_milliseconds", router.getOldestRequestAge().toMillis());
-    gauges.put("pending_loads", (long) loader.getPendingLoadCount());
-    gauges.put("uncommitted_bytes", commitLog.getPendingBytes());
-    gauges.put("commit_lag_milliseconds", commitLog.getCommitLag().toMillis());
-    gauges.put("uncheckpointed_bytes", shards.sumOverShards(Shard::getUncheckpointedBytes));
-    gauges.put("working_set_bytes", evictor.getWorkingSetBytes());
+    Map<String, Long> gauges = registry.readGauges();
+    gauges.putAll(activityMonitor.getGauges());
     return new NodeReport(
         config.nodeId(),
-        state.getReportedState().toString(),
+        lifecycle.getReportedState().toString(),
         config.appVersion(),
         lease.getIncarnation(),
         shards.listShards().stream().map(shard -> shard.getId().toString()).toList(),
@@ -135,30 +93,27 @@ final class Reporter {
         config.memoryLimitBytes(),
         gauges,
         counters.toMap(),
-        activity.getMethods().listTotals());
+        activityMonitor.getMethods().listTotals());
   }
 
-  NodeDescription describeNode() {
+  private NodeDescription describeNode() {
     NodeReport report = buildReport();
-    return describeLease(lease.getPublishedLease())
+    NodeDescription.Builder description = describeLease(lease.getPublishedLease());
+    registry.setDescriptionFields(description);
+    return description
         .setState(report.state())
-        .setResumedFromPause(eventLoop.hasResumedWithin(LeaseKeeper.OVERDUE_AGE))
         .setOwnedShardCount(report.ownedShards().size())
         .setResidentCellCount(report.residentCellCount())
         .setResidentBytes(report.residentBytes())
         .setMemoryLimitBytes(report.memoryLimitBytes())
         .putAllGauges(report.gauges())
         .putAllCounters(report.counters())
-        .setVersionStartDateSeconds(history.startDates().getVersionDateSeconds())
-        .addAllRecentFailures(history.failures().listRecentFailures())
-        .addAllHotCells(activity.getHotCells())
-        .addAllRecentMoves(moves.listRecentMoves())
         .build();
   }
 
   /** Returns no node before the join has ended, since the view of the fleet is incomplete. */
   CompletableFuture<List<NodeDescription>> describeFleet() {
-    if (!state.isJoined()) {
+    if (!lifecycle.isJoined()) {
       return completedFuture(List.of());
     }
     if (fleet.isDone()
@@ -183,7 +138,7 @@ final class Reporter {
                         route -> ShardId.of(route).toString(), Collectors.toList())));
     return Stream.concat(
             Stream.of(lease.getPublishedLease())
-                .filter(_ -> state.getReportedState() == NodeState.READY),
+                .filter(_ -> lifecycle.getReportedState() == NodeState.READY),
             membership.listMembers(Member::isAcceptingShards).stream().map(Member::getLease))
         .filter(lease -> !lease.getCellUrl().isEmpty())
         .map(lease ->

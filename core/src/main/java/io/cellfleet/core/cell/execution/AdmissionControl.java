@@ -4,6 +4,7 @@ import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.shard.activity.ActivityMonitor;
+import io.cellfleet.core.shard.memory.BacklogBudget;
 import io.cellfleet.core.shard.memory.MemoryBudget;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

@@ -7,6 +7,7 @@ import io.cellfleet.core.base.time.DualClockTimer;
 import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.Membership;
+import io.cellfleet.core.cluster.membership.RecoveryFailures;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.storage.bucket.Bucket;

@@ -1,9 +1,9 @@
-package io.cellfleet.core;
+package io.cellfleet.core.base.lifecycle;
 
 import java.util.Locale;
 
 /** The phases of a node. The lower-case names appear in the admin API. */
-enum NodeState {
+public enum NodeState {
   STARTING,
   READY,
   LEASE_LAPSED,

@@ -1,4 +1,4 @@
-package io.cellfleet.core.cell.execution;
+package io.cellfleet.core.shard.memory;
 
 import io.cellfleet.core.base.async.CallbackBatcher;
 import io.cellfleet.core.base.async.TaskScope;
@@ -66,7 +66,7 @@ public final class BacklogBudget {
   /**
    * Returns the name of a limit that leaves no room for a change of {@code changeBytes}, if any.
    */
-  @Nullable String findExhaustedResource(long changeBytes) {
+  public @Nullable String findExhaustedResource(long changeBytes) {
     if (commitLog.getPendingBytes() >= MAX_UNCOMMITTED_BYTES) {
       return "uncommitted bytes";
     }
@@ -82,7 +82,7 @@ public final class BacklogBudget {
   }
 
   /** Counts {@code changeBytes} from now on. {@code append} logs the change, or drops it. */
-  CompletableFuture<Void> runWithReservation(
+  public CompletableFuture<Void> runWithReservation(
       long changeBytes, Supplier<CompletableFuture<Void>> append) {
     reservedBytes += changeBytes;
     return append
@@ -94,7 +94,7 @@ public final class BacklogBudget {
   }
 
   /** Counts {@code copiedBytes} until the record with {@code sequence} is committed. */
-  void retainVersion(long sequence, long copiedBytes) {
+  public void retainVersion(long sequence, long copiedBytes) {
     versionBytes += copiedBytes;
     commits.runAfter(commitLog.awaitCommit(sequence), () -> versionBytes -= copiedBytes);
   }

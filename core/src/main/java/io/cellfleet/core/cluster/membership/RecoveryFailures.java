@@ -1,7 +1,5 @@
-package io.cellfleet.core.shard.recovery;
+package io.cellfleet.core.cluster.membership;
 
-import io.cellfleet.core.cluster.membership.Membership;
-import io.cellfleet.core.cluster.membership.StatusExchange;
 import io.cellfleet.core.proto.RecoveryFailure;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import java.util.Collection;
@@ -36,11 +34,11 @@ public final class RecoveryFailures {
     return findFailure(incarnation).isPresent();
   }
 
-  boolean hasOwnFailure(String incarnation) {
+  public boolean hasOwnFailure(String incarnation) {
     return ownFailures.containsKey(incarnation);
   }
 
-  Optional<CorruptObjectException> findFailure(String incarnation) {
+  public Optional<CorruptObjectException> findFailure(String incarnation) {
     return Stream.concat(
             ownFailures.values().stream(),
             membership.getMembers().stream()
@@ -52,7 +50,7 @@ public final class RecoveryFailures {
                 failure.getKey(), failure.getProblem(), failure.getUnreadable()));
   }
 
-  void recordFailure(String incarnation, CorruptObjectException corruption) {
+  public void recordFailure(String incarnation, CorruptObjectException corruption) {
     RecoveryFailure failure =
         RecoveryFailure.newBuilder()
             .setIncarnation(incarnation)
@@ -66,7 +64,7 @@ public final class RecoveryFailures {
     }
   }
 
-  void clearFailure(String incarnation) {
+  public void clearFailure(String incarnation) {
     ownFailures.remove(incarnation);
   }
 }

@@ -1,0 +1,84 @@
+package io.cellfleet.core.shard;
+
+import io.cellfleet.core.base.async.Counters;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.config.NodeConfig;
+import io.cellfleet.core.base.lifecycle.IncarnationContext;
+import io.cellfleet.core.base.lifecycle.Lifecycle;
+import io.cellfleet.core.base.lifecycle.Registry;
+import io.cellfleet.core.base.time.ExpiryHorizon;
+import io.cellfleet.core.cluster.ClusterSubsystem;
+import io.cellfleet.core.log.LogSubsystem;
+import io.cellfleet.core.shard.checkpoint.CheckpointScheduler;
+import io.cellfleet.core.shard.checkpoint.Checkpointer;
+import io.cellfleet.core.shard.checkpoint.DamagedLayerVerifier;
+import io.cellfleet.core.shard.checkpoint.LayerSweeper;
+import io.cellfleet.core.shard.checkpoint.TransferBuilder;
+import io.cellfleet.core.shard.memory.BacklogBudget;
+import io.cellfleet.core.shard.memory.CellLoader;
+import io.cellfleet.core.shard.memory.MemoryBudget;
+import io.cellfleet.core.shard.ownership.OwnedShards;
+import io.cellfleet.core.shard.ownership.OwnershipSubsystem;
+import io.cellfleet.core.storage.StorageSubsystem;
+import io.cellfleet.core.storage.layer.LayerStore;
+
+/**
+ * Loads and checkpoints the cells of the owned shards, within the budgets for memory and backlog.
+ */
+public final class ShardStateSubsystem {
+  public final ExpiryHorizon horizon;
+  public final MemoryBudget memory;
+  public final CellLoader loader;
+  public final Checkpointer checkpointer;
+  public final BacklogBudget backlog;
+  public final TransferBuilder transfers;
+
+  public ShardStateSubsystem(
+      IncarnationContext context,
+      StorageSubsystem storage,
+      ClusterSubsystem cluster,
+      OwnershipSubsystem ownership,
+      LogSubsystem log) {
+    TaskScope scope = context.scope();
+    NodeConfig config = context.config();
+    Lifecycle lifecycle = context.lifecycle();
+    Counters counters = context.counters();
+    LayerStore layers = storage.layers;
+    OwnedShards shards = ownership.shards;
+    horizon = new ExpirySubsystem(context, cluster, shards).horizon;
+    memory =
+        new MemoryBudget(
+            scope, config.memoryLimitBytes(), context.environment().heap().getMaxBytes(), shards);
+    loader = new CellLoader(scope, layers, shards, horizon, memory, counters);
+    checkpointer =
+        new Checkpointer(
+            scope, layers, shards, log.commitLog, storage.deletions, horizon, memory, counters);
+    backlog = new BacklogBudget(scope, config, shards, log.commitLog, log.rollUps);
+    transfers =
+        new TransferBuilder(scope, config.tuning(), layers, horizon, memory, backlog::isFull);
+    var checkpoints =
+        new CheckpointScheduler(
+            scope,
+            config,
+            shards,
+            log.commitLog,
+            checkpointer,
+            cluster.membership,
+            lifecycle::isReady,
+            lifecycle::isReleasingShards);
+    var layerSweeper = new LayerSweeper(storage.bucket, shards, storage.deletions, cluster.barrier);
+    var layerVerifier = new DamagedLayerVerifier(shards, layers, memory);
+
+    lifecycle.runAfterJoin(loader::startTimers);
+    lifecycle.runAfterJoin(checkpoints::startTimers);
+    lifecycle.runAfterJoin(() -> layerSweeper.startTimers(scope, cluster.membership));
+    lifecycle.runAfterJoin(() -> layerVerifier.startTimers(scope));
+
+    Registry registry = context.registry();
+    registry.addStatusFields(status ->
+        status
+            .setResidentBytes(memory.getResidentBytes())
+            .setMemoryLimitBytes(config.memoryLimitBytes()));
+    registry.addGauge("pending_loads", loader::getPendingLoadCount);
+  }
+}

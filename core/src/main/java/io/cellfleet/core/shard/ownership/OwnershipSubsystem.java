@@ -1,0 +1,60 @@
+package io.cellfleet.core.shard.ownership;
+
+import io.cellfleet.core.base.lifecycle.IncarnationContext;
+import io.cellfleet.core.base.lifecycle.Registry;
+import io.cellfleet.core.cluster.ClusterSubsystem;
+import io.cellfleet.core.cluster.membership.StatusExchange;
+import io.cellfleet.core.proto.PeerRequest;
+import io.cellfleet.core.proto.PeerRequest.BodyCase;
+import io.cellfleet.core.proto.PeerResponse;
+import io.cellfleet.core.proto.Route;
+import io.cellfleet.core.storage.StorageSubsystem;
+
+/** The shards that an incarnation owns, and the routes to all shards. */
+public final class OwnershipSubsystem {
+  public final OwnedShards shards;
+  public final RouteTable routes;
+
+  private final String incarnation;
+  private final StatusExchange statuses;
+
+  public OwnershipSubsystem(
+      IncarnationContext context,
+      StorageSubsystem storage,
+      ClusterSubsystem cluster,
+      RouteTable routes) {
+    this.routes = routes;
+    incarnation = context.incarnation();
+    statuses = cluster.statuses;
+    shards =
+        new OwnedShards(incarnation, storage.ownershipRecords, context.lifecycle()::endIncarnation);
+    shards.addListener(routes::updateRoute);
+    shards.addListener(this::announceDeparture);
+
+    context.lifecycle().addDrainedCondition(() -> shards.getShardCount() == 0);
+
+    Registry registry = context.registry();
+    registry.addPeerHandler(BodyCase.CLAIMED_ROUTES, this::handleClaimedRoutes);
+    registry.addStatusFields(status ->
+        status
+            .addAllShards(shards.listAnnouncedRoutes())
+            .setRequestsPerSecond(
+                shards.sumOverShards(shard -> shard.getRequestRate().getLatestRate())));
+    registry.addGauge(
+        "damaged_shards", () -> shards.sumOverShards(shard -> shard.isDamaged() ? 1 : 0));
+    registry.addGauge(
+        "uncheckpointed_bytes", () -> shards.sumOverShards(Shard::getUncheckpointedBytes));
+  }
+
+  /** The source announces a handoff, because its target has often just started. */
+  private void announceDeparture(Route route) {
+    if (!route.getOwner().equals(incarnation)) {
+      statuses.announceChange();
+    }
+  }
+
+  private void handleClaimedRoutes(PeerRequest request, PeerResponse.Builder response) {
+    request.getClaimedRoutes().getRoutesList().forEach(routes::updateRoute);
+    response.setConfirmed(true);
+  }
+}

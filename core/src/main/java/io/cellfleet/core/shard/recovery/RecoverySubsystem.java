@@ -1,0 +1,130 @@
+package io.cellfleet.core.shard.recovery;
+
+import com.google.common.collect.Iterables;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.config.NodeConfig;
+import io.cellfleet.core.base.lifecycle.IncarnationContext;
+import io.cellfleet.core.base.lifecycle.Lifecycle;
+import io.cellfleet.core.base.lifecycle.Registry;
+import io.cellfleet.core.base.time.StoreClock;
+import io.cellfleet.core.cluster.ClusterSubsystem;
+import io.cellfleet.core.cluster.membership.Membership;
+import io.cellfleet.core.cluster.membership.PeerClient;
+import io.cellfleet.core.log.LogSubsystem;
+import io.cellfleet.core.proto.PeerRequest.BodyCase;
+import io.cellfleet.core.shard.ShardStateSubsystem;
+import io.cellfleet.core.shard.activity.ActivitySubsystem;
+import io.cellfleet.core.shard.ownership.OwnershipSubsystem;
+import io.cellfleet.core.shard.ownership.RouteTable;
+import io.cellfleet.core.shard.witness.ReadRevocation;
+import io.cellfleet.core.storage.StorageSubsystem;
+import io.cellfleet.core.storage.layer.LayerStore;
+import io.cellfleet.core.storage.ownership.OwnershipStore;
+
+/**
+ * Failover: detects failed incarnations, recovers their logs, and claims shards without an owner.
+ */
+public final class RecoverySubsystem {
+  private static final int MAX_REPORTED_SUSPECTS = 16;
+
+  public final FailureDetector detector;
+  public final ShardClaimer claimer;
+  public final OrphanScanner orphans;
+  public final ColdStart coldStart;
+
+  public RecoverySubsystem(
+      IncarnationContext context,
+      StorageSubsystem storage,
+      ClusterSubsystem cluster,
+      OwnershipSubsystem ownership,
+      ActivitySubsystem activity,
+      LogSubsystem log,
+      ShardStateSubsystem shardState) {
+    TaskScope scope = context.scope();
+    NodeConfig config = context.config();
+    Lifecycle lifecycle = context.lifecycle();
+    StoreClock clock = context.clock();
+    LayerStore layers = storage.layers;
+    OwnershipStore ownershipRecords = storage.ownershipRecords;
+    Membership membership = cluster.membership;
+    PeerClient peers = cluster.peers;
+    RouteTable routes = ownership.routes;
+    var resultWriter =
+        new RecoveryResultWriter(
+            scope, layers, config.getMaxUncheckpointedBytes(), membership::hasOlderRevision);
+    var recovery =
+        new LogRecovery(
+            scope,
+            context.incarnation(),
+            log.sealedLogs,
+            storage.leases,
+            layers,
+            resultWriter,
+            peers,
+            log.client,
+            new ReadRevocation(scope, clock, membership, peers),
+            context.counters());
+    var prober = new PeerProber(scope, membership, peers, cluster.statuses);
+    detector =
+        new FailureDetector(
+            scope,
+            clock,
+            storage.bucket,
+            storage.lease,
+            membership,
+            prober,
+            recovery,
+            cluster.recoveryFailures);
+    var prefetcher =
+        new ClaimPrefetcher(
+            scope, config, ownershipRecords, layers, routes, membership, lifecycle::isReady);
+    claimer =
+        new ShardClaimer(
+            shardState.transfers,
+            prefetcher,
+            ownershipRecords,
+            layers,
+            ownership.shards,
+            routes,
+            membership,
+            lifecycle::isReady,
+            cluster.statuses,
+            activity.moves);
+    orphans =
+        new OrphanScanner(scope, routes, membership, ownership.shards, claimer, detector, prober);
+    coldStart = new ColdStart(scope, membership, cluster.statuses, routes, shardState.loader);
+    var heartbeats =
+        new HeartbeatMonitor(scope, membership, cluster.observer, recovery, context.counters());
+    var lateObjectSweeper = new LateObjectSweeper(scope, clock, storage.bucket, storage.leases);
+    var incarnationSweeper =
+        new IncarnationSweeper(
+            storage.bucket, storage.leases, layers, ownershipRecords, membership, routes);
+
+    lifecycle.runAfterJoin(orphans::startTimers);
+    lifecycle.runAfterJoin(heartbeats::startTimers);
+    lifecycle.runAfterJoin(() -> lateObjectSweeper.startTimers(membership));
+    lifecycle.runAfterJoin(() -> incarnationSweeper.startTimers(scope));
+    lifecycle.addServingCondition(() -> !coldStart.isInProgress());
+    lifecycle.addDrainedCondition(() -> !claimer.isClaiming());
+    lifecycle.addRetirementCondition(() -> !recovery.isRunning());
+
+    Registry registry = context.registry();
+    registry.addAsyncPeerHandler(
+        BodyCase.PROBE_INCARNATION,
+        (request, response, _) ->
+            prober
+                .checkProcessGone(request.getProbeIncarnation())
+                .thenApply(response::setConfirmed));
+    registry.addPeerHandler(
+        BodyCase.PENDING_RECOVERY,
+        (request, response) -> {
+          prefetcher.prefetchResult(request.getPendingRecovery());
+          response.setConfirmed(true);
+        });
+    registry.addStatusFields(status ->
+        status
+            .setRestoring(coldStart.isRestoring())
+            .addAllSuspects(Iterables.limit(detector.listSuspects(), MAX_REPORTED_SUSPECTS)));
+    registry.addGauge("suspected_peers", () -> detector.listSuspects().size());
+  }
+}

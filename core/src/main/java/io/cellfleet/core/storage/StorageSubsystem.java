@@ -1,0 +1,46 @@
+package io.cellfleet.core.storage;
+
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.lifecycle.IncarnationContext;
+import io.cellfleet.core.base.lifecycle.Lifecycle;
+import io.cellfleet.core.base.lifecycle.NodeState;
+import io.cellfleet.core.base.lifecycle.Registry;
+import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.spi.ObjectStore;
+import io.cellfleet.core.storage.bucket.Bucket;
+import io.cellfleet.core.storage.bucket.DeletionQueue;
+import io.cellfleet.core.storage.layer.LayerStore;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
+import io.cellfleet.core.storage.lease.LeaseStore;
+import io.cellfleet.core.storage.ownership.OwnershipStore;
+
+/** An incarnation's access to the bucket, and its lease. */
+public final class StorageSubsystem {
+  public final Bucket bucket;
+  public final LayerStore layers;
+  public final LeaseStore leases;
+  public final OwnershipStore ownershipRecords;
+  public final LeaseKeeper lease;
+  public final DeletionQueue deletions;
+
+  public StorageSubsystem(IncarnationContext context, ObjectStore store, Lease initialLease) {
+    TaskScope scope = context.scope();
+    Lifecycle lifecycle = context.lifecycle();
+    bucket = new Bucket(scope, store, context.clock(), context.counters());
+    layers = new LayerStore(scope, bucket, context.config().tuning().blockBytes());
+    leases = new LeaseStore(scope, bucket);
+    ownershipRecords = new OwnershipStore(scope, bucket);
+    lease = new LeaseKeeper(scope, leases, initialLease, lifecycle::endIncarnation);
+    deletions = new DeletionQueue(scope, context.clock(), bucket);
+
+    lifecycle.runAfterJoin(deletions::startTimers);
+    lifecycle.addUnreadyCondition(NodeState.LEASE_LAPSED, () -> !lease.isLive());
+
+    Registry registry = context.registry();
+    registry.addStatusFields(
+        status -> status.setLeaseWriteId(lease.getPublishedLease().getWriteId()));
+    registry.addGauge(
+        "lease_age_milliseconds",
+        () -> lifecycle.getReportedState() == NodeState.STARTING ? 0 : lease.getAge().toMillis());
+  }
+}
