@@ -26,6 +26,8 @@ record Problem(HttpResponseStatus status, String code, String detail, Map<String
         switch (error.getKind()) {
           case INVALID_ARGUMENT -> HttpResponseStatus.BAD_REQUEST;
           case UNKNOWN_METHOD -> HttpResponseStatus.NOT_FOUND;
+          case WRONG_VERB -> HttpResponseStatus.METHOD_NOT_ALLOWED;
+          case PRECONDITION_FAILED -> HttpResponseStatus.PRECONDITION_FAILED;
           case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
           case KEY_REUSED -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
           case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;

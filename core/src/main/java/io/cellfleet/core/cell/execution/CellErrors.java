@@ -33,7 +33,7 @@ public final class CellErrors {
       buildResponse(
           ErrorKind.KEY_REUSED,
           "idempotency_key_reused",
-          "The Idempotency-Key was already used on this cell with another method or body");
+          "The Idempotency-Key was already used on this cell with another method, body or precondition");
 
   private CellErrors() {}
 

@@ -3,7 +3,7 @@ package io.cellfleet.core.cell.execution;
 import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellError;
-import io.cellfleet.core.proto.CellReply;
+import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.state.CellLimits;
@@ -16,15 +16,21 @@ import java.util.Optional;
  * The pure steps of a command before and after its cell code: the idempotency lookup, the change,
  * the new state and its limits. Immutable, so that workers run them instead of the event loop.
  *
- * <p>A client's command that returns or rejects is logged even if it wrote nothing, because only
- * its idempotency record stops a delayed attempt from running on a later state.
+ * <p>A client's command with a final outcome is logged even if it wrote nothing, because only its
+ * idempotency record stops a delayed attempt from running on a later state.
  *
  * @param horizonDateSeconds idempotency records from before this date have expired
  * @param retentionStartSeconds records from before this date are old by the store's date alone
  * @param stampSeconds the date of new idempotency records
+ * @param usesFormat2 whether no owner of the shard will be 60a4fa4, which would replay a recorded
+ *     failure as a rejection
  */
 record CommandEvaluator(
-    NodeConfig config, long horizonDateSeconds, long retentionStartSeconds, long stampSeconds) {
+    NodeConfig config,
+    long horizonDateSeconds,
+    long retentionStartSeconds,
+    long stampSeconds,
+    boolean usesFormat2) {
   private static final CommandOutcome TOO_MANY_RECORDS =
       new CommandOutcome.Refusal(
           CellErrors.buildOverloadResponse("idempotency records for this cell"));
@@ -43,7 +49,16 @@ record CommandEvaluator(
                 : evaluateRepeat(invocation, state, record.get()));
       }
     }
-    return hasCapacityForRecord(state) ? Optional.empty() : Optional.of(TOO_MANY_RECORDS);
+    if (!hasCapacityForRecord(state)) {
+      return Optional.of(TOO_MANY_RECORDS);
+    }
+    // After the lookup, because a command's own write makes the precondition of its repeat false.
+    CellRequest request = invocation.request();
+    Optional<ExecutionResult> failure =
+        request.hasRefusal()
+            ? Optional.of(new ExecutionResult.Failed(request.getRefusal()))
+            : PreconditionCheck.findFailure(request, state);
+    return failure.map(result -> evaluateResult(invocation, appliedState, result));
   }
 
   /**
@@ -75,32 +90,33 @@ record CommandEvaluator(
    */
   CommandOutcome evaluateResult(
       Invocation invocation, CellState appliedState, ExecutionResult result) {
-    if (!(result instanceof ExecutionResult.Answered answered
-        && needsRecord(invocation, answered))) {
+    if (!needsRecord(invocation, result)) {
       return new CommandOutcome.Observation(
           result, invocation.buildResponse(config.nodeId(), result, appliedState.version()));
     }
     CellState state = appliedState.expireReplies(horizonDateSeconds);
     CellChange change =
-        state.createChange(invocation.cellId(), invocation.request(), answered, stampSeconds);
+        state.createChange(invocation.cellId(), invocation.request(), result, stampSeconds);
     CellState newState = state.applyChange(change);
     Optional<CellError> violation =
         CellLimits.findViolation(
             config.tuning(), invocation.request(), state.data(), newState.data());
     if (violation.isPresent()) {
-      return new CommandOutcome.Observation(
-          result, CellResponse.newBuilder().setError(violation.get()).build());
+      return evaluateResult(invocation, appliedState, new ExecutionResult.Failed(violation.get()));
     }
     var _ = change.getSerializedSize(); // Memoized for the event loop.
-    CellReply.Builder reply =
-        invocation.buildReply(config.nodeId(), answered, newState.version()).setRecorded(true);
-    return new CommandOutcome.Write(
-        result, CellResponse.newBuilder().setReply(reply).build(), change, newState, stampSeconds);
+    CellResponse response =
+        invocation.buildRecordedResponse(config.nodeId(), result, newState.version());
+    return new CommandOutcome.Write(result, response, change, newState, stampSeconds);
   }
 
-  private boolean needsRecord(Invocation invocation, ExecutionResult.Answered result) {
+  private boolean needsRecord(Invocation invocation, ExecutionResult result) {
     if (!result.mutations().isEmpty()) {
       return true;
+    }
+    if (result instanceof ExecutionResult.Failed(CellError error)
+        && !(usesFormat2 && FinalFailures.isFinal(error) && !invocation.request().getRestore())) {
+      return false;
     }
     // A system command checks the state for its own repeats, and its record would count as a
     // receipt.

@@ -90,6 +90,10 @@ final class CommandQueue {
     if (first.request().getRestore()) {
       return scope.compute(() -> RestoreRequests.executeCommand(first, state, evaluator));
     }
+    if (first.request().hasRefusal()) {
+      // The executor keeps state for each method, and must not see the names that clients invent.
+      return completedFuture(evaluator.findEarlyOutcome(first, state).orElseThrow());
+    }
     if (SystemCommands.isSystemCommand(first.request())) {
       Optional<CommandOutcome> refusal = evaluator.findEarlyOutcome(first, state);
       if (refusal.isPresent()) {
@@ -129,6 +133,7 @@ final class CommandQueue {
       if (batch.size() == MAX_BATCH_COMMANDS
           || invocation.attempt().getGeneration() != generation
           || invocation.request().getRestore()
+          || invocation.request().hasRefusal()
           || SystemCommands.isSystemCommand(invocation.request())) {
         break;
       }

@@ -3,7 +3,9 @@ package io.cellfleet.core.cell.execution;
 import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.base.time.ExpiryHorizon;
 import io.cellfleet.core.cluster.membership.Membership;
+import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.shard.ownership.Shard;
+import io.cellfleet.core.spi.ExecutionResult;
 
 /**
  * Copies the node's current dates and settings into a {@link CommandEvaluator}, which a worker can
@@ -28,7 +30,18 @@ final class EvaluatorFactory {
         config,
         horizon.getDateSeconds(),
         horizon.getRetentionStartSeconds(),
-        horizon.getStampSeconds());
+        horizon.getStampSeconds(),
+        shard.usesFormat2());
+  }
+
+  /**
+   * Returns whether {@code result} is a failure that the end of a deploy may resolve. This visits
+   * every member, so it is no part of the evaluator that each command needs.
+   */
+  boolean isFailureOfDeploy(ExecutionResult result) {
+    return result instanceof ExecutionResult.Failed(CellError error)
+        && FinalFailures.isSignatureMismatch(error)
+        && membership.hasOtherAppVersion(config.appVersion());
   }
 
   /** Returns the date of an idempotency record that is written now. */

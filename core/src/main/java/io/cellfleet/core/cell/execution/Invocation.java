@@ -44,7 +44,7 @@ record Invocation(
     return attempt.getRequest();
   }
 
-  /** Returns whether {@code reply} answered the same method and argument. */
+  /** Returns whether {@code reply} answered the same method, argument and precondition. */
   boolean isRepeatOf(StoredReply reply) {
     return reply.getFingerprint() == IdempotencyRecords.computeFingerprint(request());
   }
@@ -65,18 +65,37 @@ record Invocation(
     };
   }
 
+  /** Returns the response for {@code result}, which an idempotency record now holds. */
+  CellResponse buildRecordedResponse(String ownerNodeId, ExecutionResult result, long version) {
+    CellResponse.Builder response = CellResponse.newBuilder();
+    switch (result) {
+      case ExecutionResult.Answered answered ->
+          response.setReply(buildReply(ownerNodeId, answered, version).setRecorded(true));
+      case ExecutionResult.Failed(CellError error) ->
+          response.setError(error.toBuilder().setRecorded(true));
+    }
+    return response.build();
+  }
+
   /** Returns the answer that repeats {@code reply}. */
   ForwardResponse.Builder buildReplay(String ownerNodeId, StoredReply reply) {
-    CellReply.Builder replay =
-        buildReply(ownerNodeId, reply.getRejected(), reply.getBody(), reply.getVersion())
-            .setRecorded(true)
-            .setReplayed(true);
+    CellResponse.Builder replay = CellResponse.newBuilder();
+    IdempotencyRecords.findError(reply)
+        .ifPresentOrElse(
+            error -> replay.setError(error.toBuilder().setRecorded(true).setReplayed(true)),
+            () ->
+                replay.setReply(
+                    buildReply(
+                            ownerNodeId, reply.getRejected(), reply.getBody(), reply.getVersion())
+                        .setRecorded(true)
+                        .setReplayed(true)));
     return ForwardResponse.newBuilder()
-        .setResponse(CellResponse.newBuilder().setReply(replay))
+        .setResponse(replay)
         .setOriginalAttemptId(reply.getAttemptId());
   }
 
-  CellReply.Builder buildReply(String ownerNodeId, ExecutionResult.Answered result, long version) {
+  private CellReply.Builder buildReply(
+      String ownerNodeId, ExecutionResult.Answered result, long version) {
     return buildReply(
         ownerNodeId, !(result instanceof ExecutionResult.Returned), result.body(), version);
   }

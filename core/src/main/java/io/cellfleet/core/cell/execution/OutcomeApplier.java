@@ -91,6 +91,11 @@ final class OutcomeApplier {
         return evaluateResult(turn, result)
             .thenCompose(evaluated -> applyCurrentOutcome(turn, evaluated));
       }
+      case CommandOutcome.Write write when evaluators.isFailureOfDeploy(write.result()) ->
+          gate.releaseObservation(
+              invocation,
+              turn.observedSequence(),
+              invocation.buildResponse(nodeId, write.result(), turn.state().version()));
       case CommandOutcome.Write write -> {
         executor.retainRecordedResult(write.result(), invocation.response());
         return appender.logChange(

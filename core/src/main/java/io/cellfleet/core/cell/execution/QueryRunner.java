@@ -1,5 +1,7 @@
 package io.cellfleet.core.cell.execution;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.cellfleet.core.base.async.TaskScope;
@@ -10,6 +12,7 @@ import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -71,6 +74,10 @@ final class QueryRunner {
   private CompletableFuture<ExecutionResult> executeQuery(Invocation invocation, CellState state) {
     if (invocation.request().getRestore()) {
       return scope.compute(() -> RestoreRequests.executeQuery(invocation, state));
+    }
+    Optional<ExecutionResult> failure = PreconditionCheck.findFailure(invocation.request(), state);
+    if (failure.isPresent()) {
+      return completedFuture(failure.get());
     }
     return scope.bind(() -> executor.execute(dateCheck.stampRequest(invocation), state.data()));
   }

@@ -13,6 +13,7 @@ import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.state.Alarms;
 import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.EquivalentVersions;
 import io.cellfleet.core.storage.state.Inbox;
 import io.cellfleet.core.storage.state.Outbox;
 import io.cellfleet.core.storage.state.Transaction;
@@ -66,12 +67,24 @@ public final class SystemCommands {
           return runHandler(request, state, toResult(transaction), executor);
         }
       }
-      case RELEASE_RECEIPT -> Inbox.releaseReceipt(transaction, key);
-      case ACKNOWLEDGEMENT ->
-          Outbox.applyAcknowledgement(transaction, request.getAcknowledgement());
+      case RELEASE_RECEIPT -> {
+        Inbox.releaseReceipt(transaction, key);
+        return finishBookkeeping(transaction, state);
+      }
+      case ACKNOWLEDGEMENT -> {
+        Outbox.applyAcknowledgement(transaction, request.getAcknowledgement());
+        return finishBookkeeping(transaction, state);
+      }
       case TRIGGER_NOT_SET -> throw new IllegalArgumentException("The request has no trigger");
     }
     return completedFuture(toResult(transaction));
+  }
+
+  private static CompletableFuture<ExecutionResult> finishBookkeeping(
+      Transaction transaction, CellState state) {
+    return completedFuture(
+        new ExecutionResult.Returned(
+            ByteString.EMPTY, EquivalentVersions.extendRange(state, transaction.takeMutations())));
   }
 
   /** The alarm may have been rescheduled or replaced since {@code request} was made from it. */

@@ -160,11 +160,15 @@ final class PendingRequest {
     for (SentCommand sent : sentCommands) {
       if (sent.attemptId() == answer.getOriginalAttemptId()) {
         CellResponse.Builder original = answer.getResponse().toBuilder();
-        original
-            .getReplyBuilder()
-            .setReplayed(false)
-            .setGeneration(sent.generation())
-            .setOwnerNodeId(sent.ownerNodeId());
+        if (original.hasReply()) {
+          original
+              .getReplyBuilder()
+              .setReplayed(false)
+              .setGeneration(sent.generation())
+              .setOwnerNodeId(sent.ownerNodeId());
+        } else {
+          original.getErrorBuilder().setReplayed(false);
+        }
         return original.build();
       }
     }

@@ -200,11 +200,11 @@ public final class MethodStatistics {
   }
 
   private static @Nullable Outcome classifyResponse(CellResponse response, boolean fromClient) {
+    // Another version may have produced a replayed response.
+    if (response.getReply().getReplayed() || response.getError().getReplayed()) {
+      return null;
+    }
     if (response.hasReply()) {
-      // Another version may have produced a replayed reply.
-      if (response.getReply().getReplayed()) {
-        return null;
-      }
       Outcome rejection = fromClient ? Outcome.REJECTION : Outcome.HANDLER_REJECTION;
       return response.getReply().getRejected() ? rejection : Outcome.SUCCESS;
     }

@@ -30,6 +30,11 @@ public final class ApplicationState {
 
   private ApplicationState() {}
 
+  /** Returns whether {@code cell} has never had state or an alarm, or has none left. */
+  public static boolean isEmpty(CellState cell) {
+    return cell.data().findCeiling(SystemKeys.ALARM_PREFIX) == null;
+  }
+
   /** Returns the application state of {@code cell} as a sorted run. */
   public static ByteString extractRun(CellState cell) {
     return cell.data().removeBelow(SystemKeys.ALARM_PREFIX).toRun();

@@ -49,8 +49,10 @@ public final class CellLimits {
     MessageLimits limits = tuning.messageLimits();
     long lowestLimitBytes =
         Math.min(tuning.maxCellBytes(), Math.min(limits.outboxBytes(), limits.receiptBytes()));
-    // An acknowledgement can grow an entry by its delivered flag, and is needed to delete it.
-    if (newData.getEncodedBytes() <= lowestLimitBytes || command.hasAcknowledgement()) {
+    // These steps can add a delivered flag or EquivalentVersions, but are needed to free any space.
+    if (newData.getEncodedBytes() <= lowestLimitBytes
+        || command.hasAcknowledgement()
+        || command.hasReleaseReceipt()) {
       return Optional.empty();
     }
     Usage before = Usage.of(oldData);

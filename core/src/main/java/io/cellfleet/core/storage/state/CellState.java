@@ -57,7 +57,7 @@ public record CellState(long version, Table data, Table replies, long wakeupDate
    * record. Without mutations it keeps the version.
    */
   public CellChange createChange(
-      CellId cellId, CellRequest command, ExecutionResult.Answered result, long dateSeconds) {
+      CellId cellId, CellRequest command, ExecutionResult result, long dateSeconds) {
     long newVersion = result.mutations().isEmpty() ? version : version + 1;
     ByteString mutations = UnsafeByteOperations.unsafeWrap(SortedRun.encode(result.mutations()));
     ByteString records = IdempotencyRecords.encodeRecord(command, newVersion, result, dateSeconds);

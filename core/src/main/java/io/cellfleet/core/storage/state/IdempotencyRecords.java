@@ -1,10 +1,12 @@
 package io.cellfleet.core.storage.state;
 
 import com.google.common.collect.Streams;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.cellfleet.core.proto.CellChange;
+import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.StoredReply;
 import io.cellfleet.core.spi.ExecutionResult;
@@ -20,8 +22,8 @@ import java.util.stream.LongStream;
  *
  * <p>A record's key is the epoch of the store date at which it was written, then a hash of the
  * idempotency key. Expiry therefore removes a key prefix, and a lookup seeks once per live epoch.
- * The key of a rejection has a suffix, which hides it from protocol revision 0: that revision looks
- * up exact keys, and would replay a rejection as a success.
+ * The key of a rejection or failure has a suffix, which the storage format requires and a lookup
+ * ignores.
  */
 public final class IdempotencyRecords {
   private static final int EPOCH_SECONDS = 30;
@@ -44,8 +46,8 @@ public final class IdempotencyRecords {
   }
 
   /**
-   * Returns the record for the idempotency key of {@code command}. If an owner of protocol revision
-   * 0 has missed one record and run the command again, the latest one counts.
+   * Returns the record for the idempotency key of {@code command}. A bucket of 9fe86a9 can have
+   * several, of which the latest one counts.
    */
   public static Optional<IdempotencyRecord> findRecord(CellState state, CellRequest command) {
     byte[] keyHash = hashKey(command.getIdempotencyKey());
@@ -69,30 +71,59 @@ public final class IdempotencyRecords {
 
   /** Returns the hash that tells a repeat of {@code command} from another use of its key. */
   public static long computeFingerprint(CellRequest command) {
-    return Hashing.murmur3_128()
-        .newHasher()
-        .putUnencodedChars(command.getMethod())
-        .putChar('\0')
-        .putBytes(command.getArgument().asReadOnlyByteBuffer())
-        .hash()
-        .asLong();
+    Hasher hasher =
+        Hashing.murmur3_128()
+            .newHasher()
+            .putUnencodedChars(command.getMethod())
+            .putChar('\0')
+            .putBytes(command.getArgument().asReadOnlyByteBuffer());
+    if (command.hasPrecondition()) {
+      byte[] precondition = command.getPrecondition().toByteArray();
+      hasher.putBytes(precondition).putInt(precondition.length);
+    }
+    return hasher.hash().asLong();
+  }
+
+  /** Returns the error that {@code reply} records, unless its command returned or was rejected. */
+  public static Optional<CellError> findError(StoredReply reply) {
+    return reply.getErrorCode().isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            CellError.newBuilder()
+                .setKind(reply.getErrorKind())
+                .setCode(reply.getErrorCode())
+                .setDetail(reply.getBody().toStringUtf8())
+                .build());
   }
 
   static ByteString encodeRecord(
-      CellRequest command, long version, ExecutionResult.Answered result, long dateSeconds) {
+      CellRequest command, long version, ExecutionResult result, long dateSeconds) {
     StoredReply reply =
-        StoredReply.newBuilder()
+        encodeResult(result)
             .setFingerprint(computeFingerprint(command))
             .setVersion(version)
             .setAttemptId(command.getAttemptId())
-            .setBody(result.body())
-            .setRejected(result instanceof ExecutionResult.Rejected)
             .build();
     ByteString key =
         encodeKey((int) (dateSeconds / EPOCH_SECONDS), hashKey(command.getIdempotencyKey()))
             .concat(reply.getRejected() ? REJECTION_SUFFIX : ByteString.EMPTY);
     return UnsafeByteOperations.unsafeWrap(
         SortedRun.encode(Map.of(key, Optional.of(reply.toByteString()))));
+  }
+
+  private static StoredReply.Builder encodeResult(ExecutionResult result) {
+    return switch (result) {
+      case ExecutionResult.Answered answered ->
+          StoredReply.newBuilder()
+              .setBody(answered.body())
+              .setRejected(answered instanceof ExecutionResult.Rejected);
+      case ExecutionResult.Failed(CellError error) ->
+          StoredReply.newBuilder()
+              .setBody(error.getDetailBytes())
+              .setRejected(true)
+              .setErrorKind(error.getKind())
+              .setErrorCode(error.getCode());
+    };
   }
 
   /** Returns the run that moves {@code record} to the epoch of {@code dateSeconds}, a later one. */

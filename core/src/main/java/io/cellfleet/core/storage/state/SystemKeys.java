@@ -19,6 +19,7 @@ final class SystemKeys {
   static final ByteString OUTBOX_SEQUENCE = createKey(0x01);
   static final ByteString OUTBOX_PREFIX = createKey(0x02);
   static final ByteString RECEIPT_PREFIX = createKey(0x03);
+  static final ByteString EQUIVALENT_VERSIONS = createKey(0x04);
 
   /**
    * A run that has this key deletes every older entry above it: the alarms and the state of the
