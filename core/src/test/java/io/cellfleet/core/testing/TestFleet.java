@@ -41,6 +41,9 @@ public final class TestFleet {
     /** The error of the {@code Date} that this node's store endpoint sends. */
     public long dateOffsetSeconds;
 
+    /** The error of this node's wall clock. */
+    public long wallOffsetSeconds;
+
     /** The speed of this node's monotonic clock and timers. Set it before {@link #start}. */
     public double clockRate = 1;
 
@@ -64,7 +67,8 @@ public final class TestFleet {
 
             @Override
             public long readWallMillis() {
-              return environment.loop.readWallMillis();
+              return environment.loop.readWallMillis()
+                  + (InMemoryStore.INITIAL_DATE_SECONDS + wallOffsetSeconds) * 1_000;
             }
           };
       var scheduler =

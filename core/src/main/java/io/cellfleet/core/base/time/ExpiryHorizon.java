@@ -20,6 +20,10 @@ import java.util.function.Consumer;
  * while the window contains the arrival of a shard, the horizon is also at most the lowest time
  * that a peer has reported in it.
  *
+ * <p>A node whose {@code Date} is an {@linkplain StoreClock#isOutlier outlier} expires nothing, and
+ * stamps no record with a date that lags. If all nodes see the same wrong {@code Date}, their
+ * stamps and horizons agree, so records expire as usual.
+ *
  * <p>Not thread-safe. The node's event loop owns each instance.
  */
 public final class ExpiryHorizon {
@@ -77,6 +81,9 @@ public final class ExpiryHorizon {
 
   /** Returns the store date before which records have expired. */
   public long getDateSeconds() {
+    if (clock.isOutlier()) {
+      return 0;
+    }
     return shardArrived ? Math.min(horizonDateSeconds, peerSeconds) : horizonDateSeconds;
   }
 
@@ -136,7 +143,8 @@ public final class ExpiryHorizon {
    * moved back.
    */
   public long getStampSeconds() {
-    return Math.max(minStampSeconds, clock.getDateSeconds());
+    return Math.max(
+        minStampSeconds, clock.isOutlier() ? clock.getLatestSeconds() : clock.getDateSeconds());
   }
 
   /**
@@ -161,7 +169,7 @@ public final class ExpiryHorizon {
         new Sample(
             scope.readNanos(),
             clock.getDateSeconds(),
-            clock.getEarliestSeconds(),
+            clock.getEarliestStoreSeconds(),
             unsampledPeerSeconds,
             unsampledShardArrived));
     unsampledPeerSeconds = Long.MAX_VALUE;

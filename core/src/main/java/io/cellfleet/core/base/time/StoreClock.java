@@ -3,6 +3,7 @@ package io.cellfleet.core.base.time;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.proto.CellRequest;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * Estimates the store's time from its {@code Date} headers, as an earliest and a latest time.
@@ -14,6 +15,10 @@ import java.time.Duration;
  * therefore keeps two intervals: {@code reported} follows the headers, and {@code trusted}
  * continues from before the jump. The bounds span both, until the headers return or the jump is
  * confirmed by the wall clock, by a peer or by its duration.
+ *
+ * <p>The headers can also be wrong from the start, or for long. So the bounds also extend to the
+ * median of the members' wall clocks ({@link WallClockVote}). While the two differ by more than
+ * {@code TOLERANCE_SECONDS}, the {@code Date} is disputed, and cell code gets no time.
  *
  * <p>Invariant: if the headers are right, the earliest time is never ahead, whatever the node's
  * clocks do, and the latest time never precedes the start of a store request that has been
@@ -33,6 +38,13 @@ public final class StoreClock {
 
   private final TaskScope scope;
   private final ClockRateEstimator rateEstimator = new ClockRateEstimator();
+
+  private final WallClockVote vote = new WallClockVote();
+
+  /** The offset of the members' median wall clock from the monotonic clock, if there is one. */
+  private Optional<TimeInterval> medianOffset = Optional.empty();
+
+  private boolean peersUndisputed;
 
   /** The instant that the intervals describe. */
   private ClockReading responseReading;
@@ -75,14 +87,71 @@ public final class StoreClock {
     return Duration.ofNanos((long) (timeout.toNanos() * rateEstimator.getRate()));
   }
 
-  /** Returns a time that has passed. */
+  /** Returns a time that has passed, unless both the store and most wall clocks are ahead. */
   public long getEarliestSeconds() {
+    return medianOffset.isEmpty()
+        ? getEarliestStoreSeconds()
+        : Math.min(
+            getEarliestStoreSeconds(), getMedianAt(scope.readNanos() / 1_000).getLastWholeSecond());
+  }
+
+  /** Returns a time that has passed by the headers alone. */
+  public long getEarliestStoreSeconds() {
     return Math.min(headerSeconds, bounds.getMinSeconds());
   }
 
-  /** Returns a time that has not passed. */
+  /** Returns a time that has not passed, unless both the store and most wall clocks are behind. */
   public long getLatestSeconds() {
-    return Math.max(headerSeconds + 1, extrapolateMaxSeconds(bounds));
+    long storeSeconds = Math.max(headerSeconds + 1, extrapolateMaxSeconds(bounds));
+    return medianOffset.isEmpty()
+        ? storeSeconds
+        : Math.max(storeSeconds, getMedianAt(scope.readNanos() / 1_000).getFirstWholeSecond());
+  }
+
+  /** Returns whether the majority of the members' wall clocks contradicts the latest header. */
+  public boolean isDisputed() {
+    return medianOffset.isPresent()
+        && !reported.isWithin(TOLERANCE_SECONDS, getMedianAt(responseReading.monotonicMicros()));
+  }
+
+  /** Returns whether this node's {@code Date} is disputed, whereas that of most peers is not. */
+  public boolean isOutlier() {
+    return peersUndisputed && isDisputed();
+  }
+
+  /** Returns how far the latest header is ahead of the median wall clock, or 0 without a median. */
+  public long getDateLeadSeconds() {
+    return medianOffset.isEmpty()
+        ? 0
+        : headerSeconds - getMedianAt(responseReading.monotonicMicros()).getMinSeconds();
+  }
+
+  /**
+   * Records the wall clock of {@code peer} from a response that has just arrived.
+   *
+   * @param dateDisputed the peer's own result of {@link #isDisputed}
+   * @param requestReading the result of {@link #readLocalClocks} before the request was sent
+   */
+  public void observeWallClock(
+      String peer, long wallMillis, boolean dateDisputed, ClockReading requestReading) {
+    vote.recordSample(peer, wallMillis, dateDisputed, requestReading, readLocalClocks());
+    recountVote();
+  }
+
+  public void removeWallClock(String peer) {
+    vote.removeSample(peer);
+    recountVote();
+  }
+
+  public void clearWallClocks() {
+    vote.clearSamples();
+    recountVote();
+  }
+
+  /** Updates the median with the current value of this node's wall clock. */
+  public void recountVote() {
+    medianOffset = vote.computeMedianOffset(readLocalClocks(), isDisputed());
+    peersUndisputed = vote.hasUndisputedMajority();
   }
 
   /**
@@ -104,7 +173,7 @@ public final class StoreClock {
     return request.toBuilder()
         .setEarliestDateSeconds(getEarliestSeconds())
         .setDateSeconds(getLatestSeconds())
-        .setDateUnconfirmed(!dateChecked || hasUnconfirmedJump())
+        .setDateUnconfirmed(!dateChecked || hasUnconfirmedJump() || isDisputed())
         .build();
   }
 
@@ -156,6 +225,11 @@ public final class StoreClock {
     }
   }
 
+  /** Returns the date for a peer's {@link #advanceTo}, which must not get an outlier's error. */
+  public long getDateSecondsForPeers() {
+    return isOutlier() ? getEarliestSeconds() : dateSeconds;
+  }
+
   /** Raises {@link #getDateSeconds} to a date that a peer has seen. The bounds do not change. */
   public void advanceTo(long observedDateSeconds) {
     dateSeconds = Math.max(dateSeconds, observedDateSeconds);
@@ -168,6 +242,10 @@ public final class StoreClock {
       trusted = reported;
       bounds = reported;
     }
+  }
+
+  private TimeInterval getMedianAt(long monotonicMicros) {
+    return medianOffset.orElseThrow().plus(new TimeInterval(monotonicMicros, monotonicMicros));
   }
 
   private boolean hasUnconfirmedJump() {

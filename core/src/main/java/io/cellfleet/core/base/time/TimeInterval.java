@@ -19,6 +19,16 @@ record TimeInterval(long minMicros, long maxMicros) {
     return Math.ceilDiv(maxMicros, MICROS_PER_SECOND);
   }
 
+  /** Returns the lower bound, rounded up. */
+  long getFirstWholeSecond() {
+    return Math.ceilDiv(minMicros, MICROS_PER_SECOND);
+  }
+
+  /** Returns the upper bound, rounded down. */
+  long getLastWholeSecond() {
+    return Math.floorDiv(maxMicros, MICROS_PER_SECOND);
+  }
+
   TimeInterval plus(TimeInterval duration) {
     return new TimeInterval(minMicros + duration.minMicros, maxMicros + duration.maxMicros);
   }

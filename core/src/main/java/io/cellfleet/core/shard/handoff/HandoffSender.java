@@ -197,7 +197,7 @@ public final class HandoffSender {
       completion
           .setRecord(record.value())
           .setEtag(record.etag())
-          .setDateSeconds(clock.getDateSeconds())
+          .setDateSeconds(clock.getDateSecondsForPeers())
           .addAllUnloaded(snapshot.unloadedHashes());
     }
     return completion;
@@ -228,7 +228,7 @@ public final class HandoffSender {
       transferred.addMoves(
           Move.newBuilder()
               .setSourceIncarnation(current.getOwner())
-              .setDateSeconds(clock.getDateSeconds()));
+              .setDateSeconds(clock.getDateSecondsForPeers()));
       if (transferred.getMovesCount() > MAX_RECORDED_MOVES) {
         transferred.removeMoves(0);
       }

@@ -1,0 +1,84 @@
+package io.cellfleet.core.base.time;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+
+/**
+ * The time that the majority of the members' wall clocks shows, this node's included.
+ *
+ * <p>A sample is the offset of a peer's wall clock from this node's monotonic clock, measured over
+ * one round trip. It therefore stays valid while that peer is paused or unreachable, and a step of
+ * this node's wall clock changes only this node's vote.
+ *
+ * <p>Not thread-safe. The node's event loop owns the instance.
+ */
+final class WallClockVote {
+  /** Only the latest samples vote, so that they are seconds old in a fleet of any size. */
+  private static final int MAX_PEER_COUNT = 8;
+
+  private static final int MIN_VOTER_COUNT = 3;
+
+  /** {@code dateDisputed} is the result of the peer's own vote. */
+  private record Sample(TimeInterval offset, boolean dateDisputed) {}
+
+  /** By incarnation, oldest first. */
+  private final SequencedMap<String, Sample> samples = new LinkedHashMap<>();
+
+  /** Records that the wall clock of {@code peer} showed {@code wallMillis} between the readings. */
+  void recordSample(
+      String peer,
+      long wallMillis,
+      boolean dateDisputed,
+      ClockReading requestReading,
+      ClockReading responseReading) {
+    var offset =
+        new TimeInterval(
+            wallMillis * 1_000 - responseReading.monotonicMicros(),
+            (wallMillis + 1) * 1_000 - requestReading.monotonicMicros());
+    // A round trip that includes a pause of this node would agree with any date within that pause.
+    if (offset.maxMicros() - offset.minMicros() <= StoreClock.TOLERANCE_SECONDS * 1_000_000) {
+      samples.putLast(peer, new Sample(offset, dateDisputed));
+      if (samples.size() > MAX_PEER_COUNT) {
+        samples.pollFirstEntry();
+      }
+    }
+  }
+
+  void removeSample(String peer) {
+    samples.remove(peer);
+  }
+
+  void clearSamples() {
+    samples.clear();
+  }
+
+  /**
+   * Returns the offset of the median wall clock from the monotonic clock. With an even number of
+   * voters, the interval spans both middle values.
+   *
+   * <p>Fewer than three voters have no median. But a dispute must not end merely because a peer
+   * restarts, so while {@code dateDisputed} is set, the remaining peer decides, or else this node.
+   */
+  Optional<TimeInterval> computeMedianOffset(ClockReading now, boolean dateDisputed) {
+    List<TimeInterval> offsets = new ArrayList<>();
+    samples.values().forEach(sample -> offsets.add(sample.offset()));
+    long ownOffsetMicros = now.wallMicros() - now.monotonicMicros();
+    offsets.add(new TimeInterval(ownOffsetMicros, ownOffsetMicros + 1_000));
+    if (offsets.size() < MIN_VOTER_COUNT) {
+      return dateDisputed ? Optional.of(offsets.getFirst()) : Optional.empty();
+    }
+    long[] minMicros = offsets.stream().mapToLong(TimeInterval::minMicros).sorted().toArray();
+    long[] maxMicros = offsets.stream().mapToLong(TimeInterval::maxMicros).sorted().toArray();
+    return Optional.of(
+        new TimeInterval(minMicros[(offsets.size() - 1) / 2], maxMicros[offsets.size() / 2]));
+  }
+
+  /** Returns whether more than half of the sampled peers have an undisputed {@code Date}. */
+  boolean hasUndisputedMajority() {
+    return 2 * samples.values().stream().filter(sample -> !sample.dateDisputed()).count()
+        > samples.size();
+  }
+}
