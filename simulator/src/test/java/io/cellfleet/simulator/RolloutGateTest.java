@@ -113,14 +113,26 @@ class RolloutGateTest {
     fleet.run.fleet.endProcess(canary, /* silent= */ true);
     for (int second = 0; second < 15; second++) {
       assertThat(checkGate(observer, "v2").reasons()).isNotEmpty();
+      assertThat(checkGate(observer, null).reasons()).isNotEmpty();
       fleet.runSeconds(1);
     }
+    assertThat(checkGate(observer, null).reasons()).singleElement().asString().contains("canary");
     assertThat(checkGate(observer, "v1").reasons()).isEmpty();
     assertThat(checkGate(observer, "v3").reasons()).isEmpty();
 
     fleet.restartNode(canary, "v1");
     fleet.runSeconds(5);
     assertThat(checkGate(observer, "v2").reasons()).isEmpty();
+    assertThat(checkGate(observer, null).reasons()).isEmpty();
+  }
+
+  @Test
+  void opensAfterCrashOfNodeThatIsNoCanary() {
+    fleet.addNode("v1", null);
+    fleet.run.fleet.endProcess(fleet.initialNodes.getLast(), /* silent= */ true);
+    fleet.runSeconds(20);
+
+    assertThat(checkGate(fleet.initialNodes.getFirst(), null).reasons()).isEmpty();
   }
 
   @Test

@@ -68,7 +68,7 @@ public final class MethodSampleFetcher {
                 membership.getMembers().stream().map(NodeVersion::describePeer),
                 Stream.of(ownVersion))
             .toList();
-    Optional<NodeFailure> failure = toVersion.flatMap(version -> findFailedCanary(version, nodes));
+    Optional<NodeFailure> failure = findFailedCanary(toVersion, nodes);
     if (failure.isPresent()) {
       return completedFuture(
           GateDecision.forReasons(
@@ -79,17 +79,22 @@ public final class MethodSampleFetcher {
     return compareVersions(VersionPair.selectVersions(nodes, toVersion, clock.getDateSeconds()));
   }
 
-  /** A node that started before the newest running version belongs to the target of a rollback. */
-  private Optional<NodeFailure> findFailedCanary(String version, List<NodeVersion> nodes) {
+  /**
+   * Returns the failure of the only node of {@code toVersion}, or of any version if that is empty.
+   * A node that started before the newest running version belongs to the target of a rollback.
+   */
+  private Optional<NodeFailure> findFailedCanary(
+      Optional<String> toVersion, List<NodeVersion> nodes) {
     return history.failures().listRecentFailures().stream()
-        .filter(failure -> failure.getAppVersion().equals(version) && !failure.getRejoined())
+        .filter(failure -> toVersion.map(failure.getAppVersion()::equals).orElse(true))
+        .filter(failure -> !failure.getRejoined())
         .filter(failure ->
             clock.getDateSeconds() - failure.getFailureDateSeconds()
                 < FAILED_CANARY_PERIOD.toSeconds())
         .filter(failure ->
             nodes.stream()
                 .noneMatch(node ->
-                    node.version().equals(version)
+                    node.version().equals(failure.getAppVersion())
                         || node.nodeId().equals(failure.getNodeId())
                         || node.versionDateSeconds() > failure.getStartDateSeconds()))
         .findFirst();
