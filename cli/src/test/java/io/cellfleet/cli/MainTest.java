@@ -12,6 +12,7 @@ import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MainTest {
   static Set<String> getCommandNames() {
@@ -44,6 +45,23 @@ class MainTest {
 
     assertThat(result.exitCode()).isEqualTo(2);
     assertThat(result.stderr()).hasLineCount(1).contains("CELLFLEET_PORT", "tcp://service:80");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"${UNSET_STAGE}", "${user.name}", "${PATH}"})
+  void refusesUnexpandedVariableInEnvironmentValue(String reference) {
+    CommandResult result = runCommand(Map.of("CELLFLEET_BUCKET", "shop-" + reference), "export");
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.stderr()).hasLineCount(1).contains("CELLFLEET_BUCKET contains " + reference);
+  }
+
+  @Test
+  void ignoresUnexpandedVariableIfFlagOverridesIt() {
+    CommandResult result =
+        runCommand(Map.of("CELLFLEET_BUCKET", "${STAGE}"), "export", "--bucket", "ftp://shop");
+
+    assertThat(result.stderr()).contains("ftp://shop").doesNotContain("STAGE");
   }
 
   @Test

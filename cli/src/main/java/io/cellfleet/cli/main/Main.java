@@ -90,12 +90,22 @@ public final class Main {
   }
 
   public static CommandLine createCommandLine(Map<String, String> environment) {
+    var defaults = new EnvironmentDefaults(environment);
     return new CommandLine(new Main())
         .registerConverter(Duration.class, new DurationConverter())
         .registerConverter(InetSocketAddress.class, new SocketAddressConverter())
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
-        .setDefaultValueProvider(new EnvironmentDefaults(environment))
+        .setInterpolateVariables(false)
+        .setDefaultValueProvider(defaults)
+        .setExecutionStrategy(parseResult -> {
+          Integer helpExitCode = CommandLine.executeHelpRequest(parseResult);
+          if (helpExitCode != null) {
+            return helpExitCode;
+          }
+          defaults.checkExpanded(parseResult);
+          return new CommandLine.RunLast().execute(parseResult);
+        })
         .setParameterExceptionHandler(ErrorReporter::reportUsageError)
         .setExecutionExceptionHandler(ErrorReporter::reportFailure);
   }
