@@ -121,6 +121,8 @@
           <classesDirectory>${project.build.outputDirectory}</classesDirectory>
           <systemPropertyVariables>
             <cellfleet.launcher>${maven.multiModuleProjectDirectory}/bin/cellfleet</cellfleet.launcher>
+            <!-- Without the leading 0, Maven replaces the placeholder with an empty value. -->
+            <cellfleet.forkNumber>0${surefire.forkNumber}</cellfleet.forkNumber>
           </systemPropertyVariables>
           <environmentVariables>
             <CELLFLEET_SKIP_BUILD>1</CELLFLEET_SKIP_BUILD>

@@ -28,6 +28,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +38,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Runs {@code rollout} against a stub of a fleet of five nodes. */
 @Timeout(120)
+@Execution(ExecutionMode.CONCURRENT)
 class RolloutCommandTest {
   private final Map<String, ObjectNode> nodes = new ConcurrentHashMap<>();
   private final Set<String> gateQueries = ConcurrentHashMap.newKeySet();

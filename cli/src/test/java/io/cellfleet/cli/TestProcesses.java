@@ -12,6 +12,14 @@ import java.util.jar.JarOutputStream;
 
 /** The command lines, ports and application JARs of the processes that tests start. */
 final class TestProcesses {
+  private static final int PORTS_PER_FORK = 3_000;
+
+  /** Concurrent test JVMs use disjoint ranges, since a port is free while its node restarts. */
+  private static final int FIRST_PORT =
+      20_000
+          + PORTS_PER_FORK
+              * (Integer.parseInt(System.getProperty("cellfleet.forkNumber", "0")) % 4);
+
   private TestProcesses() {}
 
   /** Returns the command of a node with the admin port {@code index} of {@code ports}. */
@@ -43,7 +51,9 @@ final class TestProcesses {
   /** Searches below the ephemeral range, where outgoing connections cannot occupy a port later. */
   static DevPorts findFreePorts(int nodeCount) {
     for (int attempt = 1; ; attempt++) {
-      DevPorts ports = new DevPorts(ThreadLocalRandom.current().nextInt(20_000, 32_000), nodeCount);
+      DevPorts ports =
+          new DevPorts(
+              FIRST_PORT + ThreadLocalRandom.current().nextInt(PORTS_PER_FORK - 500), nodeCount);
       try {
         ports.checkAvailability();
         return ports;

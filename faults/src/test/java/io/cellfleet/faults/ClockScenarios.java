@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Commands read the time and set alarms while several nodes' clocks are wrong. */
-@Tag("promises")
+@Tag("ci")
 class ClockScenarios extends LedgerScenario {
   @Test
   void servesStoreTimeThroughWrongClocks() throws Exception {

@@ -5,7 +5,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A gateway before the store answers some requests with its own pages, and drops them. */
-@Tag("promises")
+@Tag("ci")
 class GatewayScenarios extends LedgerScenario {
   /** The pages continue while all nodes are killed and recovered. */
   @Test

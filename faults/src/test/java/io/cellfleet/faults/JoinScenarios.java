@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Faults begin while a joining node, which already holds a lease, grows its heap. */
-@Tag("promises")
+@Tag("ci")
 class JoinScenarios extends LedgerScenario {
   private static final Duration GROWTH_TIMEOUT = Duration.ofMinutes(1);
 
