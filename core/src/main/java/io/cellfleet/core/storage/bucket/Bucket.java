@@ -180,6 +180,12 @@ public final class Bucket {
     return createListing(prefix, startAfter, priority).collectKeysWithin(maxPageCount);
   }
 
+  /** Requests one page of a listing, for a caller that spreads the listing over time. */
+  public CompletableFuture<StoreResult.Listed> listPage(
+      StoreRequest.ListKeys request, Priority priority) {
+    return sender.sendUntilDefinite(request, priority).thenApply(StoreResult.Listed.class::cast);
+  }
+
   private Listing createListing(String prefix, String startAfter, Priority priority) {
     return new Listing(
         scope, sender, new StoreRequest.ListKeys(prefix, startAfter), Integer.MAX_VALUE, priority);
