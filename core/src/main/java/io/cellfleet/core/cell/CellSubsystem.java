@@ -30,6 +30,7 @@ import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.OwnershipSubsystem;
 import io.cellfleet.core.shard.recovery.RecoverySubsystem;
 import io.cellfleet.core.storage.StorageSubsystem;
+import io.cellfleet.core.storage.restore.RestoreRecordStore;
 import java.time.Duration;
 
 /** The request path from the router to the response, and the delivery of alarms and messages. */
@@ -89,7 +90,8 @@ public final class CellSubsystem {
             clock,
             messageGate,
             new DateCheck(scope, clock, cluster.barrier),
-            membership);
+            membership,
+            new RestoreRecordStore(storage.bucket));
     var evictor = new CellEvictor(scope, shards, memory, horizon, runner::isBusy, counters);
     router =
         new Router(

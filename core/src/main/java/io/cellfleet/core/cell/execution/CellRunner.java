@@ -1,5 +1,7 @@
 package io.cellfleet.core.cell.execution;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.base.time.ExpiryHorizon;
@@ -12,6 +14,7 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.ForwardRequest;
 import io.cellfleet.core.proto.ForwardResponse;
 import io.cellfleet.core.spi.CellExecutor;
+import io.cellfleet.core.storage.restore.RestoreRecordStore;
 import io.cellfleet.core.storage.state.CellId;
 import java.util.concurrent.CompletableFuture;
 
@@ -26,6 +29,7 @@ public final class CellRunner {
   private final AdmissionControl admission;
   private final QueryRunner queries;
   private final CommandRunner commands;
+  private final StaleLockRemover staleLocks;
 
   public CellRunner(
       TaskScope scope,
@@ -40,7 +44,8 @@ public final class CellRunner {
       StoreClock clock,
       MessageGate messageGate,
       DateCheck dateCheck,
-      Membership membership) {
+      Membership membership,
+      RestoreRecordStore restoreRecords) {
     this.scope = scope;
     this.admission = admission;
     queries = new QueryRunner(scope, config.nodeId(), executor, access, gate, commitLog, dateCheck);
@@ -58,11 +63,20 @@ public final class CellRunner {
             appender,
             this::startInvocation);
     commands = new CommandRunner(scope, executor, access, clock, dateCheck, evaluators, applier);
+    staleLocks = new StaleLockRemover(scope, restoreRecords, attempt -> runAttempt(attempt, 0));
   }
 
   /** Serves an attempt that has waited {@code waitedNanos} for the event loop. */
   public CompletableFuture<ForwardResponse> handleAttempt(
       ForwardRequest attempt, long waitedNanos) {
+    return runAttempt(attempt, waitedNanos)
+        .thenCompose(response ->
+            StaleLockRemover.isRefusedByLock(response)
+                ? staleLocks.repeatAttempt(attempt)
+                : completedFuture(response));
+  }
+
+  private CompletableFuture<ForwardResponse> runAttempt(ForwardRequest attempt, long waitedNanos) {
     CellRequest request = attempt.getRequest();
     var cellId = new CellId(attempt.getCellHash(), request.getType(), request.getId());
     long nowNanos = scope.readNanos();

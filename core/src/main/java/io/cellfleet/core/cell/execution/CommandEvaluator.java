@@ -10,6 +10,7 @@ import io.cellfleet.core.storage.state.CellLimits;
 import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.core.storage.state.IdempotencyRecords;
 import io.cellfleet.core.storage.state.IdempotencyRecords.IdempotencyRecord;
+import io.cellfleet.core.storage.state.RestoreSteps;
 import java.util.Optional;
 
 /**
@@ -48,6 +49,10 @@ record CommandEvaluator(
                 ? new CommandOutcome.Repeat(record.get())
                 : evaluateRepeat(invocation, state, record.get()));
       }
+    }
+    // After the lookup, because the refusal says that the command has not been applied.
+    if (RestoreSteps.isLocked(state.data()) && !invocation.request().hasRestoreStep()) {
+      return Optional.of(RestoreRequests.CELL_LOCKED);
     }
     if (!hasCapacityForRecord(state)) {
       return Optional.of(TOO_MANY_RECORDS);

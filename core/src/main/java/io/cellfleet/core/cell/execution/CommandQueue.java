@@ -87,7 +87,7 @@ final class CommandQueue {
       return completedFuture(speculative.outcome());
     }
     speculativeOutcomes.clear();
-    if (first.request().getRestore()) {
+    if (first.request().getRestore() || first.request().hasRestoreStep()) {
       return scope.compute(() -> RestoreRequests.executeCommand(first, state, evaluator));
     }
     if (first.request().hasRefusal()) {

@@ -12,6 +12,7 @@ import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.RestoreSteps;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -74,6 +75,9 @@ final class QueryRunner {
   private CompletableFuture<ExecutionResult> executeQuery(Invocation invocation, CellState state) {
     if (invocation.request().getRestore()) {
       return scope.compute(() -> RestoreRequests.executeQuery(invocation, state));
+    }
+    if (RestoreSteps.isLocked(state.data())) {
+      return completedFuture(new ExecutionResult.Failed(RestoreSteps.CELL_RESTORING));
     }
     Optional<ExecutionResult> failure = PreconditionCheck.findFailure(invocation.request(), state);
     if (failure.isPresent()) {

@@ -1,12 +1,34 @@
 package io.cellfleet.core.cell.execution;
 
 import io.cellfleet.core.base.time.StoreClock;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.state.ApplicationState;
 import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.RestoreSteps;
 
-/** The steps of a request with {@code restore}, which runs no cell code. */
+/** Executes the requests with {@code restore} or {@code restore_step}, which run no cell code. */
 final class RestoreRequests {
+  static final CommandOutcome CELL_LOCKED =
+      new CommandOutcome.Refusal(
+          CellResponse.newBuilder().setError(RestoreSteps.CELL_RESTORING).build());
+
+  private static final CommandOutcome NOT_FINALIZED =
+      new CommandOutcome.Refusal(
+          CellErrors.buildResponse(
+              ErrorKind.UNAVAILABLE,
+              "not_finalized",
+              "A restore can lock the cell only after its shard has been upgraded to format 2"));
+
+  private static final CommandOutcome LOCK_REQUIRED =
+      new CommandOutcome.Refusal(
+          CellErrors.buildResponse(
+              ErrorKind.INVALID_ARGUMENT,
+              "restore_superseded",
+              "The fleet was finalized after this restore began, and a later one has run"));
+
   private RestoreRequests() {}
 
   /**
@@ -25,14 +47,28 @@ final class RestoreRequests {
     return ApplicationState.countDifferences(state.data(), query.request().getArgument());
   }
 
-  /** Replaces the application's part of {@code state} with the argument. Call on a worker. */
+  /**
+   * Applies a restore step, or a replacement without a lock, to {@code state}. Call on a worker.
+   */
   static CommandOutcome executeCommand(
       Invocation command, CellState state, CommandEvaluator evaluator) {
     return evaluator
         .findEarlyOutcome(command, state)
-        .orElseGet(() ->
-            new CommandOutcome.Unevaluated(
-                ApplicationState.computeReplacement(
-                    state.data(), command.request().getArgument())));
+        .orElseGet(() -> executeRequest(command.request(), state, evaluator.usesFormat2()));
+  }
+
+  private static CommandOutcome executeRequest(
+      CellRequest request, CellState state, boolean usesFormat2) {
+    if (request.hasRestoreStep()) {
+      return usesFormat2
+          ? new CommandOutcome.Unevaluated(
+              RestoreSteps.executeStep(request.getRestoreStep(), request.getArgument(), state))
+          : NOT_FINALIZED;
+    }
+    // A restore with locks does not wait for the deadline of this request.
+    return RestoreSteps.hasProgress(state.data())
+        ? LOCK_REQUIRED
+        : new CommandOutcome.Unevaluated(
+            ApplicationState.computeReplacement(state.data(), request.getArgument()));
   }
 }

@@ -75,7 +75,8 @@ public final class SystemCommands {
         Outbox.applyAcknowledgement(transaction, request.getAcknowledgement());
         return finishBookkeeping(transaction, state);
       }
-      case TRIGGER_NOT_SET -> throw new IllegalArgumentException("The request has no trigger");
+      case RESTORE_STEP, TRIGGER_NOT_SET ->
+          throw new IllegalArgumentException("Unexpected trigger=" + request.getTriggerCase());
     }
     return completedFuture(toResult(transaction));
   }

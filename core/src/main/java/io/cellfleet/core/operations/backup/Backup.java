@@ -83,6 +83,7 @@ public record Backup(
                 .thenCompose(_ -> copyShards(etag, 1))
                 .thenCompose(progress ->
                     copySchema()
+                        .thenCompose(_ -> new RestoreGuard(this).copyNumber())
                         .thenCompose(_ -> awaitExpiry(progress))
                         .thenCompose(
                             _ -> targetRequests.writeRequest(BackupRequest.newBuilder(), etag))
@@ -103,7 +104,8 @@ public record Backup(
         .checkCopyComplete()
         .thenCompose(
             _ -> source.containsPrefix(OwnershipStore.getKey(ShardId.ROOT), Priority.OWNERSHIP))
-        .thenAccept(found -> checkCondition(found, "The source prefix holds no fleet"));
+        .thenAccept(found -> checkCondition(found, "The source prefix holds no fleet"))
+        .thenCompose(_ -> Futures.discardResult(new RestoreGuard(this).readEndedRecord()));
   }
 
   /**
@@ -128,8 +130,9 @@ public record Backup(
   private CompletableFuture<Progress> copyShards(String markEtag, int attempt) {
     var requester = new BackupRequester(scope, source);
     CompletableFuture<Progress> copied =
-        new CutReader(scope, new BucketReader(scope, source), requester)
-            .readCut()
+        new RestoreGuard(this)
+            .readWithoutRestore(
+                () -> new CutReader(scope, new BucketReader(scope, source), requester).readCut())
             .thenCompose(cut -> new CopyWriter(this, cut).writeCopy(() -> checkMark(markEtag)));
     return copied
         .handle((_, _) -> null)

@@ -85,6 +85,7 @@ public final class MethodStatistics {
     Outcome outcome = classifyResponse(response, fromClient);
     if (outcome == null
         || request.getRestore()
+        || request.hasRestoreStep()
         || request.hasAcknowledgement()
         || request.hasReleaseReceipt()) {
       return;

@@ -17,8 +17,9 @@ import java.util.NoSuchElementException;
 import java.util.Optional;
 
 /**
- * The part of a cell that a restore replaces: the keys of its code, and its alarms. Replacing the
- * outbox, the message sequence or a receipt would lose or repeat messages. Thread-safe.
+ * The part of a cell that a restore replaces: the keys of its code, and its alarms. The outbox, the
+ * message sequence and the receipts never rewind, since that would lose or repeat messages.
+ * Thread-safe.
  */
 public final class ApplicationState {
   private static final Comparator<ByteString> KEY_ORDER =
@@ -52,6 +53,11 @@ public final class ApplicationState {
   /** Like {@link #computeReplacement}, without the writes. */
   public static ExecutionResult countDifferences(Table data, ByteString run) {
     return compareStates(data, run, /* dryRun= */ true);
+  }
+
+  /** Decodes the body of a result of {@link #computeReplacement} or {@link #countDifferences}. */
+  public static long parseDifferenceCount(ByteString body) {
+    return Long.parseLong(body.toStringUtf8());
   }
 
   private static ExecutionResult compareStates(Table data, ByteString run, boolean dryRun) {

@@ -33,9 +33,12 @@ public final class CellLimits {
   private record Usage(long stateBytes, long outboxBytes, long receiptBytes) {
     static Usage of(Table data) {
       long outboxBytes = Outbox.countBytes(data);
-      long receiptBytes = data.countBytes(SystemKeys.RECEIPT_PREFIX, SystemKeys.RANGE_TOMBSTONE);
+      long receiptBytes = data.countBytes(SystemKeys.RECEIPT_PREFIX, SystemKeys.RESTORE_PROGRESS);
+      long restoreBytes = data.countBytes(SystemKeys.RESTORE_PROGRESS, SystemKeys.RANGE_TOMBSTONE);
       return new Usage(
-          data.getEncodedBytes() - outboxBytes - receiptBytes, outboxBytes, receiptBytes);
+          data.getEncodedBytes() - outboxBytes - receiptBytes - restoreBytes,
+          outboxBytes,
+          receiptBytes);
     }
   }
 
@@ -63,6 +66,10 @@ public final class CellLimits {
           "cell_too_large",
           "The command would grow the cell to %d bytes, above the limit of %d"
               .formatted(after.stateBytes(), tuning.maxCellBytes()));
+    }
+    // A locked cell cannot free any space, and a restore adds only messages that existed together.
+    if (command.hasRestoreStep()) {
+      return Optional.empty();
     }
     if (after.receiptBytes() > Math.max(before.receiptBytes(), limits.receiptBytes())) {
       return buildError(

@@ -98,8 +98,9 @@ public final class IdempotencyRecords {
 
   static ByteString encodeRecord(
       CellRequest command, long version, ExecutionResult result, long dateSeconds) {
+    // No record answers a restore step, and the reply to a lock can be as large as an outbox.
     StoredReply reply =
-        encodeResult(result)
+        (command.hasRestoreStep() ? StoredReply.newBuilder() : encodeResult(result))
             .setFingerprint(computeFingerprint(command))
             .setVersion(version)
             .setAttemptId(command.getAttemptId())

@@ -3,6 +3,8 @@ package io.cellfleet.core.storage.state;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.OutboxEntry;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The receipts by which a cell applies each message once, without remembering every sender for
@@ -49,7 +51,13 @@ public final class Inbox {
     }
   }
 
-  private static ByteString getReceiptKey(String messageKey) {
+  /** Returns the results of {@link #getReceiptKey} for the receipts that {@code data} holds. */
+  public static Stream<ByteString> streamReceiptKeys(Table data) {
+    return SystemKeys.streamPrefix(data, SystemKeys.RECEIPT_PREFIX, SystemKeys.RECEIPT_PREFIX)
+        .map(Map.Entry::getKey);
+  }
+
+  public static ByteString getReceiptKey(String messageKey) {
     return SystemKeys.RECEIPT_PREFIX.concat(
         ByteString.copyFrom(
             IdempotencyRecords.hashKey(messageKey), 0, IdempotencyRecords.KEY_HASH_BYTES));

@@ -59,19 +59,31 @@ public final class Outbox {
       Transaction transaction, Acknowledgement acknowledgement) {
     for (ByteString key :
         Iterables.limit(acknowledgement.getDeliveredKeysList(), MAX_ACKNOWLEDGED_KEYS)) {
-      ByteString value = transaction.readKey(key);
-      if (value != null) {
-        transaction.writeKey(
-            key,
-            SystemKeys.parseValue(value, OutboxEntry.parser()).toBuilder()
-                .setDelivered(true)
-                .clearArgument()
-                .build()
-                .toByteString());
-      }
+      markDelivered(transaction, key);
     }
     Iterables.limit(acknowledgement.getReleasedKeysList(), MAX_ACKNOWLEDGED_KEYS)
         .forEach(transaction::deleteKey);
+  }
+
+  /** Ends the deliveries of the entry with {@code key}, if it exists. */
+  static void markDelivered(Transaction transaction, ByteString key) {
+    ByteString value = transaction.readKey(key);
+    if (value != null) {
+      transaction.writeKey(
+          key,
+          SystemKeys.parseValue(value, OutboxEntry.parser()).toBuilder()
+              .setDelivered(true)
+              .clearArgument()
+              .build()
+              .toByteString());
+    }
+  }
+
+  /** Returns whether the cell has sent a message whose entry has since been deleted. */
+  public static boolean hasFinishedMessages(StateSnapshot state) {
+    ByteString lastSequence = state.get(SystemKeys.OUTBOX_SEQUENCE);
+    return lastSequence != null
+        && SystemKeys.decodeLong(lastSequence) > streamEntries(state).count();
   }
 
   /** Reads all entries lazily, ordered by receiver and then by sequence. */

@@ -21,6 +21,8 @@ final class SystemKeys {
   static final ByteString RECEIPT_PREFIX = createKey(0x03);
   static final ByteString EQUIVALENT_VERSIONS = createKey(0x04);
 
+  static final ByteString RESTORE_PROGRESS = createKey(0x08);
+
   /**
    * A run that has this key deletes every older entry above it: the alarms and the state of the
    * cell's code.

@@ -1,0 +1,19 @@
+package io.cellfleet.core.operations.restore;
+
+import io.cellfleet.core.storage.state.CellId;
+import java.util.function.Predicate;
+
+/**
+ * What the operator has asked for.
+ *
+ * @param filter matches the cells to restore
+ * @param filterText the arguments that define {@code filter}, in a canonical form
+ * @param deleteNewer whether the matching cells that the backup lacks are selected too, and deleted
+ * @param allowExternalEffects whether messages may cross the boundary of the selection
+ */
+public record RestoreOptions(
+    String backupName,
+    Predicate<CellId> filter,
+    String filterText,
+    boolean deleteNewer,
+    boolean allowExternalEffects) {}

@@ -1,0 +1,161 @@
+package io.cellfleet.core.operations.restore;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.RestorePhase;
+import io.cellfleet.core.proto.RestoreReply;
+import io.cellfleet.core.proto.RestoreStep;
+import io.cellfleet.core.storage.state.ApplicationState;
+import io.cellfleet.core.storage.state.CellId;
+import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.Outbox;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/**
+ * One run of a restore: it locks all selected cells, replaces them, and unlocks them.
+ *
+ * <p>Invariant: no cell is replaced before all are locked, and none is unlocked before all are
+ * replaced. A run that takes over an unfinished restore repeats every phase under a higher number.
+ *
+ * @param backup has at least the selected cells of the backup
+ * @param fleet the cells of the running fleet, which are read only to delete the newer ones
+ */
+public record RestoreRun(
+    RestorePlan plan,
+    CellSource backup,
+    CellSource fleet,
+    RestoreTarget target,
+    RestoreRecordWriter records,
+    Listener listener) {
+  /** Receives the progress of a run. Its calls do not overlap. */
+  public interface Listener {
+    /** All selected cells are locked, and the restore is not refused. No cell is replaced yet. */
+    void onLocked(int cellCount);
+
+    void onReplaced(CellId cell, long changedKeyCount);
+
+    /** The restore has taken effect. If the run stops now, the owners remove the locks. */
+    void onEnded();
+  }
+
+  /**
+   * Restores the cells. If it fails before any run has begun to replace them, it also tries to
+   * abort the restore.
+   *
+   * @param minNumber a lower bound for the run's number. With the date in seconds, the number
+   *     exceeds those in the cells even after the operator has deleted a damaged record
+   */
+  public CompletableFuture<Void> restoreCells(long minNumber) {
+    plan.checkBoundary();
+    return records
+        .beginRun(plan, minNumber)
+        .thenCompose(_ -> {
+          var locker = new CellLocker(plan, target, fleet, records.getRecord().getNumber());
+          return locker
+              .lockSelectedCells()
+              .thenRun(() -> checkLockedCells(locker))
+              .exceptionallyCompose(this::abortUnlessReplacing)
+              .thenCompose(_ -> records.beginReplacing())
+              .thenCompose(_ -> replaceCells(locker))
+              .thenCompose(_ -> records.endRestore())
+              .thenRun(listener::onEnded)
+              .thenCompose(_ -> unlockCells(locker.getLockedCells()));
+        });
+  }
+
+  private void checkLockedCells(CellLocker locker) {
+    plan.checkBoundary(
+        locker.getOutboxEntries().stream()
+            .filter(message -> !message.entry().getDelivered())
+            .toList(),
+        "are pending now");
+    listener.onLocked(locker.getLockedCells().size());
+  }
+
+  private CompletableFuture<Void> abortUnlessReplacing(Throwable failure) {
+    return records.getRecord().getReplacing()
+        ? failedFuture(failure)
+        : records.endRestore().handle((_, _) -> null).thenCompose(_ -> failedFuture(failure));
+  }
+
+  private CompletableFuture<Void> replaceCells(CellLocker locker) {
+    ListMultimap<CellId, ByteString> outboxKeys = ArrayListMultimap.create();
+    ListMultimap<CellId, String> messageKeys = ArrayListMultimap.create();
+    // An earlier run may have marked an entry as delivered without writing its receipt.
+    for (PendingMessage message : locker.getOutboxEntries()) {
+      if (locker.getLockedCells().contains(message.getReceiver())) {
+        outboxKeys.put(message.sender(), Outbox.getKey(message.entry()));
+        messageKeys.put(message.getReceiver(), message.getMessageKey());
+      }
+    }
+    return target.sendRequests(
+        sender ->
+            scanNewStates(
+                locker.getLockedCells(),
+                (cell, state) -> {
+                  RestoreStep step =
+                      buildStep(RestorePhase.RESTORE_REPLACED)
+                          .addAllCancelledOutboxKeys(outboxKeys.get(cell))
+                          .addAllCancelledMessageKeys(messageKeys.get(cell))
+                          .addAllResentMessages(plan.listResentMessages(cell, state))
+                          .build();
+                  sender.accept(
+                      buildRequest(cell, step)
+                          .setArgument(ApplicationState.extractRun(state))
+                          .build());
+                }),
+        (cell, body) -> listener.onReplaced(cell, parseReply(body).getChangedKeyCount()));
+  }
+
+  /** Passes on the state that each of {@code cells} must get, which is empty for a newer one. */
+  private void scanNewStates(Set<CellId> cells, BiConsumer<CellId, CellState> handler) {
+    Set<CellId> missingCells = new HashSet<>(plan.getBackupCells());
+    backup.scanCells((cell, state) -> {
+      if (missingCells.remove(cell)) {
+        handler.accept(cell, state);
+      }
+    });
+    if (!missingCells.isEmpty()) {
+      throw new RestoreException(
+          "the backup has lost %d cells during the restore".formatted(missingCells.size()));
+    }
+    Sets.difference(cells, plan.getBackupCells())
+        .forEach(cell -> handler.accept(cell, CellState.EMPTY));
+  }
+
+  private CompletableFuture<Void> unlockCells(Set<CellId> cells) {
+    RestoreStep step = buildStep(RestorePhase.RESTORE_UNLOCKED).build();
+    return target.sendRequests(
+        sender -> cells.forEach(cell -> sender.accept(buildRequest(cell, step).build())),
+        (_, _) -> {});
+  }
+
+  private RestoreStep.Builder buildStep(RestorePhase phase) {
+    return RestoreStep.newBuilder().setNumber(records.getRecord().getNumber()).setPhase(phase);
+  }
+
+  static CellRequest.Builder buildRequest(CellId cell, RestoreStep step) {
+    return CellRequest.newBuilder()
+        .setType(cell.type())
+        .setId(cell.id())
+        .setCommand(true)
+        .setRestoreStep(step);
+  }
+
+  static RestoreReply parseReply(ByteString body) {
+    try {
+      return RestoreReply.parseFrom(body);
+    } catch (InvalidProtocolBufferException failure) {
+      throw new IllegalStateException("Cannot parse the reply to a restore step", failure);
+    }
+  }
+}
