@@ -14,6 +14,8 @@ import io.cellfleet.core.shard.checkpoint.Checkpointer;
 import io.cellfleet.core.shard.checkpoint.DamagedLayerVerifier;
 import io.cellfleet.core.shard.checkpoint.LayerSweeper;
 import io.cellfleet.core.shard.checkpoint.TransferBuilder;
+import io.cellfleet.core.shard.keys.KeyIndex;
+import io.cellfleet.core.shard.keys.KeySubsystem;
 import io.cellfleet.core.shard.memory.BacklogBudget;
 import io.cellfleet.core.shard.memory.CellLoader;
 import io.cellfleet.core.shard.memory.MemoryBudget;
@@ -29,6 +31,7 @@ public final class ShardStateSubsystem {
   public final ExpiryHorizon horizon;
   public final MemoryBudget memory;
   public final CellLoader loader;
+  public final KeyIndex keyIndex;
   public final Checkpointer checkpointer;
   public final BacklogBudget backlog;
   public final TransferBuilder transfers;
@@ -50,12 +53,29 @@ public final class ShardStateSubsystem {
         new MemoryBudget(
             scope, config.memoryLimitBytes(), context.environment().heap().getMaxBytes(), shards);
     loader = new CellLoader(scope, layers, shards, horizon, memory, counters);
+    var keys = new KeySubsystem(context, storage, cluster.membership, shards, horizon, memory);
+    keyIndex = keys.index;
     checkpointer =
         new Checkpointer(
-            scope, layers, shards, log.commitLog, storage.deletions, horizon, memory, counters);
+            scope,
+            layers,
+            shards,
+            log.commitLog,
+            storage.deletions,
+            horizon,
+            memory,
+            keys.checkpointer,
+            counters);
     backlog = new BacklogBudget(scope, config, shards, log.commitLog, log.rollUps);
     transfers =
-        new TransferBuilder(scope, config.tuning(), layers, horizon, memory, backlog::isFull);
+        new TransferBuilder(
+            scope,
+            config.tuning(),
+            layers,
+            horizon,
+            memory,
+            keys.checkpointer::addTransferredEntries,
+            backlog::isFull);
     var checkpoints =
         new CheckpointScheduler(
             scope,

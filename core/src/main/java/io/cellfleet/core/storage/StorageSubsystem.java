@@ -13,6 +13,8 @@ import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
+import io.cellfleet.core.storage.settings.SettingsPoller;
+import io.cellfleet.core.storage.settings.SettingsStore;
 
 /** An incarnation's access to the bucket, and its lease. */
 public final class StorageSubsystem {
@@ -22,6 +24,7 @@ public final class StorageSubsystem {
   public final OwnershipStore ownershipRecords;
   public final LeaseKeeper lease;
   public final DeletionQueue deletions;
+  public final SettingsPoller settings;
 
   public StorageSubsystem(IncarnationContext context, ObjectStore store, Lease initialLease) {
     TaskScope scope = context.scope();
@@ -32,8 +35,10 @@ public final class StorageSubsystem {
     ownershipRecords = new OwnershipStore(scope, bucket);
     lease = new LeaseKeeper(scope, leases, initialLease, lifecycle::endIncarnation);
     deletions = new DeletionQueue(scope, context.clock(), bucket);
+    settings = new SettingsPoller(scope, new SettingsStore(scope, bucket));
 
     lifecycle.runAfterJoin(deletions::startTimers);
+    lifecycle.runAfterJoin(settings::startTimers);
     lifecycle.addUnreadyCondition(NodeState.LEASE_LAPSED, () -> !lease.isLive());
 
     Registry registry = context.registry();

@@ -41,4 +41,11 @@ public record NodeConfig(
   public long getMaxReplyBytes() {
     return Math.clamp(memoryLimitBytes / 8, 16L << 20, 192L << 20);
   }
+
+  /**
+   * Returns the size of the key filters at which commands with new idempotency keys are refused.
+   */
+  public long getMaxKeyFilterBytes() {
+    return Math.max(memoryLimitBytes / 5 * 3, 16L << 20);
+  }
 }

@@ -136,7 +136,7 @@ public final class CheckpointScheduler {
   }
 
   private boolean isCheckpointDue(Shard shard) {
-    if (shard.getUncheckpointedBytes() == 0 && !checkpointer.isPurgeDue(shard)) {
+    if (shard.getUncheckpointedBytes() == 0 && !checkpointer.isMaintenanceDue(shard)) {
       return false;
     }
     DirtyPeriod period =

@@ -15,6 +15,9 @@ import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.SplitState;
+import io.cellfleet.core.proto.StoredKeys;
+import io.cellfleet.core.shard.keys.KeyCheckpointer;
+import io.cellfleet.core.shard.keys.KeyCheckpointer.KeyUpdate;
 import io.cellfleet.core.shard.memory.MemoryBudget;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.Shard;
@@ -57,6 +60,7 @@ public final class Checkpointer {
   private final ExpiryHorizon horizon;
   private final Counters counters;
   private final MemoryBudget memory;
+  private final KeyCheckpointer keys;
 
   /** The compactions and splits that have not yet sent their ownership record. */
   private final PendingList<CompletableFuture<Boolean>> merges = new PendingList<>();
@@ -69,6 +73,7 @@ public final class Checkpointer {
       DeletionQueue deletions,
       ExpiryHorizon horizon,
       MemoryBudget memory,
+      KeyCheckpointer keys,
       Counters counters) {
     this.scope = scope;
     this.layers = layers;
@@ -77,6 +82,7 @@ public final class Checkpointer {
     this.deletions = deletions;
     this.horizon = horizon;
     this.memory = memory;
+    this.keys = keys;
     this.counters = counters;
   }
 
@@ -94,7 +100,12 @@ public final class Checkpointer {
     merges.listElements().forEach(finished -> finished.complete(false));
   }
 
-  boolean isPurgeDue(Shard shard) {
+  /** Returns whether a checkpoint has work even if the shard has not changed. */
+  boolean isMaintenanceDue(Shard shard) {
+    return isPurgeDue(shard) || keys.isCheckpointDue(shard);
+  }
+
+  private boolean isPurgeDue(Shard shard) {
     return !shard.isDamaged() && PurgeSchedule.isDue(shard.getRecord().value(), horizon);
   }
 
@@ -105,7 +116,7 @@ public final class Checkpointer {
 
   /**
    * Splits the shard, merging about {@code rangeBytes} of its layers at a time. Each child gets
-   * layers of its own, so no layer is ever shared.
+   * layers of its own, so only key files are shared.
    */
   CompletableFuture<Void> splitShard(Shard shard, long rangeBytes) {
     long sequence = commitLog.getCommittedSequence();
@@ -121,7 +132,11 @@ public final class Checkpointer {
             .toList();
     long changeBytes = shard.getUncheckpointedBytes();
     var finished = new CompletableFuture<Boolean>();
-    CompletableFuture<Void> written = completedFuture(null);
+    CompletableFuture<KeyUpdate> keyUpdate = keys.prepareUpdate(shard, content.laterChanges());
+    CompletableFuture<Void> written =
+        keyUpdate.thenAccept(update ->
+            children.forEach(child ->
+                setKeys(child, keys.selectChild(shard, update, new ShardId(child.getShard())))));
     for (Range<Long> range : content.splitRange(shard.getId().getHashRange(), rangeBytes)) {
       written =
           written.thenCompose(_ ->
@@ -138,11 +153,13 @@ public final class Checkpointer {
                 .updateRecord(
                     shard,
                     buildCheckpoint(parent, List.of(), sequence)
+                        .clearKeys()
                         .setSplitState(SplitState.SPLIT_PENDING)
                         .addAllChildren(Lists.transform(children, OwnershipRecord.Builder::build)))
                 .thenCompose(pending -> shards.finishSplit(shard, pending))
                 .thenRun(() -> {
                   deleteLayers(parent.getLayersList());
+                  keys.deleteDroppedRuns(keyUpdate.resultNow());
                   counters.increment(Counters.Event.SHARDS_SPLIT);
                 });
     return markIfDamaged(
@@ -170,23 +187,31 @@ public final class Checkpointer {
     List<Layer> replaced = shard.getLayers().subList(retainedCount, shard.getLayers().size());
     var finished = new CompletableFuture<Boolean>();
     List<Layer> newLayers = new ArrayList<>();
-    CompletableFuture<Void> written =
+    var content = new ShardContent(replaced, shard.listUncheckpointedChanges(sequence));
+    CompletableFuture<KeyUpdate> keyUpdate = keys.prepareUpdate(shard, content.laterChanges());
+    CompletableFuture<Void> layersWritten =
         mergeChanges(
-            new ShardContent(replaced, shard.listUncheckpointedChanges(sequence)),
+            content,
             shard.getId().getHashRange(),
             shard.getUncheckpointedBytes(),
             finished,
             changes ->
                 writeLayer(shard.getId(), shard.getGeneration(), changes)
                     .thenAccept(newLayers::addAll));
+    CompletableFuture<Void> written = CompletableFuture.allOf(layersWritten, keyUpdate);
     Supplier<CompletableFuture<Void>> publish =
         () ->
             shards
                 .updateRecord(
-                    shard, buildCheckpoint(current, retained, sequence).addAllLayers(newLayers))
+                    shard,
+                    setKeys(
+                            buildCheckpoint(current, retained, sequence),
+                            keyUpdate.resultNow().keys())
+                        .addAllLayers(newLayers))
                 .thenAccept(record -> {
                   shard.adoptCheckpoint(record);
                   deleteLayers(replaced);
+                  keys.deleteDroppedRuns(keyUpdate.resultNow());
                   counters.increment(Counters.Event.CHECKPOINTS);
                 });
     // A drain would have to repeat a checkpoint that merges no layer.
@@ -228,6 +253,11 @@ public final class Checkpointer {
       mergedBytes += LayerStore.countBytes(current.get(retainedCount));
     }
     return Math.max(retainedCount, shard.countUnmergeableLayers());
+  }
+
+  /** A record of format 1 gets no such field. */
+  private static OwnershipRecord.Builder setKeys(OwnershipRecord.Builder record, StoredKeys keys) {
+    return keys.getSerializedSize() == 0 ? record.clearKeys() : record.setKeys(keys);
   }
 
   private static OwnershipRecord.Builder buildCheckpoint(

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.core.base.time.ExpiryHorizon;
@@ -12,6 +13,7 @@ import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.shard.memory.MemoryBudget;
 import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.keyfile.KeyFileStore;
 import io.cellfleet.core.storage.layer.Batches;
 import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.layer.LogRecords;
@@ -36,10 +38,16 @@ import java.util.stream.Stream;
  * changes there are, memory holds only two batches of them and one cell.
  */
 public final class TransferBuilder {
+  /** Adds encoded key entries to the record of a transfer. */
+  public interface KeyEntryWriter {
+    CompletableFuture<Void> addEntries(OwnershipRecord.Builder transfer, ByteString entries);
+  }
+
   private final TaskScope scope;
   private final LayerStore layers;
   private final ExpiryHorizon horizon;
   private final MemoryBudget memory;
+  private final KeyEntryWriter keys;
   private final BooleanSupplier backlogFull;
   private final long maxInlineBytes;
   private final long batchBytes;
@@ -50,11 +58,13 @@ public final class TransferBuilder {
       LayerStore layers,
       ExpiryHorizon horizon,
       MemoryBudget memory,
+      KeyEntryWriter keys,
       BooleanSupplier backlogFull) {
     this.scope = scope;
     this.layers = layers;
     this.horizon = horizon;
     this.memory = memory;
+    this.keys = keys;
     this.backlogFull = backlogFull;
     this.maxInlineBytes = tuning.getMaxInlineBytes();
     this.batchBytes = tuning.getMergeBatchBytes();
@@ -128,7 +138,10 @@ public final class TransferBuilder {
           List<CellChange> changes = Lists.transform(resolved, LogRecord::getChange);
           // No checkpoint sees a deletion that has been spilled.
           PurgeSchedule.addDates(transfer, changes, horizon);
-          return scope.compute(() -> CellChanges.mergeByCell(Iterables.concat(merged, changes), 0));
+          return keys.addEntries(transfer, KeyFileStore.collectEntries(changes))
+              .thenCompose(_ ->
+                  scope.compute(
+                      () -> CellChanges.mergeByCell(Iterables.concat(merged, changes), 0)));
         });
   }
 

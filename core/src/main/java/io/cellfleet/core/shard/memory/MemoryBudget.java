@@ -60,6 +60,7 @@ public final class MemoryBudget {
   private final WeightedSemaphore largeMerges;
 
   private long reservedBytes;
+  private long keyFilterBytes;
 
   /** The resident state that running operations displace. */
   private long displacedBytes;
@@ -85,7 +86,12 @@ public final class MemoryBudget {
   }
 
   public long getResidentBytes() {
-    return shards.sumOverShards(Shard::getHeapBytes);
+    return shards.sumOverShards(Shard::getHeapBytes) + keyFilterBytes;
+  }
+
+  /** Sets the size of the filters of idempotency keys, for which cells are evicted. */
+  public void setKeyFilterBytes(long bytes) {
+    keyFilterBytes = bytes;
   }
 
   /** Returns the room below the low watermark, which may be negative. */

@@ -29,7 +29,8 @@ final class LoggedChanges {
 
   static long estimateHeapBytes(CellChange change) {
     long objectOverheadBytes = 240;
-    return objectOverheadBytes + change.getSerializedSize();
+    long keyEntryOverheadBytes = change.getKeyEntries().isEmpty() ? 0 : 140;
+    return objectOverheadBytes + keyEntryOverheadBytes + change.getSerializedSize();
   }
 
   void addChange(long sequence, CellChange change) {

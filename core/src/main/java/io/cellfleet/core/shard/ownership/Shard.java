@@ -9,6 +9,7 @@ import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.FormatVersion;
 import io.cellfleet.core.storage.bucket.Versioned;
+import io.cellfleet.core.storage.keyfile.UnindexedKeys;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellChanges;
 import io.cellfleet.core.storage.state.CellState;
@@ -34,6 +35,7 @@ public final class Shard {
   private final LoggedChanges loggedChanges = new LoggedChanges();
   private Versioned<OwnershipRecord> record;
   private long inlineBytes;
+  private UnindexedKeys unindexedKeys;
   private final RequestRate requestRate = new RequestRate();
   private boolean busy;
   private int failedTransferCount;
@@ -44,6 +46,7 @@ public final class Shard {
     this.id = ShardId.of(record.value());
     this.record = record;
     this.cache = cache;
+    this.unindexedKeys = new UnindexedKeys(record.value(), List.of());
     recountInlineBytes();
   }
 
@@ -76,6 +79,10 @@ public final class Shard {
     return cache;
   }
 
+  public UnindexedKeys getUnindexedKeys() {
+    return unindexedKeys;
+  }
+
   public long getUncheckpointedBytes() {
     return inlineBytes + loggedChanges.getHeapBytes();
   }
@@ -91,6 +98,7 @@ public final class Shard {
   public void applyChange(ResidentCell cell, CellState state, CellChange change, long sequence) {
     cache.updateCell(cell, () -> cell.addUncommittedState(sequence, state));
     loggedChanges.addChange(sequence, change);
+    unindexedKeys.addChange(change);
   }
 
   /** Returns the changes that no layer holds, in order, up to {@code maxSequence}. */
@@ -117,6 +125,8 @@ public final class Shard {
   public void adoptCheckpoint(Versioned<OwnershipRecord> checkpointed) {
     record = checkpointed;
     loggedChanges.removeChangesUpTo(checkpointed.value().getCheckpointSequence());
+    // A worker may still search the previous instance, together with the previous key files.
+    unindexedKeys = new UnindexedKeys(record.value(), loggedChanges.getChangesUpTo(Long.MAX_VALUE));
     recountInlineBytes();
   }
 
@@ -198,6 +208,7 @@ public final class Shard {
         child.loggedChanges, child.id, childRecord.value().getCheckpointSequence());
     // No block handle has the wakeup of a cell that changed during the split and was then evicted.
     child.loggedChanges.getChangesUpTo(Long.MAX_VALUE).forEach(child.cache::replayChange);
+    child.loggedChanges.getChangesUpTo(Long.MAX_VALUE).forEach(child.unindexedKeys::addChange);
     return child;
   }
 

@@ -14,7 +14,8 @@ public final class CellChanges {
   /**
    * Returns one change per cell, in cell order, without idempotency records that were written
    * before {@code horizonDateSeconds}. Each cell's changes must appear in version order. A cell
-   * whose changes held nothing but such records is omitted.
+   * whose changes held nothing but such records is omitted. The result has no {@code key_entries},
+   * so a caller that stores it must store them first.
    */
   public static List<CellChange> mergeByCell(
       Iterable<CellChange> changes, long horizonDateSeconds) {
@@ -25,6 +26,7 @@ public final class CellChanges {
     byte[] lowestReply = SortedRun.encodeBound(IdempotencyRecords.getLowestKey(horizonDateSeconds));
     return byCell.values().stream()
         .map(cellChanges -> removeRepliesBelow(mergeChanges(cellChanges), lowestReply))
+        .map(CellChanges::removeKeyEntries)
         .filter(change -> advancesVersion(change) || !change.getReplies().isEmpty())
         .toList();
   }
@@ -71,6 +73,10 @@ public final class CellChanges {
   private static ByteString mergeRuns(ByteString older, ByteString newer, boolean keepDeletions) {
     return SortedRun.merge(
         SortedRun.skipDeletedRange(older, newer), SortedRun.openCursor(newer), keepDeletions);
+  }
+
+  private static CellChange removeKeyEntries(CellChange change) {
+    return change.getKeyEntries().isEmpty() ? change : change.toBuilder().clearKeyEntries().build();
   }
 
   private static CellChange removeRepliesBelow(CellChange change, byte[] bound) {

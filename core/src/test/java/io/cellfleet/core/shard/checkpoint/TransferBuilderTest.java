@@ -138,6 +138,7 @@ class TransferBuilderTest {
             layers,
             horizon,
             new MemoryBudget(environment.scope, 1L << 30, /* heapBytes= */ 0, shards),
+            (_, _) -> CompletableFuture.completedFuture(null),
             () -> backlogFull)
         .buildTransfer(RECORD, new ShardOwner.Assigned("owner"), records);
   }

@@ -1,0 +1,144 @@
+package io.cellfleet.core.shard.keys;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.proto.CellChange;
+import io.cellfleet.core.proto.LayerRun;
+import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.proto.StoredKeys;
+import io.cellfleet.core.shard.ownership.Shard;
+import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.keyfile.IndexedRun;
+import io.cellfleet.core.storage.keyfile.KeyFileStore;
+import io.cellfleet.core.storage.keyfile.KeyRetention;
+import io.cellfleet.core.storage.ownership.ShardId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Computes the {@link StoredKeys} of a shard's next ownership record.
+ *
+ * <p>Invariant: the write that drops a change from a shard's log, or merges it, also lists the
+ * change's key entry. A run is deleted only after the write that dropped it has succeeded. The
+ * node's event loop owns each instance.
+ */
+public final class KeyCheckpointer {
+  /** The keys for one write of a record, and the runs that this write drops. */
+  public record KeyUpdate(StoredKeys keys, List<LayerRun> droppedRuns) {}
+
+  private final TaskScope scope;
+  private final KeyFileStore store;
+  private final KeyIndex index;
+  private final KeyCompactor compactor;
+  private final RetentionClock clock;
+
+  KeyCheckpointer(
+      TaskScope scope,
+      KeyFileStore store,
+      KeyIndex index,
+      KeyCompactor compactor,
+      RetentionClock clock) {
+    this.scope = scope;
+    this.store = store;
+    this.index = index;
+    this.compactor = compactor;
+    this.clock = clock;
+  }
+
+  /** Returns whether a checkpoint would publish a merge or drop expired keys. */
+  public boolean isCheckpointDue(Shard shard) {
+    KeyRetention retention = clock.getRetention();
+    return compactor.hasResult(shard)
+        || shard.getUnindexedKeys().haveInlineEntriesExpired(retention)
+        || shard.getRecord().value().getKeys().getRunsList().stream()
+            .anyMatch(retention::hasExpired);
+  }
+
+  /**
+   * Writes the key file, if any, for a checkpoint or a split that covers {@code changes}. The
+   * caller holds the shard exclusively.
+   */
+  public CompletableFuture<KeyUpdate> prepareUpdate(Shard shard, List<CellChange> changes) {
+    ShardFilters filters = index.getFilters(shard);
+    StoredKeys current = shard.getRecord().value().getKeys();
+    List<LayerRun> runs = new ArrayList<>(index.listRuns(shard));
+    List<IndexedRun> written = new ArrayList<>();
+    for (KeyCompactor.MergeResult result : compactor.takeResults(shard)) {
+      if (tryReplaceInputs(runs, result)) {
+        written.add(result.output());
+      } else {
+        compactor.deleteFiles(result.output().run());
+      }
+    }
+    List<LayerRun> dropped =
+        current.getRunsList().stream().filter(run -> !runs.contains(run)).toList();
+    StoredKeys retained = current.toBuilder().clearRuns().addAllRuns(runs).build();
+    CompletableFuture<ByteString> entries =
+        shard.getUnindexedKeys().hasChangedEntries()
+            ? scope.compute(() -> KeyFileStore.collectEntries(changes))
+            : CompletableFuture.completedFuture(ByteString.EMPTY);
+    return entries
+        .thenCompose(collected ->
+            store.addEntries(
+                retained,
+                collected,
+                shard.getId(),
+                clock.getRetention(),
+                store.getBlockEntryCount(),
+                Priority.CHECKPOINT))
+        .thenApply(addition -> {
+          addition.newRun().ifPresent(written::add);
+          filters.stageRuns(written);
+          return new KeyUpdate(addition.keys(), dropped);
+        });
+  }
+
+  /** Returns the keys of {@code update} that belong to {@code child} of {@code parent}. */
+  public StoredKeys selectChild(Shard parent, KeyUpdate update, ShardId child) {
+    ShardFilters filters = index.getFilters(parent);
+    StoredKeys.Builder keys = KeyFileStore.selectChild(update.keys(), child);
+    for (LayerRun.Builder run : keys.getRunsBuilderList()) {
+      filters
+          .findIndex(run.getId())
+          .ifPresent(runIndex -> run.setEntryCount(runIndex.selectShard(child).countEntries()));
+    }
+    return keys.build();
+  }
+
+  /** Must be called only after a record with the keys of {@code update} has been written. */
+  public void deleteDroppedRuns(KeyUpdate update) {
+    update.droppedRuns().forEach(compactor::deleteFiles);
+  }
+
+  /** Adds {@code entries}, of changes that a handoff or a claim has merged, to its record. */
+  public CompletableFuture<Void> addTransferredEntries(
+      OwnershipRecord.Builder transfer, ByteString entries) {
+    return entries.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : store
+            .addEntries(
+                transfer.getKeys(),
+                entries,
+                new ShardId(transfer.getShard()),
+                clock.getRetention(),
+                store.getMaxTransferEntryCount(),
+                Priority.RECOVERY)
+            .thenAccept(addition -> transfer.setKeys(addition.keys()));
+  }
+
+  /** Returns false if an input has left {@code runs} during the merge. */
+  private static boolean tryReplaceInputs(List<LayerRun> runs, KeyCompactor.MergeResult result) {
+    int start =
+        Collections.indexOfSubList(runs.stream().map(LayerRun::getId).toList(), result.inputIds());
+    if (start < 0) {
+      return false;
+    }
+    runs.subList(start, start + result.inputIds().size()).clear();
+    if (result.output().run().getFilesCount() > 0) {
+      runs.add(start, result.output().run());
+    }
+    return true;
+  }
+}

@@ -1,0 +1,48 @@
+package io.cellfleet.core.storage.settings;
+
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.proto.FleetSettings;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's copy of the fleet's settings. The node's event loop owns each instance. */
+public final class SettingsPoller {
+  private static final Logger logger = LoggerFactory.getLogger(SettingsPoller.class);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(30);
+
+  private final TaskScope scope;
+  private final SettingsStore store;
+  private Optional<FleetSettings> settings = Optional.empty();
+
+  public SettingsPoller(TaskScope scope, SettingsStore store) {
+    this.scope = scope;
+    this.store = store;
+  }
+
+  public void startTimers() {
+    scope.spawn(
+        pollSettings().thenRun(() -> scope.repeatSequentially(POLL_INTERVAL, this::pollSettings)));
+  }
+
+  /**
+   * Returns the latest intact settings, or nothing before they have been read. A caller must then
+   * not assume the defaults, which could delete what the settings retain.
+   */
+  public Optional<FleetSettings> findSettings() {
+    return settings;
+  }
+
+  private CompletableFuture<Void> pollSettings() {
+    return CorruptObjectException.handleWith(
+        store.readSettings().thenAccept(current -> settings = Optional.of(current)),
+        corruption ->
+            logger.error(
+                "Cannot read the fleet's settings: {}. Delete the object, and repeat `cellfleet"
+                    + " settings`",
+                corruption.getMessage()));
+  }
+}

@@ -1,0 +1,60 @@
+package io.cellfleet.core.storage.settings;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.proto.FleetSettings;
+import io.cellfleet.core.storage.bucket.Bucket;
+import io.cellfleet.core.storage.bucket.CasResult;
+import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.bucket.Versioned;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Reads and writes the object {@code settings}. While it is absent, the defaults apply. */
+public record SettingsStore(TaskScope scope, Bucket bucket) {
+  public static final String KEY = "settings";
+  public static final Duration DEFAULT_KEY_RETENTION = Duration.ofHours(24);
+  public static final Duration MAX_KEY_RETENTION = Duration.ofDays(30);
+
+  public static Duration getKeyRetention(FleetSettings settings) {
+    return settings.hasKeyRetentionSeconds()
+        ? Duration.ofSeconds(settings.getKeyRetentionSeconds())
+        : DEFAULT_KEY_RETENTION;
+  }
+
+  public CompletableFuture<FleetSettings> readSettings() {
+    return findSettings().thenApply(SettingsStore::getValue);
+  }
+
+  /**
+   * Applies {@code update} to the current settings by conditional write, and returns the result.
+   */
+  public CompletableFuture<FleetSettings> updateSettings(Consumer<FleetSettings.Builder> update) {
+    return findSettings()
+        .thenCompose(found -> {
+          FleetSettings.Builder settings = getValue(found).toBuilder();
+          update.accept(settings);
+          return bucket.compareAndSet(
+              KEY,
+              found.map(Versioned::etag).orElse(null),
+              settings.setWriteId(scope.getRandom().nextLong()).build(),
+              FleetSettings.parser(),
+              Priority.OWNERSHIP);
+        })
+        .thenCompose(result ->
+            result instanceof CasResult.Applied<FleetSettings>
+                ? completedFuture(result.current().value())
+                : updateSettings(update));
+  }
+
+  private CompletableFuture<Optional<Versioned<FleetSettings>>> findSettings() {
+    return bucket.find(KEY, FleetSettings.parser(), Priority.RECOVERY);
+  }
+
+  private static FleetSettings getValue(Optional<Versioned<FleetSettings>> found) {
+    return found.map(Versioned::value).orElse(FleetSettings.getDefaultInstance());
+  }
+}
