@@ -7,6 +7,7 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.ForwardRequest;
 import io.cellfleet.core.proto.ForwardResponse;
 import io.cellfleet.core.proto.RestorePhase;
+import io.cellfleet.core.proto.RestoreRecord;
 import io.cellfleet.core.proto.RestoreStep;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.restore.RestoreRecordStore;
@@ -35,7 +36,7 @@ final class StaleLockRemover {
   private final Function<ForwardRequest, CompletableFuture<ForwardResponse>> attemptRunner;
 
   /** All refused requests share one read at a time. */
-  private CompletableFuture<Void> latestRead = completedFuture(null);
+  private CompletableFuture<Long> latestRead = completedFuture(0L);
 
   private long endedNumber;
 
@@ -64,16 +65,16 @@ final class StaleLockRemover {
     if (latestRead.isDone()) {
       // A damaged record keeps the cells locked. Every run of restore, backup or doctor reports it.
       latestRead =
-          CorruptObjectException.handleWith(
-              records
-                  .readRecord()
-                  .thenAccept(
-                      record -> endedNumber = Math.max(endedNumber, record.getEndedNumber())),
-              _ -> {});
+          CorruptObjectException.recoverWith(
+              records.readRecord().thenApply(RestoreRecord::getEndedNumber),
+              _ -> completedFuture(0L));
     }
     return scope
-        .limitWait(latestRead, READ_TIMEOUT, null)
-        .thenCompose(_ -> attemptRunner.apply(buildUnlock(attempt)))
+        .limitWait(latestRead, READ_TIMEOUT, 0L)
+        .thenCompose(number -> {
+          endedNumber = Math.max(endedNumber, number);
+          return attemptRunner.apply(buildUnlock(attempt));
+        })
         .thenCompose(_ -> attemptRunner.apply(attempt));
   }
 
