@@ -26,7 +26,9 @@ public record EnvironmentDefaults(Map<String, String> environment)
     if (!(argument instanceof OptionSpec option) || option.usageHelp() || option.versionHelp()) {
       return null;
     }
-    return Strings.emptyToNull(environment.get(getVariableName(option)));
+    // picocli would interpolate a reference before checkExpanded can report it.
+    return Strings.emptyToNull(
+        environment.getOrDefault(getVariableName(option), "").replace("${", "$${"));
   }
 
   /**

@@ -28,7 +28,10 @@ class MainTest {
     CommandResult result = runCommand(environment, "help", commandName);
 
     assertThat(result.exitCode()).isZero();
-    assertThat(result.stdout()).contains("cellfleet " + commandName).doesNotContain("token-value");
+    assertThat(result.stdout())
+        .contains("cellfleet " + commandName)
+        .contains("-h, --help")
+        .doesNotContain("token-value", "${", "%%");
   }
 
   @Test
@@ -50,7 +53,7 @@ class MainTest {
   @ParameterizedTest
   @ValueSource(strings = {"${UNSET_STAGE}", "${user.name}", "${PATH}"})
   void refusesUnexpandedVariableInEnvironmentValue(String reference) {
-    CommandResult result = runCommand(Map.of("CELLFLEET_BUCKET", "shop-" + reference), "export");
+    CommandResult result = runCommand(Map.of("CELLFLEET_BUCKET", reference), "export");
 
     assertThat(result.exitCode()).isEqualTo(2);
     assertThat(result.stderr()).hasLineCount(1).contains("CELLFLEET_BUCKET contains " + reference);

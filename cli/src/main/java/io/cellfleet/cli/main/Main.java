@@ -96,7 +96,6 @@ public final class Main {
         .registerConverter(InetSocketAddress.class, new SocketAddressConverter())
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
-        .setInterpolateVariables(false)
         .setDefaultValueProvider(defaults)
         .setExecutionStrategy(parseResult -> {
           Integer helpExitCode = CommandLine.executeHelpRequest(parseResult);
