@@ -8,15 +8,24 @@ import picocli.CommandLine.ITypeConverter;
 public final class DurationConverter implements ITypeConverter<Duration> {
   private static final QuantityParser NANOSECONDS =
       new QuantityParser(
-          "a duration with a unit (us, ms, s, m or h), such as 150ms or 2s",
+          "a duration with a unit (us, ms, s, m, h or d), such as 150ms or 2s",
           Map.of(
-              "us", 1_000L,
-              "ms", 1_000_000L,
-              "s", 1_000_000_000L,
-              "sec", 1_000_000_000L,
-              "m", 60_000_000_000L,
-              "min", 60_000_000_000L,
-              "h", 3_600_000_000_000L));
+              "us",
+              1_000L,
+              "ms",
+              1_000_000L,
+              "s",
+              1_000_000_000L,
+              "sec",
+              1_000_000_000L,
+              "m",
+              60_000_000_000L,
+              "min",
+              60_000_000_000L,
+              "h",
+              3_600_000_000_000L,
+              "d",
+              86_400_000_000_000L));
 
   @Override
   public Duration convert(String text) {

@@ -16,6 +16,7 @@ import io.cellfleet.core.storage.ownership.ShardOwner;
 import io.cellfleet.core.storage.reader.BucketReader;
 import io.cellfleet.core.storage.reader.BucketReader.OwnerLog;
 import io.cellfleet.core.storage.reader.StoredContent;
+import io.cellfleet.core.storage.settings.SettingsStore;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
 import java.util.Collection;
@@ -93,6 +94,14 @@ final class CellScanner {
     Set<String> members = Set.copyOf(connection.callReader(BucketReader::listIncarnations));
     members.forEach(member -> owners.putIfAbsent(new ShardOwner.Assigned(member), List.of()));
     scanOwners(owners, hashes, this::verifyLargeChanges);
+    runConcurrently(
+        owners.values().stream().flatMap(List::stream).map(Assignment::shard).toList(),
+        MAX_CONCURRENT_SHARDS,
+        new KeyFileVerifier(connection, tree, this::recordDamage)::verifyShard);
+    findDamage(() ->
+            connection.callBucket(
+                (scope, bucket) -> new SettingsStore(scope, bucket).readSettings()))
+        .ifPresent(this::recordDamage);
     new MetadataVerifier(connection, this::recordDamage)
         .verifyObjects(members, List.copyOf(leases.values()), Set.copyOf(problemsByKey.keySet()));
     return problemsByKey;

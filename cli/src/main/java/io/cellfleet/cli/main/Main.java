@@ -14,6 +14,7 @@ import io.cellfleet.cli.dev.DevCommand;
 import io.cellfleet.cli.inspection.DoctorCommand;
 import io.cellfleet.cli.inspection.ExportCommand;
 import io.cellfleet.cli.inspection.InspectCommand;
+import io.cellfleet.cli.inspection.SettingsCommand;
 import io.cellfleet.cli.node.NodeCommand;
 import io.cellfleet.cli.rollout.DrainCommand;
 import io.cellfleet.cli.rollout.RolloutCommand;
@@ -56,6 +57,7 @@ import picocli.CommandLine.ScopeType;
       RolloutCommand.class,
       InspectCommand.class,
       DoctorCommand.class,
+      SettingsCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       ExportCommand.class,

@@ -39,7 +39,13 @@ final class CellResponses {
   }
 
   private static FullHttpResponse encodeError(CellError error) {
-    FullHttpResponse response = Problem.fromCellError(error).toResponse();
+    FullHttpResponse response =
+        Problem.fromCellError(error)
+            .toResponse(json -> {
+              if (error.getKind() == ErrorKind.OUTCOME_EXPIRED) {
+                json.writeBooleanProperty("applied", error.getApplied());
+              }
+            });
     if (error.getKind() == ErrorKind.WRONG_VERB) {
       response.headers().add("Allow", HttpMethod.GET.name());
     }

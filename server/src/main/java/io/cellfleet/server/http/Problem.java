@@ -29,6 +29,7 @@ record Problem(HttpResponseStatus status, String code, String detail, Map<String
           case WRONG_VERB -> HttpResponseStatus.METHOD_NOT_ALLOWED;
           case PRECONDITION_FAILED -> HttpResponseStatus.PRECONDITION_FAILED;
           case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
+          case OUTCOME_EXPIRED -> HttpResponseStatus.GONE;
           case KEY_REUSED -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
           case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
           case CELL_FAILED, DATA_CORRUPT -> HttpResponseStatus.INTERNAL_SERVER_ERROR;

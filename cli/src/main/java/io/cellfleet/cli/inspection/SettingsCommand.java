@@ -1,0 +1,79 @@
+package io.cellfleet.cli.inspection;
+
+import io.cellfleet.cli.CommandException;
+import io.cellfleet.cli.operator.Output;
+import io.cellfleet.core.proto.FleetSettings;
+import io.cellfleet.core.storage.reader.BucketReader;
+import io.cellfleet.core.storage.settings.SettingsStore;
+import java.time.Duration;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "settings",
+    description = {
+      "Shows or changes the settings that all nodes of a fleet share.",
+      "They are stored in the bucket, and running nodes apply a change within a minute."
+    })
+public final class SettingsCommand implements Runnable {
+  /** The output of {@code --json}. */
+  record Settings(long keyRetentionSeconds) {}
+
+  @Spec private CommandSpec command;
+
+  @Mixin private BucketOptions bucket;
+
+  @Option(
+      names = "--key-retention",
+      paramLabel = "DURATION",
+      description =
+          "How long cells remember idempotency keys, from 0s to 30d. A new fleet has 24h. A lower"
+              + " value forgets older keys for good.")
+  private @Nullable Duration keyRetention;
+
+  @Mixin private Output output;
+
+  @Override
+  public void run() {
+    if (keyRetention != null && keyRetention.compareTo(SettingsStore.MAX_KEY_RETENTION) > 0) {
+      throw new ParameterException(
+          command.commandLine(),
+          "--key-retention is %s, expected at most %dd"
+              .formatted(formatDuration(keyRetention), SettingsStore.MAX_KEY_RETENTION.toDays()));
+    }
+    try (BucketConnection connection = bucket.openConnection()) {
+      if (!connection.callReader(BucketReader::containsAnyLease)) {
+        throw new CommandException(
+            "%s holds no fleet; check the prefix in --bucket, or start a node first"
+                .formatted(connection.getLocation()));
+      }
+      FleetSettings settings =
+          connection.callBucket((scope, store) -> {
+            var settingsStore = new SettingsStore(scope, store);
+            return keyRetention == null
+                ? settingsStore.readSettings()
+                : settingsStore.updateSettings(this::applyOptions);
+          });
+      Duration retention = SettingsStore.getKeyRetention(settings);
+      output.printResult(
+          new Settings(retention.toSeconds()), "Key retention: " + formatDuration(retention));
+    }
+  }
+
+  private void applyOptions(FleetSettings.Builder settings) {
+    if (keyRetention != null) {
+      settings.setKeyRetentionSeconds(Math.ceilDiv(keyRetention.toMillis(), 1_000));
+    }
+  }
+
+  /** Returns text such as {@code 24h} or {@code 1h30m}. */
+  private static String formatDuration(Duration duration) {
+    return duration.toString().substring("PT".length()).toLowerCase(Locale.ROOT);
+  }
+}
