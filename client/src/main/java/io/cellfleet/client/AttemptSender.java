@@ -22,7 +22,6 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Sends one attempt on an acquired connection.
@@ -112,17 +111,13 @@ final class AttemptSender {
     }
   }
 
-  /** A node of an earlier release asks for the token, and so does any if the ping has no id. */
   private boolean isConfirmation(Response response) {
-    JsonNode body = response.parseBody();
     return response.status() == 200
-        ? body.path("fleetId")
+        && response
+            .parseBody()
+            .path("fleetId")
             .asString("")
-            .equals(transmission.headers().get(FleetDirectory.FLEET_HEADER))
-        : response.status() == 401
-            && !transmission.request().requiresFleetIdEcho
-            && response.isFromNode()
-            && body.path("code").asString("").equals("unauthorized");
+            .equals(transmission.headers().get(FleetDirectory.FLEET_HEADER));
   }
 
   private void writeAttempt() {
@@ -206,6 +201,7 @@ final class AttemptSender {
         HttpHeaderNames.HOST,
         NetUtil.toSocketAddressString(endpoint.getHostString(), endpoint.getPort()));
     transmission.headers().forEach(headers::set);
+    request.headers.forEach(headers::set);
     if (request.idempotencyKey != null) {
       headers.set("Idempotency-Key", request.idempotencyKey);
       headers.set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);

@@ -86,7 +86,7 @@ final class Call {
   }
 
   private void prepareAttempt() {
-    CompletableFuture<Optional<Failure>> preparation = selector.prepareAttempt();
+    CompletableFuture<Optional<Outcome>> preparation = selector.prepareAttempt(request);
     if (preparation.isDone()) {
       handlePreparation(preparation.join());
     } else {
@@ -96,7 +96,7 @@ final class Call {
     }
   }
 
-  private void handlePreparation(Optional<Failure> failure) {
+  private void handlePreparation(Optional<Outcome> failure) {
     if (failure.isEmpty()) {
       startAttempt();
       return;
@@ -178,7 +178,7 @@ final class Call {
       return;
     }
     if (pendingAttempts.size() < MAX_CONCURRENT_ATTEMPTS
-        && selector.shouldHedge(request)
+        && selector.permitsHedging()
         && hedgeBudget.tryAcquireHedge(request.body.length)) {
       startAttempt();
     } else {
@@ -242,7 +242,7 @@ final class Call {
     return outcome instanceof Response response
         && (request.idempotencyKey == null
             ? !response.isRetryable()
-            : response.status() == 200 || response.rejectionRecorded());
+            : response.status() == 200 || response.outcomeRecorded());
   }
 
   private void scheduleRetry(Outcome lastOutcome) {

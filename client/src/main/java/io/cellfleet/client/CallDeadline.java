@@ -73,8 +73,7 @@ final class CallDeadline {
     mayHaveRun |=
         switch (outcome) {
           case Failure failure -> failure.kind() != FailureKind.NOT_SENT;
-          case Response response ->
-              !response.parseBody().path("code").asString("").equals("request_expired");
+          case Response response -> !response.parseCode().equals("request_expired");
         };
     if (!mayHaveRun && !hasPendingAttempts) {
       deadlineDateSeconds = Long.MAX_VALUE;

@@ -14,10 +14,34 @@ public final class CellReference {
   private final String type;
   private final String id;
 
-  CellReference(FleetClient client, String type, String id) {
+  /** The header of the precondition, or none. */
+  private final Map<String, String> precondition;
+
+  CellReference(FleetClient client, String type, String id, Map<String, String> precondition) {
+    this.precondition = precondition;
     this.client = client;
     this.type = type;
     this.id = id;
+  }
+
+  /**
+   * Returns a reference whose calls run only if no command, alarm or message has written to the
+   * cell since the {@link Reply#version} {@code version}. Otherwise they throw {@link
+   * PreconditionFailedException}. This replaces any other precondition.
+   */
+  public CellReference withExpectedVersion(long version) {
+    if (version < 0) {
+      throw new IllegalArgumentException("version=%d is negative".formatted(version));
+    }
+    return new CellReference(client, type, id, Map.of(CellRequest.IF_MATCH, "\"" + version + "\""));
+  }
+
+  /**
+   * Like {@link #withExpectedVersion}, but commands run only if the cell has neither state nor an
+   * alarm, because it is new or has been deleted. Queries are refused.
+   */
+  public CellReference withExpectedAbsence() {
+    return new CellReference(client, type, id, Map.of(CellRequest.IF_NONE_MATCH, "*"));
   }
 
   /** Runs a command at most once, under a random idempotency key. */
@@ -28,7 +52,7 @@ public final class CellReference {
   /**
    * Runs a command, or returns the reply of an earlier call with {@code idempotencyKey} that began
    * in the last 2 minutes. It retries for at most 30 s. Because such a call may have applied the
-   * command, every failure but a recorded rejection is an {@link OutcomeUnknownException}.
+   * command, every failure that the fleet has not recorded is an {@link OutcomeUnknownException}.
    */
   public <T> Reply<T> sendCommand(
       String method, Object argument, Class<T> resultType, String idempotencyKey) {
@@ -74,15 +98,18 @@ public final class CellReference {
   }
 
   private CellRequest createCommand(String method, Object argument) {
-    return CellRequest.createCommand(type, id, method, Json.encodeBody(argument));
+    return CellRequest.createCommand(type, id, method, Json.encodeBody(argument))
+        .copyWithHeaders(precondition);
   }
 
   private CellRequest createCommand(String method, Object argument, String idempotencyKey) {
     return CellRequest.createCommand(type, id, method, Json.encodeBody(argument), idempotencyKey)
+        .copyWithHeaders(precondition)
         .copyAsPossibleRepeat();
   }
 
   private CellRequest createQuery(String method, Object argument) {
-    return CellRequest.createQuery(type, id, method, Json.encodeParameters(argument));
+    return CellRequest.createQuery(type, id, method, Json.encodeParameters(argument))
+        .copyWithHeaders(precondition);
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class CellRequest {
   /** A request that a node answers without its event loop. */
   public static final CellRequest PING = new CellRequest("/v1/ping", new byte[0], null);
+
+  static final String IF_MATCH = "If-Match";
+  static final String IF_NONE_MATCH = "If-None-Match";
 
   static final String ROUTES_PATH = "/v1/routes";
 
@@ -30,8 +34,8 @@ public final class CellRequest {
   /** Replaces {@link ClientOptions#attemptTimeout}, unless it is null. */
   final @Nullable Duration attemptTimeout;
 
-  /** Whether a discovered address gets the token only after its ping has returned the fleet id. */
-  final boolean requiresFleetIdEcho;
+  /** The precondition and the result format, which are the same in every attempt. */
+  final Map<String, String> headers;
 
   private CellRequest(String target, byte[] body, @Nullable String idempotencyKey) {
     this(
@@ -40,7 +44,7 @@ public final class CellRequest {
         idempotencyKey,
         /* mayBeRepeat= */ false,
         /* attemptTimeout= */ null,
-        /* requiresFleetIdEcho= */ false);
+        Map.of());
   }
 
   private CellRequest(
@@ -49,8 +53,8 @@ public final class CellRequest {
       @Nullable String idempotencyKey,
       boolean mayBeRepeat,
       @Nullable Duration attemptTimeout,
-      boolean requiresFleetIdEcho) {
-    this.requiresFleetIdEcho = requiresFleetIdEcho;
+      Map<String, String> headers) {
+    this.headers = headers;
     this.mayBeRepeat = mayBeRepeat;
     this.attemptTimeout = attemptTimeout;
     this.target = target;
@@ -98,12 +102,7 @@ public final class CellRequest {
                     encodeComponent("fleetId", previous.fleetId()),
                     encodeComponent("leaseVersion", previous.leaseVersion()));
     return new CellRequest(
-        path + query,
-        new byte[0],
-        null,
-        /* mayBeRepeat= */ false,
-        attemptTimeout,
-        /* requiresFleetIdEcho= */ false);
+        path + query, new byte[0], null, /* mayBeRepeat= */ false, attemptTimeout, Map.of());
   }
 
   boolean isMethodCall() {
@@ -112,12 +111,20 @@ public final class CellRequest {
 
   CellRequest copyAsPossibleRepeat() {
     return new CellRequest(
-        target, body, idempotencyKey, /* mayBeRepeat= */ true, attemptTimeout, requiresFleetIdEcho);
+        target, body, idempotencyKey, /* mayBeRepeat= */ true, attemptTimeout, headers);
   }
 
-  CellRequest copyRequiringFleetIdEcho() {
-    return new CellRequest(
-        target, body, idempotencyKey, mayBeRepeat, attemptTimeout, /* requiresFleetIdEcho= */ true);
+  CellRequest copyWithHeaders(Map<String, String> addedHeaders) {
+    if (addedHeaders.isEmpty()) {
+      return this;
+    }
+    var allHeaders = new HashMap<>(headers);
+    allHeaders.putAll(addedHeaders);
+    return new CellRequest(target, body, idempotencyKey, mayBeRepeat, attemptTimeout, allHeaders);
+  }
+
+  boolean hasPrecondition() {
+    return headers.containsKey(IF_MATCH) || headers.containsKey(IF_NONE_MATCH);
   }
 
   private static String formatPath(String type, String id, String method) {

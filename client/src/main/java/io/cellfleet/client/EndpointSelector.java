@@ -26,7 +26,7 @@ public interface EndpointSelector {
   }
 
   /** Completes when a first attempt or a retry may start, or with the failure that replaces it. */
-  default CompletableFuture<Optional<Outcome.Failure>> prepareAttempt() {
+  default CompletableFuture<Optional<Outcome>> prepareAttempt(CellRequest request) {
     return CompletableFuture.completedFuture(Optional.empty());
   }
 
@@ -39,7 +39,7 @@ public interface EndpointSelector {
   default void recordSlowAttempt(InetSocketAddress endpoint, long startNanos) {}
 
   /** Returns whether another attempt should join the slow ones, if the budget permits one. */
-  default boolean shouldHedge(CellRequest request) {
+  default boolean permitsHedging() {
     return false;
   }
 

@@ -7,7 +7,6 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.UUID;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.DeserializationContext;
@@ -27,23 +26,23 @@ final class ExactScalars {
     addTextType(module, LocalDate.class, LocalDate::parse);
     addTextType(module, Duration.class, Duration::parse);
     addTextType(module, UUID.class, UUID::fromString);
-    addNumberType(module, Double.class, Double::valueOf, null);
-    addNumberType(module, double.class, Double::valueOf, 0.0);
-    addNumberType(module, Float.class, Float::valueOf, null);
-    addNumberType(module, float.class, Float::valueOf, 0f);
-    addNumberType(module, Byte.class, Byte::valueOf, null);
-    addNumberType(module, byte.class, Byte::valueOf, (byte) 0);
+    addNumberType(module, Double.class, Double::valueOf);
+    addNumberType(module, double.class, Double::valueOf);
+    addNumberType(module, Float.class, Float::valueOf);
+    addNumberType(module, float.class, Float::valueOf);
+    addNumberType(module, Byte.class, Byte::valueOf);
+    addNumberType(module, byte.class, Byte::valueOf);
     return module;
   }
 
   private static <T> void addTextType(
       SimpleModule module, Class<T> type, Function<String, T> parser) {
-    module.addDeserializer(type, new Deserializer<>(type, /* isNumber= */ false, parser, null));
+    module.addDeserializer(type, new Deserializer<>(type, /* isNumber= */ false, parser));
   }
 
   /** A number fits if the shortest decimal form of its converted value is the same number. */
   private static <T extends Number> void addNumberType(
-      SimpleModule module, Class<T> type, Function<String, T> parser, @Nullable T missingValue) {
+      SimpleModule module, Class<T> type, Function<String, T> parser) {
     Function<String, T> exactParser =
         text -> {
           T value = parser.apply(text);
@@ -52,21 +51,17 @@ final class ExactScalars {
           }
           return value;
         };
-    module.addDeserializer(
-        type, new Deserializer<>(type, /* isNumber= */ true, exactParser, missingValue));
+    module.addDeserializer(type, new Deserializer<>(type, /* isNumber= */ true, exactParser));
   }
 
   private static final class Deserializer<T> extends StdScalarDeserializer<T> {
     private final boolean isNumber;
     private final Function<String, T> textParser;
-    private final @Nullable T missingValue;
 
-    Deserializer(
-        Class<T> type, boolean isNumber, Function<String, T> textParser, @Nullable T missingValue) {
+    Deserializer(Class<T> type, boolean isNumber, Function<String, T> textParser) {
       super(type);
       this.isNumber = isNumber;
       this.textParser = textParser;
-      this.missingValue = missingValue;
     }
 
     @Override
@@ -84,11 +79,6 @@ final class ExactScalars {
       } catch (DateTimeException | IllegalArgumentException e) {
         throw context.weirdStringException(parser.getString(), handledType(), e.getMessage());
       }
-    }
-
-    @Override
-    public @Nullable T getNullValue(DeserializationContext context) {
-      return missingValue;
     }
   }
 }

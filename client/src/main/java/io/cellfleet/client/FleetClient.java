@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -52,7 +53,7 @@ public final class FleetClient implements AutoCloseable {
 
   /** Returns a reference to a cell, without sending a request. */
   public CellReference getCell(String type, String id) {
-    return new CellReference(this, type, id);
+    return new CellReference(this, type, id, /* precondition= */ Map.of());
   }
 
   /** Closes all connections. Commands in flight fail with {@link OutcomeUnknownException}. */
@@ -65,7 +66,7 @@ public final class FleetClient implements AutoCloseable {
 
   <T> Reply<T> sendRequest(CellReference cell, CellRequest request, Class<T> resultType) {
     var decoder = new ReplyDecoder<>(request, resultType, router::isNodeAddress);
-    CompletableFuture<Outcome> call = startCall(cell, request, decoder);
+    CompletableFuture<Outcome> call = startCall(cell, request, resultType, decoder);
     try {
       return decoder.decodeReply(call.get());
     } catch (InterruptedException _) {
@@ -80,7 +81,7 @@ public final class FleetClient implements AutoCloseable {
   <T> CompletableFuture<Reply<T>> sendRequestAsync(
       CellReference cell, CellRequest request, Class<T> resultType) {
     var decoder = new ReplyDecoder<>(request, resultType, router::isNodeAddress);
-    CompletableFuture<Outcome> call = startCall(cell, request, decoder);
+    CompletableFuture<Outcome> call = startCall(cell, request, resultType, decoder);
     CompletableFuture<Reply<T>> reply =
         call.handleAsync(
             (outcome, failure) -> {
@@ -96,12 +97,15 @@ public final class FleetClient implements AutoCloseable {
   }
 
   private CompletableFuture<Outcome> startCall(
-      CellReference cell, CellRequest request, ReplyDecoder<?> decoder) {
+      CellReference cell, CellRequest request, Class<?> resultType, ReplyDecoder<?> decoder) {
     if (closed) {
       throw new IllegalStateException(
           "Cannot send %s: %s".formatted(request.target, CLOSED_REASON));
     }
-    return transport.sendRequest(request, cell.createSelector(router), decoder::recordAttempt);
+    return transport.sendRequest(
+        request.copyWithHeaders(ResultMembers.selectHeaders(resultType)),
+        cell.createSelector(router),
+        decoder::recordAttempt);
   }
 
   private String describeFailure(Throwable failure) {

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 
 /**
  * Knows which fleet a client belongs to, and where its nodes are.
@@ -38,19 +37,13 @@ final class FleetDirectory implements AutoCloseable {
   /** Bounds the drift of the estimated store date in an idle client. */
   private static final Duration MAX_DATE_AGE = Duration.ofHours(1);
 
-  /**
-   * Nodes of an earlier release supply no date, but may have been upgraded since. A client in use
-   * refreshes its table sooner, so that its requests do not wait.
-   */
-  static final Duration MAX_DATELESS_ANSWER_AGE = MAX_TABLE_AGE.multipliedBy(2);
-
   /** One such refresh is common, because its source may just have stopped. */
   private static final int MAX_REFRESHES_WITHOUT_LIVE_NODES = 2;
 
-  private static final Failure NO_CURRENT_ANSWER =
+  private static final Failure NOT_FINALIZED =
       new Failure(
           FailureKind.NOT_SENT,
-          "GET /v1/routes: the client has no store date, and its refresh reached no node with a live lease");
+          "a precondition needs a finalized fleet, but GET /v1/routes does not report isFinalized=true");
 
   /**
    * The latest table of the pinned fleet.
@@ -76,12 +69,9 @@ final class FleetDirectory implements AutoCloseable {
   private long refreshCountSinceLiveNodes;
 
   /** The latest refresh. It has a failure only if no seed has answered yet. */
-  private volatile CompletableFuture<Optional<Failure>> refresh = completedFuture(Optional.empty());
+  private volatile CompletableFuture<Optional<Outcome>> refresh = completedFuture(Optional.empty());
 
   private volatile boolean seedAnswered;
-
-  /** When a seed or node last supplied a date, or showed that it never supplies one. */
-  private volatile long lastAnswerNanos;
 
   private volatile long lastRefreshNanos = System.nanoTime() - MAX_TABLE_AGE.toNanos();
   private volatile Routes routes = new Routes(RouteTable.EMPTY, Map.of(), createHeaders(""));
@@ -100,18 +90,10 @@ final class FleetDirectory implements AutoCloseable {
   }
 
   /** Completes when a request can have the fleet id and a deadline, or with why it cannot. */
-  CompletableFuture<Optional<Failure>> awaitRoutes() {
-    return seedAnswered && !isTableOlderThan(MAX_DATE_AGE) && !mayLackAvailableDate()
+  CompletableFuture<Optional<Outcome>> awaitRoutes() {
+    return seedAnswered && !isTableOlderThan(MAX_DATE_AGE)
         ? completedFuture(Optional.empty())
-        : startRefresh(Duration.ZERO)
-            .thenApply(failure ->
-                failure.or(
-                    () -> Optional.of(NO_CURRENT_ANSWER).filter(_ -> mayLackAvailableDate())));
-  }
-
-  private boolean mayLackAvailableDate() {
-    return storeDate.estimateSeconds().isEmpty()
-        && System.nanoTime() - lastAnswerNanos >= MAX_DATELESS_ANSWER_AGE.toNanos();
+        : startRefresh(Duration.ZERO);
   }
 
   /** Updates {@code endpoint} with the outcome of a request to it. */
@@ -129,6 +111,19 @@ final class FleetDirectory implements AutoCloseable {
     }
   }
 
+  /**
+   * Like {@link #awaitRoutes}, but also fails while a node that ignores preconditions can be in the
+   * fleet. An outdated table is refreshed first.
+   */
+  CompletableFuture<Optional<Outcome>> awaitFinalizedRoutes() {
+    return (routes.table().isFinalized()
+            ? awaitRoutes()
+            : startRefresh(seedAnswered ? MIN_REFRESH_INTERVAL : Duration.ZERO))
+        .thenApply(failure ->
+            failure.or(() ->
+                routes.table().isFinalized() ? Optional.empty() : Optional.of(NOT_FINALIZED)));
+  }
+
   void refreshIfOlderThan(Duration maxAge) {
     if (isTableOlderThan(maxAge) && refresh.isDone()) {
       var _ = startRefresh(maxAge);
@@ -140,14 +135,14 @@ final class FleetDirectory implements AutoCloseable {
     fetcher.close();
   }
 
-  private synchronized CompletableFuture<Optional<Failure>> startRefresh(Duration maxAge) {
+  private synchronized CompletableFuture<Optional<Outcome>> startRefresh(Duration maxAge) {
     // Another refresh may have started or completed since the caller's check.
     if (refresh.isDone() && isTableOlderThan(maxAge)) {
       refreshCountSinceLiveNodes++;
       if (lacksLiveNodes() && omittedNodesFetch.isDone() && !routes.table().fleetId().isEmpty()) {
         omittedNodesFetch = fetchTablesOfOmittedNodes();
       }
-      CompletableFuture<Optional<Failure>> fetch =
+      CompletableFuture<Optional<Outcome>> fetch =
           seedAnswered
               ? (mismatchSeen.getAndSet(false) ? verifyFleetId() : refreshTable())
                   .handle((_, _) -> Optional.empty())
@@ -167,7 +162,7 @@ final class FleetDirectory implements AutoCloseable {
         omittedNodes.sampleAddresses().stream()
             .map(address ->
                 fetcher
-                    .fetchRoutesOfOmittedNode(address, routes.headers())
+                    .fetchRoutes(address, /* isDiscovered= */ true, routes.headers())
                     .thenApply(fetcher::parseTable)
                     .thenAccept(this::handleTableOfOmittedNode))
             .toArray(CompletableFuture<?>[]::new));
@@ -177,7 +172,6 @@ final class FleetDirectory implements AutoCloseable {
   private synchronized void handleTableOfOmittedNode(RouteTable table) {
     if (lacksLiveNodes()
         && table.hasLiveNodes()
-        && !table.fleetId().isEmpty()
         && table.fleetId().equals(routes.table().fleetId())) {
       adoptTable(table);
     }
@@ -187,18 +181,17 @@ final class FleetDirectory implements AutoCloseable {
     return System.nanoTime() - lastRefreshNanos >= age.toNanos();
   }
 
-  private CompletableFuture<Optional<Failure>> fetchFirstTable() {
+  private CompletableFuture<Optional<Outcome>> fetchFirstTable() {
     return sampler
         .sampleSeeds(this::recordOutcome)
         .thenApply(result ->
             switch (result) {
               case SeedSampler.Result.Answered(RouteTable table) -> {
                 adoptTable(table);
-                lastAnswerNanos = System.nanoTime();
                 seedAnswered = true;
                 yield Optional.empty();
               }
-              case SeedSampler.Result.Failed(Failure failure) -> Optional.of(failure);
+              case SeedSampler.Result.Failed(Outcome failure) -> Optional.of(failure);
             });
   }
 
@@ -214,37 +207,7 @@ final class FleetDirectory implements AutoCloseable {
         Endpoint.selectReachable(prefersSeed ? seeds : nodes, _ -> true)
             .or(() -> Endpoint.selectReachable(prefersSeed ? nodes : seeds, _ -> true))
             .orElseGet(() -> Endpoint.selectRandom(seeds));
-    return fetchRoutes(source)
-        .thenCompose(outcome -> {
-          handleRoutesOutcome(source, outcome);
-          return outcome instanceof Failure && mayLackAvailableDate()
-              ? refreshFromReachableEndpoints()
-              : completedFuture(null);
-        });
-  }
-
-  /**
-   * Requests wait for this refresh, so it asks all endpoints concurrently: in sequence, each silent
-   * one would add a timeout. Later outcomes are ignored, because another refresh may have started.
-   */
-  private CompletableFuture<Void> refreshFromReachableEndpoints() {
-    var finished = new CompletableFuture<Void>();
-    CompletableFuture<?>[] fetches =
-        Stream.concat(seeds.stream(), routes.endpoints().values().stream())
-            .filter(Endpoint::checkReachable)
-            .map(source ->
-                fetchRoutes(source)
-                    .thenAccept(outcome -> {
-                      if (!finished.isDone()) {
-                        handleRoutesOutcome(source, outcome);
-                        if (!mayLackAvailableDate()) {
-                          finished.complete(null);
-                        }
-                      }
-                    }))
-            .toArray(CompletableFuture<?>[]::new);
-    var _ = CompletableFuture.allOf(fetches).whenComplete((_, _) -> finished.complete(null));
-    return finished;
+    return fetchRoutes(source).thenAccept(outcome -> handleRoutesOutcome(source, outcome));
   }
 
   private CompletableFuture<Outcome> fetchRoutes(Endpoint source) {
@@ -259,18 +222,13 @@ final class FleetDirectory implements AutoCloseable {
   private synchronized void handleRoutesOutcome(Endpoint source, Outcome outcome) {
     RouteTable table = fetcher.parseTable(outcome);
     nodeWithoutLiveTableSeen.set(source.isDiscovered && (table.isEmpty() || !table.hasLiveLease()));
-    if (routes.table().fleetId().isEmpty() && !source.isDiscovered && !table.isEmpty()) {
+    if (!table.isEmpty() && (routes.table().isEmpty() || describesPinnedFleet(table))) {
       adoptTable(table);
-    } else if (!table.isEmpty() && mayDescribePinnedFleet(table)) {
-      adoptTable(table.withFleetId(routes.table().fleetId()));
     } else {
-      // A node of the first release refuses no id, so only its table reveals a mismatch.
+      // If a proxy removes Cell-Fleet, only the table reveals a mismatch.
       mismatchSeen.compareAndSet(false, !table.isEmpty());
       if (source.isDiscovered) {
         source.markUnreachable();
-      } else if (table.isEmpty() && table.hasLiveLease() && !outcome.isRetryable()) {
-        // A proxy hides the routes, or requests get this refusal too.
-        lastAnswerNanos = System.nanoTime();
       }
     }
   }
@@ -293,7 +251,6 @@ final class FleetDirectory implements AutoCloseable {
     }
     if (table.hasLiveLease()) {
       storeDate.recordDate(table.dateSeconds());
-      lastAnswerNanos = System.nanoTime();
     }
     routes =
         new Routes(
@@ -336,14 +293,11 @@ final class FleetDirectory implements AutoCloseable {
                     .fetchRoutes(node.address(), /* isDiscovered= */ true, routes.headers())
                     .thenApply(fetcher::parseTable)
                     .thenApply(
-                        table -> mayDescribePinnedFleet(table) && table.nodes().contains(node)));
+                        table -> describesPinnedFleet(table) && table.nodes().contains(node)));
   }
 
-  private boolean mayDescribePinnedFleet(RouteTable table) {
-    RouteTable pinned = routes.table();
-    return table.fleetId().isEmpty()
-        ? pinned.hasOlderNodes()
-        : pinned.fleetId().isEmpty() || pinned.fleetId().equals(table.fleetId());
+  private boolean describesPinnedFleet(RouteTable table) {
+    return routes.table().fleetId().equals(table.fleetId());
   }
 
   private static boolean isFromPinnedFleet(Outcome outcome) {

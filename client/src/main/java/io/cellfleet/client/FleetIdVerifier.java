@@ -3,7 +3,6 @@ package io.cellfleet.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.client.FleetDirectory.Routes;
-import io.cellfleet.client.RouteTable.Succession;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,8 +16,8 @@ import java.util.function.Supplier;
  * Decides which fleet a client belongs to after a node has refused its fleet id.
  *
  * <p>Invariant: the pinned id is replaced only once no seed and no known node has it with a live
- * lease, and only by the id of a seed that has the pinned fleet's bucket. A seed of an earlier
- * release cannot confirm that; see {@link #selectSuccessor}. One verification runs at a time.
+ * lease, and only by the id of a seed that has the pinned fleet's bucket. One verification runs at
+ * a time.
  */
 final class FleetIdVerifier {
   /** A seed may have several backends. Each refusal closes its connection, so they are sampled. */
@@ -56,7 +55,10 @@ final class FleetIdVerifier {
   private CompletableFuture<Optional<RouteTable>> followSuccessor(
       List<Source> seedSources, Routes routes) {
     List<RouteTable> tables = seedSources.stream().map(Source::table).toList();
-    Optional<RouteTable> successor = selectSuccessor(tables, routes.table());
+    Optional<RouteTable> successor =
+        tables.stream()
+            .filter(table -> table.isSuccessor() && table.hasLiveLease())
+            .min(Comparator.comparing(RouteTable::fleetId));
     if (successor.isEmpty()) {
       logForeignIds(tables, routes);
       return completedFuture(Optional.empty());
@@ -84,33 +86,13 @@ final class FleetIdVerifier {
         });
   }
 
-  /**
-   * Without a confirmation, seeds that agree are followed in two cases. A fleet of an earlier
-   * release has no other way to restart. Nodes of the first release ignore the id in any case.
-   */
-  private static Optional<RouteTable> selectSuccessor(List<RouteTable> tables, RouteTable pinned) {
-    Optional<RouteTable> confirmed =
-        tables.stream()
-            .filter(table -> table.succession() == Succession.CONFIRMED && table.hasLiveLease())
-            .min(Comparator.comparing(RouteTable::fleetId));
-    if (confirmed.isPresent()) {
-      return confirmed;
-    }
-    List<RouteTable> identified =
-        tables.stream().filter(table -> !table.fleetId().isEmpty()).toList();
-    if (identified.isEmpty()) {
-      return tables.stream().findFirst();
-    }
-    boolean isUnverifiable =
-        pinned.succession() == Succession.UNKNOWN
-            && identified.stream().allMatch(table -> table.succession() == Succession.UNKNOWN);
-    return isUnverifiable && listIds(identified).size() == 1
-        ? Optional.of(identified.getFirst())
-        : Optional.empty();
-  }
-
   private void logForeignIds(List<RouteTable> tables, Routes routes) {
-    List<String> ids = listIds(tables.stream().filter(RouteTable::hasLiveLease).toList());
+    List<String> ids =
+        tables.stream()
+            .filter(RouteTable::hasLiveLease)
+            .map(RouteTable::fleetId)
+            .distinct()
+            .toList();
     if (!ids.isEmpty() && !ids.equals(loggedForeignIds)) {
       loggedForeignIds = ids;
       LOG.log(
@@ -120,10 +102,6 @@ final class FleetIdVerifier {
           ids,
           routes.table().fleetId());
     }
-  }
-
-  private static List<String> listIds(List<RouteTable> tables) {
-    return tables.stream().map(RouteTable::fleetId).distinct().toList();
   }
 
   private CompletableFuture<Optional<RouteTable>> probeEndpoints(

@@ -24,11 +24,10 @@ final class Json {
   private static final JsonFactory FACTORY =
       JsonFactory.builder().disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES).build();
 
-  /** Accepts results with unknown or missing members, as another application version sends them. */
+  /** Encodes arguments, and reads the documents of the fleet itself. */
   static final JsonMapper MAPPER =
       JsonMapper.builder(FACTORY)
           .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
-          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .disable(DateTimeFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
           .disable(EnumFeature.READ_ENUMS_USING_TO_STRING, EnumFeature.WRITE_ENUMS_USING_TO_STRING)
           // A repeated idempotency key needs the same body, also from another process.
@@ -54,6 +53,7 @@ final class Json {
                           CoercionInputShape.Boolean)
                       .forEach(shape -> config.setCoercion(shape, CoercionAction.Fail)))
           .addModule(ExactScalars.createModule())
+          .addModule(ResultMembers.createModule())
           .build();
 
   private Json() {}

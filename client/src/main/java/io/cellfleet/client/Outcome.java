@@ -16,7 +16,8 @@ public sealed interface Outcome {
    * @param owner {@code Cell-Owner}, or empty likewise
    * @param metHandoff the request waited for a handoff of its cell
    * @param replayed an earlier attempt produced the response
-   * @param rejectionRecorded the status is 409, and no other attempt of the command takes effect
+   * @param outcomeRecorded the status is not 200, and every attempt of the command has this outcome
+   * @param hasExplicitNulls the body has {@code null} for each empty {@code Optional}
    * @param serverTiming {@code Server-Timing}, or empty unless the request was slow
    */
   record Response(
@@ -26,7 +27,8 @@ public sealed interface Outcome {
       String owner,
       boolean metHandoff,
       boolean replayed,
-      boolean rejectionRecorded,
+      boolean outcomeRecorded,
+      boolean hasExplicitNulls,
       String serverTiming,
       String body)
       implements Outcome {
@@ -48,6 +50,11 @@ public sealed interface Outcome {
     /** Returns false for the page of a proxy or of an unrelated server. */
     boolean isFromNode() {
       return version >= 0 || parseBody().has("retryable");
+    }
+
+    /** Returns the {@code code} of the problem document, or an empty string. */
+    String parseCode() {
+      return parseBody().path("code").asString("");
     }
 
     /** Returns a missing node if the body is not JSON. */

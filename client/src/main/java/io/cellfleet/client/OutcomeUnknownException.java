@@ -5,18 +5,27 @@ package io.cellfleet.client;
  * idempotency key. The cause describes the last attempt. Stop repeating the command if it is a
  * {@link CellFailedException} or an {@link InvalidRequestException}, which a repeat gets too.
  */
-public final class OutcomeUnknownException extends CellException {
+public sealed class OutcomeUnknownException extends CellException permits ResultExpiredException {
   private final String idempotencyKey;
   private final boolean mayBeAppliedByThisCall;
 
   OutcomeUnknownException(
       CellException lastFailure, String idempotencyKey, boolean mayBeAppliedByThisCall) {
+    this(
+        "may have been applied" + (mayBeAppliedByThisCall ? "" : " by an earlier call"),
+        lastFailure,
+        idempotencyKey,
+        mayBeAppliedByThisCall);
+  }
+
+  OutcomeUnknownException(
+      String description,
+      CellException lastFailure,
+      String idempotencyKey,
+      boolean mayBeAppliedByThisCall) {
     super(
-        "The command with idempotencyKey=%s may have been applied%s: %s"
-            .formatted(
-                idempotencyKey,
-                mayBeAppliedByThisCall ? "" : " by an earlier call",
-                lastFailure.getMessage()),
+        "The command with idempotencyKey=%s %s: %s"
+            .formatted(idempotencyKey, description, lastFailure.getMessage()),
         lastFailure.getStatus(),
         lastFailure.getCode());
     this.idempotencyKey = idempotencyKey;

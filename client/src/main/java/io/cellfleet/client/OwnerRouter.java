@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  * hedge.
  *
  * <p>Routes are hints: any node forwards to the owner, so requests wait for a route table only for
- * its fleet id and store date: the first ones, and those after an idle time, which is short while
- * the client has no date. Thread-safe.
+ * its fleet id and store date: the first ones, and those after an idle hour. Thread-safe.
  */
 public final class OwnerRouter implements AutoCloseable {
   private final FleetDirectory directory;
@@ -94,8 +93,8 @@ public final class OwnerRouter implements AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Optional<Failure>> prepareAttempt() {
-      return directory.awaitRoutes();
+    public CompletableFuture<Optional<Outcome>> prepareAttempt(CellRequest request) {
+      return request.hasPrecondition() ? directory.awaitFinalizedRoutes() : directory.awaitRoutes();
     }
 
     @Override
@@ -120,10 +119,9 @@ public final class OwnerRouter implements AutoCloseable {
       directory.refreshIfOlderThan(FleetDirectory.MIN_REFRESH_INTERVAL);
     }
 
-    /** An owner of the first release lets a delayed attempt run after a reply without a write. */
     @Override
-    public boolean shouldHedge(CellRequest request) {
-      return request.idempotencyKey == null || !directory.getRoutes().table().hasOlderNodes();
+    public boolean permitsHedging() {
+      return true;
     }
 
     /** A rejected certificate is a configuration error, unless another endpoint is reachable. */

@@ -6,20 +6,36 @@ import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Converts the attempts of one request to a {@link Reply} or a {@link CellException}. The request's
- * event loop records the attempts; any thread may decode after the last.
+ * Converts the attempts of one request to a {@link Reply} or a {@link CellException}.
+ *
+ * <p>Invariant: a command's failure is definite only if the fleet has recorded it under the
+ * idempotency key, or if no attempt may be applied. A proxy can repeat a request by itself, so a
+ * response through one describes only the last of its tries.
+ *
+ * <p>The request's event loop records the attempts; any thread may decode after the last.
  */
 final class ReplyDecoder<T> {
+  /** Every node refuses such a request at all times, so all of a proxy's tries have failed. */
+  private static final Set<String> MALFORMED_REQUEST_CODES =
+      Set.of(
+          "body_too_large",
+          "invalid_id",
+          "invalid_idempotency_key",
+          "invalid_path",
+          "invalid_precondition",
+          "unknown_route");
+
   private final CellRequest request;
   private final Class<T> resultType;
   private final Predicate<InetSocketAddress> isNodeAddress;
   private final List<Attempt> attempts = new ArrayList<>(1);
-  private boolean mayBeRepeatedByProxy;
+  private boolean mayBeApplied;
 
   ReplyDecoder(
       CellRequest request, Class<T> resultType, Predicate<InetSocketAddress> isNodeAddress) {
@@ -30,12 +46,8 @@ final class ReplyDecoder<T> {
 
   void recordAttempt(Attempt attempt) {
     attempts.add(attempt);
-    // A proxy may have lost one node's answer, and have sent the request on to a node that refused.
-    mayBeRepeatedByProxy |=
-        attempt.outcome() instanceof Response response
-            && response.isRetryable()
-            && attempt.endpoint() != null
-            && !isNodeAddress.test(attempt.endpoint());
+    // The route table can change before the call ends.
+    mayBeApplied = mayBeApplied || mayBeApplied(attempt);
   }
 
   Reply<T> decodeReply(Outcome outcome) {
@@ -48,12 +60,14 @@ final class ReplyDecoder<T> {
           response.replayed());
     }
     CellException failure = createException(outcome);
-    if (outcome instanceof Response response && response.rejectionRecorded()) {
-      throw failure;
+    if (outcome instanceof Response response && request.idempotencyKey != null) {
+      if (response.status() == 410 && response.parseBody().path("applied").asBoolean(false)) {
+        throw new ResultExpiredException(failure, request.idempotencyKey, mayBeApplied);
+      }
+      if (response.outcomeRecorded()) {
+        throw failure;
+      }
     }
-    // Any other refusal records no idempotency key, so it does not stop a delayed earlier attempt.
-    boolean mayBeApplied =
-        mayBeRepeatedByProxy || attempts.stream().anyMatch(ReplyDecoder::mayBeApplied);
     throw mayBeApplied || request.mayBeRepeat ? wrapIfCommand(failure, mayBeApplied) : failure;
   }
 
@@ -73,7 +87,7 @@ final class ReplyDecoder<T> {
 
   private T decodeValue(Response response) {
     try {
-      return Json.RESULT_MAPPER.readValue(response.body(), resultType);
+      return ResultMembers.readResult(response.body(), resultType, response.hasExplicitNulls());
     } catch (JacksonException e) {
       throw new IllegalStateException(
           "%s succeeded at version=%d, but its result does not match resultType=%s: %s"
@@ -111,6 +125,7 @@ final class ReplyDecoder<T> {
         }
         yield switch (status) {
           case 409 -> new CellRejectedException(message, status, code);
+          case 412 -> new PreconditionFailedException(message, status, code);
           case 500 -> new CellFailedException(message, status, code);
           default -> new InvalidRequestException(message, status, code);
         };
@@ -118,16 +133,23 @@ final class ReplyDecoder<T> {
     };
   }
 
-  private static boolean mayBeApplied(Attempt attempt) {
+  private boolean mayBeApplied(Attempt attempt) {
+    InetSocketAddress endpoint = attempt.endpoint();
+    if (endpoint == null) {
+      return false;
+    }
     return switch (attempt.outcome()) {
       case Failure failure ->
           switch (failure.kind()) {
             case NOT_SENT, CERTIFICATE_REJECTED -> false;
             case CONNECTION_LOST, TIMED_OUT, ABANDONED -> true;
           };
+      case Response response when response.status() == 200 || response.status() == 504 -> true;
+      case Response response when isNodeAddress.test(endpoint) ->
+          mayFollowForwarding(response.status()) && !response.parseBody().has("retryable");
+      // A cell can reject a request with any code.
       case Response response ->
-          response.status() == 504
-              || (mayFollowForwarding(response.status()) && !response.parseBody().has("retryable"));
+          response.status() == 409 || !MALFORMED_REQUEST_CODES.contains(response.parseCode());
     };
   }
 

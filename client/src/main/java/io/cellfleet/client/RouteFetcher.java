@@ -42,20 +42,6 @@ final class RouteFetcher implements AutoCloseable {
   }
 
   /**
-   * Asks an address that no table lists any more. A 401 does not confirm it, because a node of the
-   * first release sends that whichever fleet it belongs to.
-   */
-  CompletableFuture<Outcome> fetchRoutesOfOmittedNode(
-      InetSocketAddress address, Map<String, String> headers) {
-    return client.sendRequest(
-        CellRequest.createRoutesRequest(
-                CellRequest.ROUTES_PATH, /* previous= */ RouteTable.EMPTY, FETCH_TIMEOUT)
-            .copyRequiringFleetIdEcho(),
-        new FixedSelector(address, /* isEndpointDiscovered= */ true, headers),
-        _ -> {});
-  }
-
-  /**
    * Asks a seed for its table, whichever fleet it belongs to. The connection then closes, so that
    * the next one can reach another backend.
    */

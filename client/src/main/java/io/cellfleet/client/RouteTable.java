@@ -19,35 +19,29 @@ import tools.jackson.databind.JsonNode;
 /**
  * A response of {@code GET /v1/routes}. Never modified after parsing.
  *
- * @param fleetId empty if the node is of the first release, or has not joined its fleet
+ * @param fleetId empty if the node has not joined its fleet, and then the table has no nodes
+ * @param isSuccessor whether the node has the bucket of the fleet that the request named as the
+ *     previous one
  * @param hasLiveLease false if the node has lost the store, so that its id and date may be outdated
  * @param leaseVersion a version of a lease that the bucket has had, or empty
- * @param hasOlderNodes whether the fleet may have a node of the first release
- * @param dateSeconds a store date that had passed, or 0 if the node is of an earlier release
+ * @param isFinalized whether no node of 60a4fa4, which ignores preconditions, can be in the fleet
+ * @param dateSeconds a store date that had passed, or 0
  * @param shards by their lowest cell hash
  */
 record RouteTable(
     String fleetId,
-    Succession succession,
+    boolean isSuccessor,
     boolean hasLiveLease,
     String leaseVersion,
-    boolean hasOlderNodes,
+    boolean isFinalized,
     long dateSeconds,
     Set<Node> nodes,
     NavigableMap<Long, Shard> shards) {
   static final RouteTable EMPTY =
-      new RouteTable("", Succession.UNKNOWN, true, "", true, 0, Set.of(), new TreeMap<>());
+      new RouteTable("", false, true, "", false, 0, Set.of(), new TreeMap<>());
 
   private static final int HASH_BITS = 62;
   private static final System.Logger LOG = System.getLogger(RouteTable.class.getName());
-
-  /** Whether the node has the bucket of the fleet that the request named as the previous one. */
-  enum Succession {
-    CONFIRMED,
-    UNCONFIRMED,
-    /** The node is of an earlier release, which cannot tell. */
-    UNKNOWN
-  }
 
   record Node(String nodeId, InetSocketAddress address) {}
 
@@ -77,29 +71,22 @@ record RouteTable(
     var table =
         new RouteTable(
             document.path("fleetId").asString(""),
-            parseSuccession(document.path("isSuccessor")),
+            document.path("isSuccessor").asBoolean(false),
             document.path("hasLiveLease").asBoolean(true),
             document.path("leaseVersion").asString(""),
-            document.path("hasOlderNodes").asBoolean(true),
+            document.path("isFinalized").asBoolean(false),
             document.path("dateSeconds").asLong(0),
             new HashSet<>(),
             new TreeMap<>());
     for (JsonNode entry : document.required("nodes")) {
       BaseUrl url = parseUrl(entry.path("url").asString(""));
-      if (url != null && url.usesTls() == usesTls) {
+      if (url != null && url.usesTls() == usesTls && !table.isEmpty()) {
         var node = new Node(entry.required("nodeId").asString(), url.address());
         table.nodes.add(node);
         entry.path("shards").forEach(name -> table.addShard(name.asString(), node));
       }
     }
     return table;
-  }
-
-  private static Succession parseSuccession(JsonNode isSuccessor) {
-    if (!isSuccessor.isBoolean()) {
-      return Succession.UNKNOWN;
-    }
-    return isSuccessor.asBoolean() ? Succession.CONFIRMED : Succession.UNCONFIRMED;
   }
 
   /** Returns null for an invalid URL. Other nodes then forward to its node. */
@@ -131,37 +118,25 @@ record RouteTable(
   }
 
   boolean isEmpty() {
-    return fleetId.isEmpty() && nodes.isEmpty();
+    return fleetId.isEmpty();
   }
 
   boolean hasLiveNodes() {
     return hasLiveLease && !nodes.isEmpty();
   }
 
-  RouteTable withFleetId(String newFleetId) {
-    return new RouteTable(
-        newFleetId,
-        succession,
-        hasLiveLease,
-        leaseVersion,
-        hasOlderNodes,
-        dateSeconds,
-        nodes,
-        shards);
-  }
-
   /**
-   * A node that rejoins, or is of an earlier release, has no version of its own. Without a live
-   * lease, its version can be much older than {@code defaultVersion}.
+   * A node that rejoins has no version of its own. Without a live lease, its version can be much
+   * older than {@code defaultVersion}.
    */
   RouteTable withDefaultLeaseVersion(String defaultVersion) {
     return leaseVersion.isEmpty() || (!hasLiveLease && !defaultVersion.isEmpty())
         ? new RouteTable(
             fleetId,
-            succession,
+            isSuccessor,
             hasLiveLease,
             defaultVersion,
-            hasOlderNodes,
+            isFinalized,
             dateSeconds,
             nodes,
             shards)

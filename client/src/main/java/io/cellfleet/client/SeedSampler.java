@@ -5,13 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.cellfleet.client.Outcome.Failure;
 import io.cellfleet.client.Outcome.FailureKind;
 import io.cellfleet.client.Outcome.Response;
-import io.cellfleet.client.RouteTable.Succession;
 import io.netty.util.NetUtil;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -31,12 +31,11 @@ final class SeedSampler {
   private static final Duration MIN_REMAINING_SAMPLES_TIMEOUT = Duration.ofMillis(500);
 
   sealed interface Result {
-    /**
-     * {@code table} is empty if the seeds refuse the routes with a status that is not retryable.
-     */
+    /** {@code table} is empty if a proxy hides the routes. */
     record Answered(RouteTable table) implements Result {}
 
-    record Failed(Failure failure) implements Result {}
+    /** {@code failure} is a response if nodes have refused the client's token or origin. */
+    record Failed(Outcome failure) implements Result {}
   }
 
   private record Sample(Endpoint seed, Outcome outcome, RouteTable table) {}
@@ -125,14 +124,21 @@ final class SeedSampler {
     return fetcher
         .fetchSeedRoutes(successor.seed().address, previous, RouteFetcher.FETCH_TIMEOUT)
         .thenApply(fetcher::parseTable)
-        .thenApply(table ->
-            table.succession() == Succession.CONFIRMED
-                && table.fleetId().equals(successor.table().fleetId()))
+        .thenApply(
+            table -> table.isSuccessor() && table.fleetId().equals(successor.table().fleetId()))
         .exceptionally(_ -> false);
   }
 
   private static Result selectTable(List<Sample> samples) {
-    // A final refusal comes from a proxy that hides the routes, or is one that requests get too.
+    if (samples.stream().allMatch(sample -> sample.table().isEmpty())) {
+      // A request would get this refusal too, but through a proxy its outcome would be unknown.
+      Optional<Outcome> refusal =
+          samples.stream().map(Sample::outcome).filter(SeedSampler::isAccessRefusal).findFirst();
+      if (refusal.isPresent()) {
+        return new Result.Failed(refusal.get());
+      }
+    }
+    // Any other final refusal comes from a proxy that hides the routes.
     List<RouteTable> tables =
         samples.stream()
             .filter(sample -> !sample.outcome().isRetryable())
@@ -142,7 +148,7 @@ final class SeedSampler {
       return new Result.Failed(describeFailure(samples.getFirst()));
     }
     if (!tables.stream().allMatch(RouteTable::hasLiveLease)
-        && samples.stream().noneMatch(SeedSampler::mayBeFromLiveNode)) {
+        && tables.stream().noneMatch(table -> table.hasLiveLease() && !table.isEmpty())) {
       return new Result.Failed(
           new Failure(
               FailureKind.NOT_SENT,
@@ -152,17 +158,14 @@ final class SeedSampler {
         Collections.max(
             tables,
             Comparator.comparing(RouteTable::fleetId)
-                .thenComparing(table -> !table.isEmpty())
                 .thenComparing(RouteTable::hasLiveLease)
                 .thenComparingLong(RouteTable::dateSeconds)));
   }
 
-  /** A node of an earlier release can refuse the path, and has no date to wait for. */
-  private static boolean mayBeFromLiveNode(Sample sample) {
-    return sample.table().hasLiveLease()
-        && sample.outcome() instanceof Response response
-        && !response.isRetryable()
-        && (!sample.table().isEmpty() || response.isFromNode());
+  private static boolean isAccessRefusal(Outcome outcome) {
+    return outcome instanceof Response response
+        && (response.status() == 401 || response.status() == 403)
+        && response.isFromNode();
   }
 
   private static Failure describeFailure(Sample sample) {

@@ -97,7 +97,7 @@ class ConnectionPoolsTest {
       assertThat(attempt)
           .succeedsWithin(TIMEOUT)
           .extracting(Attempt::outcome)
-          .isEqualTo(new Outcome.Response(503, -1, -1, "", false, false, false, "", "{}"));
+          .isEqualTo(new Outcome.Response(503, -1, -1, "", false, false, false, false, "", "{}"));
     }
   }
 
@@ -121,7 +121,7 @@ class ConnectionPoolsTest {
       assertThat(attempt)
           .succeedsWithin(TIMEOUT)
           .extracting(Attempt::outcome)
-          .isEqualTo(new Outcome.Response(200, -1, -1, "", false, false, false, "", "{}"));
+          .isEqualTo(new Outcome.Response(200, -1, -1, "", false, false, false, false, "", "{}"));
     }
   }
 

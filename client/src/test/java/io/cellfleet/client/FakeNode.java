@@ -43,11 +43,13 @@ final class FakeNode implements AutoCloseable {
   volatile String owner = "a";
   volatile Headers extraHeaders = Headers.of();
 
-  /** Empty for a node of the first release. */
-  volatile String fleetId = "";
+  /** Empty for a node that has not joined. */
+  volatile String fleetId = "fleet";
 
-  /** The ids whose bucket this node has. Null for a node of an earlier release. */
-  volatile Set<String> previousFleetIds;
+  volatile boolean isFinalized = true;
+
+  /** The ids whose bucket this node has. */
+  volatile Set<String> previousFleetIds = Set.of();
 
   /** Is called for each request, so that this node can act as a load balancer. */
   volatile Function<HttpExchange, String> backendFleetId = _ -> fleetId;
@@ -95,18 +97,17 @@ final class FakeNode implements AutoCloseable {
           String id = backendFleetId.apply(exchange);
           if (admitRequest(exchange, id)) {
             String identity =
-                id.isEmpty() ? "" : "\"fleetId\":\"%s\",\"hasOlderNodes\":false,".formatted(id);
-            if (previousFleetIds != null) {
-              identity +=
-                  "\"isSuccessor\":%b,\"hasLiveLease\":%b,\"leaseVersion\":\"%s\",\"dateSeconds\":%d,"
-                      .formatted(
-                          previousFleetIds.contains(getParameter(exchange, "previousFleetId"))
-                              && !missingLeaseVersions.contains(
-                                  getParameter(exchange, "previousLeaseVersion")),
-                          hasLiveLease,
-                          leaseVersion,
-                          dateSeconds);
-            }
+                ("\"fleetId\":\"%s\",\"isFinalized\":%b,\"isSuccessor\":%b,"
+                        + "\"hasLiveLease\":%b,\"leaseVersion\":\"%s\",\"dateSeconds\":%d,")
+                    .formatted(
+                        id,
+                        isFinalized,
+                        previousFleetIds.contains(getParameter(exchange, "previousFleetId"))
+                            && !missingLeaseVersions.contains(
+                                getParameter(exchange, "previousLeaseVersion")),
+                        hasLiveLease,
+                        leaseVersion,
+                        dateSeconds);
             sendResponse(
                 exchange, new Response(200, "{%s\"nodes\":[%s]}".formatted(identity, routes)));
           }
@@ -122,11 +123,7 @@ final class FakeNode implements AutoCloseable {
             exchange.getResponseHeaders().set("Connection", "close");
           }
           if (admitRequest(exchange, fleetId)) {
-            sendResponse(
-                exchange,
-                previousFleetIds == null
-                    ? Response.createProblem(401, "unauthorized")
-                    : new Response(200, "{\"fleetId\":\"%s\"}".formatted(fleetId)));
+            sendResponse(exchange, new Response(200, "{\"fleetId\":\"%s\"}".formatted(fleetId)));
           }
         });
     server.createContext(

@@ -49,10 +49,10 @@ class FleetClientTest {
 
   @Test
   void encodesCommandAndDecodesResultOfAnotherApplicationVersion() {
-    node.setResponses(new Response(200, "{\"sku\":\"tea\",\"addedMember\":1}"));
+    node.setResponses(new Response(200, "{\"sku\":\"tea\",\"quantity\":2,\"addedMember\":1}"));
 
     assertThat(cart.sendCommand("addItem", ARGUMENT, Line.class, "order-17"))
-        .isEqualTo(new Reply<>(new Line("tea", 0, Optional.empty()), 7, 3, "a", false));
+        .isEqualTo(new Reply<>(new Line("tea", 2, Optional.empty()), 7, 3, "a", false));
     FakeNode.Request request = node.requests.getFirst();
     assertThat(request.body())
         .isEqualTo(
@@ -75,17 +75,18 @@ class FleetClientTest {
   @ParameterizedTest
   @CsvSource({
     "401, true, io.cellfleet.client.InvalidRequestException",
-    "401, false, io.cellfleet.client.InvalidRequestException",
+    "401, false, io.cellfleet.client.OutcomeUnknownException",
     "409, true, io.cellfleet.client.CellRejectedException",
-    "409, false, io.cellfleet.client.CellRejectedException",
+    "409, false, io.cellfleet.client.OutcomeUnknownException",
+    "412, true, io.cellfleet.client.PreconditionFailedException",
     "500, true, io.cellfleet.client.CellFailedException",
-    "500, false, io.cellfleet.client.CellFailedException",
+    "500, false, io.cellfleet.client.OutcomeUnknownException",
     "503, true, io.cellfleet.client.FleetUnavailableException",
     "503, false, io.cellfleet.client.OutcomeUnknownException",
     "504, true, io.cellfleet.client.OutcomeUnknownException",
     "504, false, io.cellfleet.client.OutcomeUnknownException"
   })
-  void mapsStatusToException(
+  void mapsUnrecordedStatusToException(
       int status, boolean isSeedListed, Class<? extends CellException> expectedType) {
     if (isSeedListed) {
       node.setRoutes(node.formatRoute("a", "s"));
@@ -141,6 +142,7 @@ class FleetClientTest {
 
   @Test
   void reportsRejectionWithEmptyCode() {
+    node.setRoutes(node.formatRoute("a", "s"));
     node.setResponses(createProblem(409, ""));
 
     assertThatThrownBy(this::sendCommandWithoutRetry).isInstanceOf(CellRejectedException.class);

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,7 +56,7 @@ class FleetDirectoryTest {
   }
 
   @Test
-  void adoptsNoFleetWhileSeedsDisagree() {
+  void adoptsNoFleetThatConfirmsNoSuccession() {
     moveToFleet("restarted", seedA);
     moveToFleet("foreign", seedB, owner);
 
@@ -87,29 +88,11 @@ class FleetDirectoryTest {
   @Test
   void followsRestartOfWholeFleet() {
     moveToFleet("restarted", seedA, seedB, owner);
+    Stream.of(seedA, seedB).forEach(seed -> seed.previousFleetIds = Set.of("first"));
 
     sendQueriesUntil(client, () -> !owner.requests.isEmpty());
 
     assertThat(owner.requests.getLast().headers().getFirst("Cell-Fleet")).isEqualTo("restarted");
-  }
-
-  @Test
-  void followsRollbackToFirstReleaseAndPinsAgainDuringNextUpgrade() {
-    moveToFleet("", seedA, seedB, owner);
-
-    sendQueriesUntil(
-        client,
-        () ->
-            owner.requests.stream()
-                .anyMatch(request -> !request.headers().containsKey("Cell-Fleet")));
-
-    moveToFleet("upgraded", seedA, owner);
-
-    sendQueriesUntil(
-        client,
-        () ->
-            owner.requests.stream()
-                .anyMatch(request -> request.headers().containsKey("Cell-Fleet")));
   }
 
   /**

@@ -47,12 +47,10 @@ class ForeignFleetTest {
     assertThat(listCommandFleetIds()).containsExactly("own");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void sendsNoCommandToAnotherFleetWhileOwnIsDown(boolean isEarlierRelease) {
+  @Test
+  void sendsNoCommandToAnotherFleetWhileOwnIsDown() {
     pinFleet();
     seed.fleetId = "foreign";
-    seed.previousFleetIds = isEarlierRelease ? null : Set.of();
 
     assertCommandWaitsForOwnFleet();
   }
@@ -164,10 +162,10 @@ class ForeignFleetTest {
     assertThat(seed.requests).isEmpty();
   }
 
-  /** Nodes of an earlier release cannot tell a restarted fleet from a foreign one. */
+  /** The other backend has the same bucket, so the client would follow it if its own were gone. */
   @Test
   void keepsFleetIdWhileOneBackendOfLoadBalancerHasIt() {
-    seed.previousFleetIds = null;
+    seed.previousFleetIds = Set.of("own");
     pinFleet();
     var requestCounts = new ConcurrentHashMap<URI, Integer>();
     // Every request without an id reaches the foreign backend, and so does every second other one.

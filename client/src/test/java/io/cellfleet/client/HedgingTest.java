@@ -34,7 +34,7 @@ class HedgingTest {
 
   @Test
   void hedgesWithSameKeyAndAvoidsSilentNodeUntilItAnswers() {
-    pauseOwner("fleet");
+    pauseOwner();
 
     sendCommand("hedged").join();
     sendCommand("later").join();
@@ -49,7 +49,7 @@ class HedgingTest {
 
   @Test
   void hedgesAgainAfterRefusedHedge() {
-    pauseOwner("fleet");
+    pauseOwner();
     seed.setResponses(createProblem(503, "unavailable"));
     var reply = sendCommand("key");
     await().until(() -> countCommands(seed, "key") > 0);
@@ -61,7 +61,7 @@ class HedgingTest {
 
   @Test
   void completesWithRecordedRejectionOfHedge() {
-    pauseOwner("fleet");
+    pauseOwner();
     seed.setResponses(createProblem(409, "slot_taken"));
     seed.extraHeaders = Headers.of("Cell-Rejection-Recorded", "true");
 
@@ -70,7 +70,7 @@ class HedgingTest {
 
   @Test
   void awaitsFirstAttemptAfterUnrecordedFailureOfHedge() {
-    pauseOwner("fleet");
+    pauseOwner();
     seed.setResponses(createProblem(500, "cell_exception"));
     var reply = sendCommand("key");
     await().during(Duration.ofMillis(500)).until(() -> countCommands(seed, "key") > 0);
@@ -81,14 +81,12 @@ class HedgingTest {
   }
 
   @Test
-  void hedgesOnlyQueriesInFleetOfFirstRelease() {
-    pauseOwner("");
-    var reply = sendCommand("key");
+  void completesWithRecordedFailureOfHedge() {
+    pauseOwner();
+    seed.setResponses(createProblem(500, "cell_exception"));
+    seed.extraHeaders = Headers.of("Cell-Outcome-Recorded", "true");
 
-    client.getCell("cart", "alice").sendQuery("listItems", Void.class);
-
-    await().during(Duration.ofMillis(500)).until(() -> countCommands(seed, "key") == 0);
-    assertThat(reply).isNotDone();
+    assertThatThrownBy(sendCommand("key")::join).hasCauseInstanceOf(CellFailedException.class);
   }
 
   /** The hedge's timer starts before the attempt's, which excludes the time to connect. */
@@ -106,7 +104,7 @@ class HedgingTest {
           }
 
           @Override
-          public boolean shouldHedge(CellRequest request) {
+          public boolean permitsHedging() {
             return true;
           }
 
@@ -135,9 +133,9 @@ class HedgingTest {
     assertThat(exhaustBudget(new HedgeBudget(), 2 << 20)).isEqualTo(3);
   }
 
-  private void pauseOwner(String fleetId) {
+  private void pauseOwner() {
     for (FakeNode node : new FakeNode[] {seed, owner}) {
-      node.fleetId = fleetId;
+
       node.setRoutes(owner.formatRoute("a", "s"));
     }
     // On a slow machine even this owner may seem silent, and then the query reaches the seed.

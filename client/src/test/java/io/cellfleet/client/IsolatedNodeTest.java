@@ -67,7 +67,7 @@ class IsolatedNodeTest {
     assertThat(healthy.requests).hasSize(1);
   }
 
-  /** A node of the first release refuses no id. A client without a token sends it no ping. */
+  /** A client without a token sends no ping, and so can get such a table. */
   @Test
   void ignoresTableWithoutFleetIdAtOmittedAddress() {
     // Pings still succeed, so that this client gets the table too.
@@ -87,9 +87,8 @@ class IsolatedNodeTest {
     assertOmittedAddressGetsNoToken(FakeNode.Response.OK);
   }
 
-  /** A node of the first release answers 401 to every fleet id. */
   @Test
-  void sendsNoTokenToFirstReleaseOfAnotherFleetAtOmittedAddress() {
+  void sendsNoTokenToOmittedAddressThatAsksForIt() {
     assertOmittedAddressGetsNoToken(FakeNode.Response.createProblem(401, "unauthorized"));
   }
 

@@ -23,7 +23,6 @@ import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The client's only seed is a load balancer that hides the nodes. */
 @Timeout(60)
@@ -57,14 +56,12 @@ class LoadBalancerTest {
 
   /** The response equals that of a command that was delivered once and failed. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void reportsUnknownOutcomeIfRepeatOfProxyGets400() throws IOException {
     assertThat(sendCommandThatProxyRepeats(Response.createProblem(400, "invalid_argument")))
         .isInstanceOf(OutcomeUnknownException.class);
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void reportsUnknownOutcomeIfRepeatOfProxyGets500() throws IOException {
     assertThat(sendCommandThatProxyRepeats(Response.createProblem(500, "cell_exception")))
         .isInstanceOf(OutcomeUnknownException.class);

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OwnerRouterTest {
   @AutoClose private final FakeNode seed = new FakeNode();
@@ -141,10 +140,8 @@ class OwnerRouterTest {
     assertThat(nodeA.webServerRequests).noneMatch(headers -> headers.containsKey("Authorization"));
   }
 
-  /** Its 401 to every fleet id equals that of the fleet's own nodes of the second release. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void sendsNoTokenToFirstReleaseOfAnotherFleetAtListedAddress() {
+  void sendsNoTokenToListedAddressThatAsksForIt() {
     setOwner("a", nodeA);
     for (FakeNode node : List.of(seed, nodeA)) {
       node.fleetId = "fleet";

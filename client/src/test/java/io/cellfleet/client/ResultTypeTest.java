@@ -3,6 +3,7 @@ package io.cellfleet.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ResultTypeTest {
@@ -31,6 +33,18 @@ class ResultTypeTest {
       UUID id,
       Optional<Double> weight,
       List<Long> sizes) {}
+
+  record Balance(long cents, Optional<String> note) {}
+
+  record Statement(List<Balance> balances) {}
+
+  record AliasedBalance(
+      @JsonAlias("amountCents") long cents, @JsonAlias("remark") Optional<String> note) {}
+
+  private static final String VALID_MEMBERS =
+      "'count':19,'index':2,'ratio':3,'price':20,'active':true,'name':'','day':'MONDAY',"
+          + "'time':'1970-01-01T00:00:00Z','date':'1970-01-01','ttl':'PT1M',"
+          + "'id':'00000000-0000-0000-0000-000000000001','weight':1.0E-7,'sizes':[1]";
 
   @ParameterizedTest
   @ValueSource(
@@ -59,21 +73,21 @@ class ResultTypeTest {
         "'ttl':60",
         "'id':''",
         "'weight':9007199254740993",
-        "'sizes':[0.99]"
+        "'sizes':[0.99]",
+        "'sizes':[null]",
+        "'count':null",
+        "'ratio':null",
+        "'name':null"
       })
   void refusesMemberThatDoesNotFit(String member) {
-    assertThatThrownBy(() -> decodeResult("{" + member + "}", Result.class))
+    // The last of two members with one name counts.
+    assertThatThrownBy(() -> decodeResult("{" + VALID_MEMBERS + "," + member + "}", Result.class))
         .isInstanceOf(IllegalStateException.class);
   }
 
   @Test
   void readsMatchingAndWidenedMembers() {
-    String body =
-        "{'count':19,'index':2,'ratio':3,'price':20,'active':true,'name':'','day':'MONDAY',"
-            + "'time':'1970-01-01T00:00:00Z','date':'1970-01-01','ttl':'PT1M',"
-            + "'id':'00000000-0000-0000-0000-000000000001','weight':1.0E-7,'sizes':[1]}";
-
-    assertThat(decodeResult(body, Result.class))
+    assertThat(decodeResult("{" + VALID_MEMBERS + "}", Result.class))
         .isEqualTo(
             new Result(
                 19,
@@ -91,12 +105,41 @@ class ResultTypeTest {
                 List.of(1L)));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesResultWithoutRequiredMember(boolean hasExplicitNulls) {
+    assertThatThrownBy(
+            () -> decodeResult("{'amountCents':500,'note':null}", Balance.class, hasExplicitNulls))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("'cents'");
+  }
+
   @Test
-  void readsMissingMembersAsEmptyZeroOrNull() {
-    assertThat(decodeResult("{}", Result.class))
-        .isEqualTo(
-            new Result(
-                0, 0, 0, null, false, null, null, null, null, null, null, Optional.empty(), null));
+  void refusesAbsentOptionalBesideUnknownMemberInNestedRecord() {
+    assertThatThrownBy(
+            () -> decodeResult("{'balances':[{'cents':5,'remark':'paid'}]}", Statement.class))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContainingAll("[note]", "[remark]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "{'cents':5}|true",
+        "{'cents':5,'note':null,'added':{'note':1}}|true",
+        "{'cents':5,'added':1}|false"
+      })
+  void readsEmptyOptionalThatIsNoRename(String body, boolean hasExplicitNulls) {
+    assertThat(decodeResult(body, Balance.class, hasExplicitNulls))
+        .isEqualTo(new Balance(5, Optional.empty()));
+  }
+
+  @Test
+  void readsRenamedMembersThroughAliases() {
+    assertThat(decodeResult("{'amountCents':5,'remark':'paid'}", AliasedBalance.class))
+        .isEqualTo(new AliasedBalance(5, Optional.of("paid")));
   }
 
   @Test
@@ -107,9 +150,14 @@ class ResultTypeTest {
   }
 
   private static <T> T decodeResult(String body, Class<T> resultType) {
+    return decodeResult(body, resultType, /* hasExplicitNulls= */ true);
+  }
+
+  private static <T> T decodeResult(String body, Class<T> resultType, boolean hasExplicitNulls) {
     var request = CellRequest.createQuery("cart", "alice", "getItem", Map.of());
     var response =
-        new Outcome.Response(200, 7, 3, "a", false, false, false, "", body.replace('\'', '"'));
+        new Outcome.Response(
+            200, 7, 3, "a", false, false, false, hasExplicitNulls, "", body.replace('\'', '"'));
     return new ReplyDecoder<>(request, resultType, _ -> true).decodeReply(response).value();
   }
 }

@@ -249,7 +249,7 @@ public final class RecordingClient implements AutoCloseable {
                     response.owner(),
                     response.metHandoff(),
                     response.replayed(),
-                    response.rejectionRecorded(),
+                    status == 409 && response.outcomeRecorded(),
                     status == 200 ? digestLongText(body) : null)
                 : null;
         yield new AttemptRecord(
