@@ -1,26 +1,20 @@
 package io.cellfleet.executor;
 
 import com.google.common.base.Throwables;
+import com.google.common.reflect.Reflection;
 import io.cellfleet.api.Cell;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.classfile.Attributes;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassModel;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.security.CodeSigner;
+import java.security.CodeSource;
 import java.util.Collections;
 import java.util.Enumeration;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.jar.JarEntry;
-import java.util.jar.JarFile;
+import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,15 +33,11 @@ final class ApplicationClassLoader extends URLClassLoader {
     registerAsParallelCapable();
   }
 
-  /**
-   * The class files of the listed JARs by entry name, complete before the first class is loaded.
-   */
-  private final Map<String, byte[]> classFiles;
-
+  private final ListedClassFiles classFiles;
   private final ApplicationResources resources;
 
   private ApplicationClassLoader(
-      URL[] urls, Map<String, byte[]> classFiles, ApplicationResources resources) {
+      URL[] urls, ListedClassFiles classFiles, ApplicationResources resources) {
     super("application", urls, getPlatformClassLoader());
     this.classFiles = classFiles;
     this.resources = resources;
@@ -55,49 +45,16 @@ final class ApplicationClassLoader extends URLClassLoader {
 
   /** Returns the initialized classes in {@code jars} that are annotated with {@link Cell}. */
   static List<Class<?>> loadCellClasses(List<Path> jars) {
-    var loader =
-        new ApplicationClassLoader(new URL[0], new HashMap<>(), new ApplicationResources());
-    Set<String> classNames = new LinkedHashSet<>();
-    for (Path jar : jars) {
-      try {
-        var file = new ApplicationJar(jar);
-        classNames.addAll(loader.readClassFiles(file));
-        loader.resources.addJar(jar, file);
-        loader.addURL(jar.toUri().toURL());
-      } catch (IOException | IllegalArgumentException e) {
-        throw new ApplicationLoadException(
-            "Cannot read application JAR %s: %s".formatted(jar, e), e);
-      }
-    }
-    return classNames.stream().<Class<?>>map(loader::initializeClass).toList();
+    var resources = new ApplicationResources(ApplicationClassPath.resolveJars(jars));
+    var classFiles = new ListedClassFiles(jars, resources);
+    URL[] urls = jars.stream().map(jar -> resources.getSource(jar).location()).toArray(URL[]::new);
+    var loader = new ApplicationClassLoader(urls, classFiles, resources);
+    return classFiles.listCellClassNames().stream().<Class<?>>map(loader::initializeClass).toList();
   }
 
   /** Returns a loader of the same JARs that has loaded no class yet. */
   ApplicationClassLoader createCopy() {
     return new ApplicationClassLoader(getURLs(), classFiles, resources);
-  }
-
-  /** Adds the class files of {@code file}, and returns the names of its cell classes. */
-  private List<String> readClassFiles(JarFile file) throws IOException {
-    List<String> classNames = new ArrayList<>();
-    for (JarEntry entry :
-        file.versionedStream().filter(entry -> entry.getName().endsWith(".class")).toList()) {
-      try (InputStream input = file.getInputStream(entry)) {
-        byte[] bytes = input.readAllBytes();
-        classFiles.putIfAbsent(entry.getName(), bytes);
-        ClassModel model = ClassFile.of().parse(bytes);
-        if (hasCellAnnotation(model)) {
-          classNames.add(model.thisClass().asInternalName().replace('/', '.'));
-        }
-      }
-    }
-    return classNames;
-  }
-
-  private static boolean hasCellAnnotation(ClassModel model) {
-    return model.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
-        .flatMap(attribute -> attribute.annotations().stream())
-        .anyMatch(annotation -> annotation.className().equalsString(Cell.class.descriptorString()));
   }
 
   Class<?> initializeClass(String name) {
@@ -121,8 +78,10 @@ final class ApplicationClassLoader extends URLClassLoader {
 
   @Override
   public @Nullable InputStream getResourceAsStream(String name) {
-    byte[] bytes = classFiles.get(name);
-    return bytes == null ? super.getResourceAsStream(name) : new ByteArrayInputStream(bytes);
+    ListedClassFiles.Entry entry = classFiles.findEntry(name);
+    return entry == null
+        ? super.getResourceAsStream(name)
+        : new ByteArrayInputStream(entry.bytes());
   }
 
   @Override
@@ -130,14 +89,32 @@ final class ApplicationClassLoader extends URLClassLoader {
     if (name.startsWith(API_PREFIX) || name.equals(WorkerThread.class.getName())) {
       return WorkerThread.class.getClassLoader().loadClass(name);
     }
-    try (InputStream input = getResourceAsStream(name.replace('.', '/') + ".class")) {
-      if (input == null) {
+    String fileName = name.replace('.', '/') + ".class";
+    ListedClassFiles.Entry entry = classFiles.findEntry(fileName);
+    ApplicationResources.Source source =
+        entry == null ? resources.findSource(fileName).orElse(null) : entry.source();
+    try (InputStream input = getResourceAsStream(fileName)) {
+      if (input == null || source == null) {
         throw new ClassNotFoundException(name);
       }
       byte[] bytes = CancellationInstrumenter.instrumentClass(input.readAllBytes());
-      return defineClass(name, bytes, 0, bytes.length);
+      definePackageIfAbsent(Reflection.getPackageName(name), source);
+      return defineClass(
+          name, bytes, 0, bytes.length, new CodeSource(source.location(), (CodeSigner[]) null));
     } catch (IOException | IllegalArgumentException e) {
       throw new ClassNotFoundException(name, e);
+    }
+  }
+
+  /** Gives the package the title and version in the manifest of its first class's JAR. */
+  private void definePackageIfAbsent(String packageName, ApplicationResources.Source source) {
+    Manifest manifest = source.manifest();
+    if (manifest != null && !packageName.isEmpty() && getDefinedPackage(packageName) == null) {
+      try {
+        definePackage(packageName, manifest, source.location());
+      } catch (IllegalArgumentException _) {
+        // Another thread has just defined it.
+      }
     }
   }
 }

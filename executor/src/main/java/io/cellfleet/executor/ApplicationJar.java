@@ -1,6 +1,5 @@
 package io.cellfleet.executor;
 
-import com.google.common.base.Splitter;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,11 +11,8 @@ import java.net.URL;
 import java.net.URLConnection;
 import java.net.URLStreamHandler;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
-import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,16 +48,6 @@ final class ApplicationJar extends JarFile {
       throw new IllegalArgumentException(
           "Entry '%s' of %s has no URL".formatted(name, location), e);
     }
-  }
-
-  /** Returns the URLs, usually relative ones, in the manifest's {@code Class-Path}. */
-  List<String> listClassPath() throws IOException {
-    Manifest manifest = getManifest();
-    String classPath =
-        manifest == null ? null : manifest.getMainAttributes().getValue(Attributes.Name.CLASS_PATH);
-    return classPath == null
-        ? List.of()
-        : Splitter.on(' ').omitEmptyStrings().splitToList(classPath);
   }
 
   /** Does nothing, because a library may close the file that a connection gives it. */

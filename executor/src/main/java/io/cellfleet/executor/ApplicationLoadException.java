@@ -1,5 +1,8 @@
 package io.cellfleet.executor;
 
+import java.io.IOException;
+import java.nio.file.Path;
+
 /** An application JAR is unreadable or invalid. The message is complete enough to show alone. */
 public final class ApplicationLoadException extends IllegalArgumentException {
   private static final long serialVersionUID = 1;
@@ -10,5 +13,10 @@ public final class ApplicationLoadException extends IllegalArgumentException {
 
   ApplicationLoadException(String message, Throwable cause) {
     super(message, cause);
+  }
+
+  static ApplicationLoadException forJar(Path jar, IOException cause) {
+    return new ApplicationLoadException(
+        "Cannot read application JAR %s: %s".formatted(jar, cause), cause);
   }
 }

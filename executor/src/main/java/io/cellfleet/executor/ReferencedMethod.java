@@ -2,7 +2,10 @@ package io.cellfleet.executor;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.cellfleet.executor.schema.ClassFiles;
+import io.cellfleet.executor.schema.ReferenceAdapters;
 import java.io.Serializable;
+import java.lang.invoke.MethodHandleInfo;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.SerializedLambda;
 import java.lang.reflect.Method;
@@ -43,6 +46,21 @@ record ReferencedMethod(Class<?> cellClass, String name) {
     MethodType type =
         MethodType.fromMethodDescriptorString(
             lambda.getInstantiatedMethodType(), reference.getClass().getClassLoader());
-    return new ReferencedMethod(type.parameterType(0), lambda.getImplMethodName());
+    return new ReferencedMethod(
+        type.parameterType(0), getTargetName(lambda, reference.getClass().getClassLoader()));
+  }
+
+  private static String getTargetName(SerializedLambda lambda, ClassLoader loader) {
+    if (lambda.getImplMethodKind() != MethodHandleInfo.REF_invokeStatic) {
+      return lambda.getImplMethodName();
+    }
+    checkArgument(lambda.getCapturedArgCount() == 0, EXPECTED_REFERENCE);
+    return ReferenceAdapters.findTargetName(
+            new ClassFiles(),
+            loader,
+            lambda.getImplClass(),
+            lambda.getImplMethodName(),
+            lambda.getImplMethodSignature())
+        .orElseThrow(() -> new IllegalArgumentException(EXPECTED_REFERENCE));
   }
 }

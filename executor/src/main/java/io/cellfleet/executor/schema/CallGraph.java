@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -212,8 +213,13 @@ final class CallGraph {
       if (lambda.bsmArgs.length >= 3
           && lambda.bsmArgs[1] instanceof Handle target
           && lambda.bsmArgs[2] instanceof Type type) {
-        triggerTargets.add(
-            new TriggerTarget(type.getArgumentTypes()[0].getClassName(), target.getName()));
+        Optional<String> methodName =
+            target.getTag() == Opcodes.H_INVOKESTATIC
+                ? ReferenceAdapters.findTargetName(
+                    classFiles, loader, target.getOwner(), target.getName(), target.getDesc())
+                : Optional.of(target.getName());
+        methodName.ifPresent(name ->
+            triggerTargets.add(new TriggerTarget(type.getArgumentTypes()[0].getClassName(), name)));
       }
       return;
     }
