@@ -102,8 +102,9 @@ public final class FleetNode implements Node {
     var versionCheck =
         new RunningVersionCheck(config.appVersion(), applicationCheck::listAppVersions);
     CompletableFuture<Void> compatible =
-        new SchemaStore(bucket, config.schema(), versionCheck)
+        new SchemaStore(scope, bucket, config.schema(), environment.executor())
             .recordSchema(
+                versionCheck,
                 CompletableFuture.allOf(
                     new BackupRequestStore(scope, bucket).checkCopyComplete(),
                     applicationCheck.checkFleet()));
@@ -214,9 +215,9 @@ public final class FleetNode implements Node {
 
   @Override
   public CompletableFuture<Void> importSchema(RecordedSchema backupSchema, boolean dryRun) {
+    var bucket = new Bucket(scope, environment.store(), clock, counters);
     return new SchemaImport(
-            new Bucket(scope, environment.store(), clock, counters),
-            config.schema(),
+            new SchemaStore(scope, bucket, config.schema(), environment.executor()),
             this::hasMixedAppVersions)
         .importSchema(backupSchema, dryRun);
   }

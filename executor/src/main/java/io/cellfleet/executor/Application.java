@@ -5,12 +5,17 @@ import static java.util.Objects.requireNonNull;
 import io.cellfleet.api.Cell;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.StoredClass;
 import io.cellfleet.core.storage.schema.SchemaHistory;
+import io.cellfleet.core.storage.schema.SchemaPaths;
 import io.cellfleet.executor.schema.ClassFiles;
+import io.cellfleet.executor.schema.ScannedStates;
 import io.cellfleet.executor.schema.SchemaBuilder;
+import io.cellfleet.executor.schema.StoredClasses;
 import io.cellfleet.executor.schema.TriggerTarget;
 import java.io.Serializable;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -104,15 +109,38 @@ public final class Application {
     builder.checkReplacedPaths();
     ApplicationSchema partial = builder.buildSchema();
     for (CellType type : types.values()) {
-      type.indirectStates().forEach(state -> builder.addState(type.name(), state));
+      type.indirectStates()
+          .forEach(state -> builder.addState(type.name(), state, StoredClass.Origin.INDIRECT_SCAN));
       addMethods(builder, type, type::isBridged);
     }
     ApplicationSchema schema = builder.buildSchema();
-    return schema.equals(partial)
+    return schema.getMembersList().equals(partial.getMembersList())
         ? schema
         : schema.toBuilder()
             .setPartialFingerprint(SchemaHistory.computeFingerprint(partial))
             .build();
+  }
+
+  /**
+   * Returns the layout in this version of each class that {@code recorded} names and that it has.
+   * It can run static initializers.
+   */
+  public List<StoredClass> describeClasses(List<StoredClass> recorded) {
+    List<StoredClass> layouts = new ArrayList<>();
+    for (StoredClass entry : recorded) {
+      CellType type = types.get(SchemaPaths.getCellType(entry.getPath()));
+      if (type != null) {
+        try (var _ = new ContextClassLoaderScope(type.cellClass().getClassLoader())) {
+          StoredClasses.findCurrentLayout(entry, type.cellClass()).ifPresent(layouts::add);
+        }
+      }
+    }
+    return layouts;
+  }
+
+  /** Returns the states that the scan has found for the existing cell type {@code type}. */
+  ScannedStates getScannedStates(String type) {
+    return requireNonNull(types.get(type)).scannedStates();
   }
 
   private void addMethods(SchemaBuilder builder, CellType type, Predicate<CellMethod> filter) {

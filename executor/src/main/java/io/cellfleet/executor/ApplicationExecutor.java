@@ -6,12 +6,16 @@ import io.cellfleet.api.InvalidArgumentException;
 import io.cellfleet.api.RejectionException;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.StoredClass;
+import io.cellfleet.core.spi.AcceptedSchema;
 import io.cellfleet.core.spi.CellExecutor;
+import io.cellfleet.core.spi.ClassRecorder;
 import io.cellfleet.core.spi.CommandSequence;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.storage.state.Transaction;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -27,8 +31,8 @@ import org.slf4j.spi.LoggingEventBuilder;
  * Runs an application's cell code on worker threads, and quarantines code that exceeds a limit.
  *
  * <p>Invariant: every future completes on the event loop, in a later task than {@link #execute} and
- * within a bounded number of watchdog ticks, whatever the cell code does. No application code runs
- * on the event loop.
+ * within a bounded number of watchdog ticks, whatever the cell code does, for each run that the
+ * {@link SchemaGuard} needs. No application code runs on the event loop.
  *
  * <p>Owned by the event loop, except that any thread may call {@link #close}.
  */
@@ -39,6 +43,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
       Failure.EXECUTOR_CLOSED.createResult("The node is shutting down");
 
   private final Application application;
+  private final SchemaGuard schemaGuard = new SchemaGuard();
   private final ApplicationReloader reloader;
   private final ScheduledExecutorService eventLoop;
   private final ResultBudget budget;
@@ -84,6 +89,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
   private TransactionRunner createRunner(Application loaded) {
     return new TransactionRunner(
         loaded,
+        schemaGuard,
         ApplicationExecutor::logException,
         reloader::tryRecover,
         limits.maxAllocatedBytes());
@@ -91,15 +97,30 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
 
   @Override
   public CompletableFuture<ExecutionResult> execute(CellRequest request, StateSnapshot state) {
-    return submitInvocation(request, state, runner::runMeteredTransaction);
+    return schemaGuard.runCall(
+        () -> submitInvocation(request, state, runner::runMeteredTransaction));
   }
 
   @Override
   public CompletableFuture<ExecutionResult> executeCommands(CommandSequence sequence) {
-    return submitInvocation(
-        sequence.getCommands().getFirst(),
-        sequence.getState(),
-        new CommandBatch(runner, sequence, budget));
+    return schemaGuard.runCall(() ->
+        submitInvocation(
+            sequence.getCommands().getFirst(),
+            sequence.getState(),
+            new CommandBatch(runner, sequence, budget)));
+  }
+
+  @Override
+  public CompletableFuture<List<StoredClass>> describeClasses(List<StoredClass> recorded) {
+    return CompletableFuture.supplyAsync(
+            () -> application.describeClasses(recorded),
+            Thread.ofPlatform().name("class-describer").daemon()::start)
+        .whenCompleteAsync((_, _) -> {}, this::submitTask);
+  }
+
+  @Override
+  public void enforceSchema(AcceptedSchema schema, ClassRecorder recorder) {
+    schemaGuard.enforceSchema(schema, recorder);
   }
 
   /** While any type can run, moving the shards would only take the defect to the next node. */

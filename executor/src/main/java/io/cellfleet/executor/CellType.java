@@ -8,6 +8,7 @@ import io.cellfleet.api.CellContext;
 import io.cellfleet.executor.codec.Handles;
 import io.cellfleet.executor.codec.ValueCodec;
 import io.cellfleet.executor.schema.ClassFiles;
+import io.cellfleet.executor.schema.ScannedStates;
 import io.cellfleet.executor.schema.StateDeclaration;
 import io.cellfleet.executor.schema.StateScanner;
 import io.cellfleet.executor.schema.TriggerTarget;
@@ -31,6 +32,7 @@ import java.util.stream.Stream;
  * @param storedMethods the commands and handlers by the names that alarms and messages store
  * @param states the state that calls from the class can open
  * @param indirectStates the state that its decoded values and method references can open too
+ * @param scannedStates both of those
  * @param triggerTargets the methods of any cell type that its alarms and messages can call
  */
 record CellType(
@@ -40,6 +42,7 @@ record CellType(
     Map<String, CellMethod> storedMethods,
     List<StateDeclaration> states,
     List<StateDeclaration> indirectStates,
+    ScannedStates scannedStates,
     Set<TriggerTarget> triggerTargets) {
   /** Throws {@link ApplicationLoadException} if {@code cellClass} is not a valid cell class. */
   static CellType fromClass(Class<?> cellClass, ClassFiles classFiles) {
@@ -71,6 +74,7 @@ record CellType(
           indexStoredMethods(methods),
           states,
           indirectStates,
+          new ScannedStates(name, Stream.concat(states.stream(), indirectStates.stream()).toList()),
           scanner.getTriggerTargets());
     } catch (IllegalArgumentException e) {
       throw new ApplicationLoadException(

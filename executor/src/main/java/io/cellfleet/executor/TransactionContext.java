@@ -12,11 +12,13 @@ import io.cellfleet.api.StoredValue;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.OutboxEntry;
+import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.state.Alarms;
 import io.cellfleet.core.storage.state.Outbox;
 import io.cellfleet.core.storage.state.Transaction;
 import io.cellfleet.executor.codec.RecordSources;
 import io.cellfleet.executor.codec.ValueCodec;
+import io.cellfleet.executor.schema.StateDeclaration;
 import java.io.Serializable;
 import java.time.Instant;
 import java.util.Optional;
@@ -24,7 +26,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The cell API over one {@link Transaction}, owned by the same thread. */
 final class TransactionContext implements CellContext {
+  private static final ExecutionResult.Failed TIME_UNAVAILABLE =
+      Failure.TIME_UNAVAILABLE.createResult(
+          "The method reads the time, and the store's date contradicts the clocks of the cell's owner");
+
   private final Application application;
+  private final SchemaGuard guard;
   private final CellRequest request;
   private final Transaction transaction;
   private final StateAccessMeter accessMeter;
@@ -32,23 +39,28 @@ final class TransactionContext implements CellContext {
   /** Null in a query, which stores nothing. */
   private final @Nullable RecordSources recordSources;
 
-  private boolean timeRefused;
+  private ExecutionResult.@Nullable Failed refusal;
 
   TransactionContext(
       Application application,
+      SchemaGuard guard,
       CellRequest request,
       Transaction transaction,
       StateAccessMeter accessMeter) {
     this.accessMeter = accessMeter;
     this.application = application;
+    this.guard = guard;
     this.request = request;
     this.transaction = transaction;
     recordSources = request.getCommand() ? new RecordSources() : null;
   }
 
-  /** Returns whether {@link #getCurrentTime} has thrown, even if cell code caught the error. */
-  boolean isTimeRefused() {
-    return timeRefused;
+  /**
+   * Returns the call's result if reading the time or opening a state has aborted it, even if cell
+   * code caught the error. Otherwise returns null.
+   */
+  ExecutionResult.@Nullable Failed getRefusal() {
+    return refusal;
   }
 
   @Override
@@ -61,6 +73,7 @@ final class TransactionContext implements CellContext {
     checkNotNull(defaultValue, "The defaultValue of state '%s' is null", name);
     ByteString key = StateKeys.createValueKey(name);
     ValueCodec<T> codec = ValueCodec.forState(type);
+    checkState(name, null, type);
     RecordSources.StateView sources =
         recordSources == null ? null : recordSources.createView(key, type);
     return new StoredValue<>() {
@@ -92,14 +105,31 @@ final class TransactionContext implements CellContext {
 
   @Override
   public <K, V> StoredMap<K, V> openMap(String name, Class<K> keyType, Class<V> valueType) {
-    return new TransactionMap<>(
-        transaction, name, Primitives.wrap(keyType), valueType, recordSources, accessMeter);
+    var map =
+        new TransactionMap<>(
+            transaction, name, Primitives.wrap(keyType), valueType, recordSources, accessMeter);
+    checkState(name, Primitives.wrap(keyType), valueType);
+    return map;
+  }
+
+  /** Returns the schema path of a state whose name and types are valid. */
+  private String checkState(String name, @Nullable Class<?> keyType, Class<?> valueType) {
+    try {
+      return guard.checkState(
+          application,
+          request.getType(),
+          new StateDeclaration(
+              name, keyType, Primitives.wrap(valueType), /* conditional= */ false));
+    } catch (SchemaGuard.StateRefusedError error) {
+      refusal = error.result;
+      throw error;
+    }
   }
 
   @Override
   public Instant getCurrentTime() {
     if (request.getDateUnconfirmed()) {
-      timeRefused = true;
+      refusal = TIME_UNAVAILABLE;
       throw new TimeUnavailableError();
     }
     return Instant.ofEpochSecond(request.getDateSeconds());

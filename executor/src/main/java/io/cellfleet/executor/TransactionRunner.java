@@ -19,30 +19,38 @@ import java.util.function.Predicate;
  */
 public final class TransactionRunner {
   private static final ResultBudget UNLIMITED_BUDGET = new ResultBudget(Long.MAX_VALUE);
-  private static final ExecutionResult TIME_UNAVAILABLE =
-      Failure.TIME_UNAVAILABLE.createResult(
-          "The method reads the time, and the store's date contradicts the clocks of the cell's owner");
 
   private final Application application;
+  private final SchemaGuard guard;
   private final BiConsumer<CellRequest, Throwable> exceptionListener;
   private final Predicate<Throwable> recovery;
   private final long maxAllocatedBytes;
 
-  /** {@code exceptionListener} receives everything that a method throws, rejections included. */
+  /** Creates a runner that enforces no schema. */
   public TransactionRunner(
       Application application, BiConsumer<CellRequest, Throwable> exceptionListener) {
-    this(application, exceptionListener, _ -> false, Long.MAX_VALUE);
+    this(application, new SchemaGuard(), exceptionListener);
+  }
+
+  /** {@code exceptionListener} receives everything that a method throws, rejections included. */
+  public TransactionRunner(
+      Application application,
+      SchemaGuard guard,
+      BiConsumer<CellRequest, Throwable> exceptionListener) {
+    this(application, guard, exceptionListener, _ -> false, Long.MAX_VALUE);
   }
 
   /** {@code recovery} returns whether the node is removing the cause of what a method threw. */
   TransactionRunner(
       Application application,
+      SchemaGuard guard,
       BiConsumer<CellRequest, Throwable> exceptionListener,
       Predicate<Throwable> recovery,
       long maxAllocatedBytes) {
     this.maxAllocatedBytes = maxAllocatedBytes;
     this.recovery = recovery;
     this.application = application;
+    this.guard = guard;
     this.exceptionListener = exceptionListener;
   }
 
@@ -61,7 +69,8 @@ public final class TransactionRunner {
     }
     Transaction transaction = new Transaction(meter, meter::setWrittenBytes);
     meter.getAccessMeter().setAllocationLimit(maxAllocatedBytes);
-    var context = new TransactionContext(application, request, transaction, meter.getAccessMeter());
+    var context =
+        new TransactionContext(application, guard, request, transaction, meter.getAccessMeter());
     ExecutionResult result;
     try (var _ = new ContextClassLoaderScope(application.getClassLoader(request.getType()))) {
       meter.waitForHeap();
@@ -77,8 +86,8 @@ public final class TransactionRunner {
       if (thrown instanceof VirtualMachineError || thrown instanceof LinkageError) {
         WorkerThread.markTainted();
       }
-      if (context.isTimeRefused()) {
-        return TIME_UNAVAILABLE;
+      if (context.getRefusal() != null) {
+        return context.getRefusal();
       }
       if (thrown instanceof HeapGuard.SharedShortageError) {
         return Failure.RESULTS_OVERLOADED;
@@ -93,8 +102,8 @@ public final class TransactionRunner {
       }
       result = convertThrowable(thrown, request);
     }
-    if (context.isTimeRefused()) {
-      return TIME_UNAVAILABLE;
+    if (context.getRefusal() != null) {
+      return context.getRefusal();
     }
     if (meter.isRefused()) {
       return Failure.RESULTS_OVERLOADED;

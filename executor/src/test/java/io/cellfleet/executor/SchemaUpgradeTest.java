@@ -9,17 +9,19 @@ import io.cellfleet.api.Command;
 import io.cellfleet.api.Handler;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.RecordedSchema;
-import io.cellfleet.core.proto.SchemaMember;
 import io.cellfleet.core.storage.schema.SchemaHistory;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Commit 83c3b02 recorded fewer members of an application, and allowed undeclared removals. */
+/** Commit 60a4fa4 recorded no classes. Commit 83c3b02 also recorded fewer members. */
 @SuppressWarnings("SameNameButDifferent") // Two versions of the same classes.
 public class SchemaUpgradeTest {
   /** What commit 83c3b02 computes for both {@link Account} and {@link RenamedAccount}. */
   private static final long RELEASED_FINGERPRINT = 3061172978890296682L;
+
+  /** What commit 60a4fa4 computes for {@link Cart}. */
+  private static final long RELEASED_CART_FINGERPRINT = 4475469974307016081L;
 
   interface Opener {
     void openState(CellContext context);
@@ -100,20 +102,77 @@ public class SchemaUpgradeTest {
     }
   }
 
+  record Price(long net, long gross) {}
+
+  record ReorderedPrice(long gross, long net) {}
+
+  record TaxedPrice(long gross, long tax, long net) {}
+
+  @Cell("invoice")
+  record Invoice(CellContext context) {
+    @Command
+    public void openPrices() {
+      context.openMap("prices", Long.class, Price.class);
+    }
+  }
+
+  @Cell("invoice")
+  record ReorderedInvoice(CellContext context) {
+    @Command
+    public void openPrices() {
+      context.openMap("prices", Long.class, ReorderedPrice.class);
+    }
+  }
+
+  @Cell("invoice")
+  record TaxedInvoice(CellContext context) {
+    @Command
+    public void openPrices() {
+      context.openMap("prices", Long.class, TaxedPrice.class);
+    }
+  }
+
   @Test
-  void recordsClassCountsOfUnchangedApplicationOnce() {
+  void recordsClassesOfUnchangedApplicationOnce() {
     ApplicationSchema schema = describeSchema(Cart.class);
-    ApplicationSchema.Builder uncounted = schema.toBuilder();
-    uncounted.getMembersBuilderList().forEach(SchemaMember.Builder::clearClassCount);
-    RecordedSchema released =
-        SchemaHistory.addVersion(RecordedSchema.getDefaultInstance(), uncounted.build());
+    RecordedSchema released = recordWithoutClasses(Cart.class);
 
     RecordedSchema upgraded = SchemaHistory.addVersion(released, schema);
 
-    assertThat(upgraded.getFingerprintsList()).isEqualTo(released.getFingerprintsList());
+    assertThat(upgraded.getFingerprintsList()).containsExactly(RELEASED_CART_FINGERPRINT);
+    assertThat(upgraded.getMembersList()).isEqualTo(released.getMembersList());
     assertThat(SchemaHistory.addVersion(upgraded, schema)).isEqualTo(upgraded);
     assertThatThrownBy(() -> SchemaHistory.addVersion(upgraded, describeSchema(RenamedCart.class)))
         .hasMessageContaining("cart.lines[Long].count was removed");
+  }
+
+  @Test
+  void acceptsRollbackToVersionThatRanBeforeClassesWereRecorded() {
+    RecordedSchema upgraded =
+        SchemaHistory.addVersion(
+            recordWithoutClasses(Invoice.class, TaxedInvoice.class),
+            describeSchema(TaxedInvoice.class));
+
+    RecordedSchema rolledBack = SchemaHistory.addVersion(upgraded, describeSchema(Invoice.class));
+
+    assertThat(rolledBack.getClassFingerprintsCount()).isEqualTo(2);
+    assertThat(SchemaHistory.addVersion(rolledBack, describeSchema(TaxedInvoice.class)))
+        .extracting(RecordedSchema::getClassFingerprintsList)
+        .isEqualTo(rolledBack.getClassFingerprintsList());
+  }
+
+  @Test
+  void acceptsSecondLayoutWithAnEarlierFingerprintOnlyIfOperatorAsks() {
+    RecordedSchema upgraded =
+        SchemaHistory.addVersion(
+            recordWithoutClasses(Invoice.class), describeSchema(Invoice.class));
+    ApplicationSchema reordered = describeSchema(ReorderedInvoice.class);
+
+    assertThatThrownBy(() -> SchemaHistory.addVersion(upgraded, reordered))
+        .hasMessageContaining("invoice.prices[Long].gross now precedes net");
+    RecordedSchema overridden =
+        SchemaHistory.addVersion(upgraded, reordered.toBuilder().setUnchecked(true).build());
+    assertThat(SchemaHistory.addVersion(overridden, reordered)).isEqualTo(overridden);
   }
 
   @Test
@@ -135,12 +194,15 @@ public class SchemaUpgradeTest {
         .hasMessageContaining("account.cash was removed");
   }
 
-  @Test
-  void recordsFingerprintThatTheReleasedCommitLooksFor() {
-    RecordedSchema recorded =
-        SchemaHistory.addVersion(
-            RecordedSchema.getDefaultInstance(), describeSchema(Account.class));
-    assertThat(recorded.getFingerprintsList()).contains(RELEASED_FINGERPRINT);
+  /** Returns what commit 60a4fa4 records for these versions. */
+  private static RecordedSchema recordWithoutClasses(Class<?>... cellClasses) {
+    RecordedSchema recorded = RecordedSchema.getDefaultInstance();
+    for (Class<?> cellClass : cellClasses) {
+      recorded =
+          SchemaHistory.addVersion(
+              recorded, describeSchema(cellClass).toBuilder().clearClasses().build());
+    }
+    return recorded.toBuilder().clearClassFingerprints().clearFingerprintsWithClasses().build();
   }
 
   private static ApplicationSchema describeSchema(Class<?> cellClass) {

@@ -2,7 +2,9 @@ package io.cellfleet.executor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellfleet.api.Cell;
 import io.cellfleet.api.CellContext;
+import io.cellfleet.api.Command;
 import io.cellfleet.api.StoredMap;
 import io.cellfleet.api.StoredValue;
 import io.cellfleet.core.proto.CellRequest;
@@ -110,10 +112,17 @@ class TransactionTest {
     assertThat(value.get()).isEqualTo("default");
   }
 
+  @Cell("empty")
+  record EmptyCell(CellContext context) {
+    @Command
+    public void doNothing() {}
+  }
+
   private static CellContext createContext(Transaction transaction) {
     return new TransactionContext(
-        Application.fromClasses(List.of()),
-        CellRequest.getDefaultInstance(),
+        Application.fromClasses(List.of(EmptyCell.class)),
+        new SchemaGuard(),
+        CellRequest.newBuilder().setType("empty").build(),
         transaction,
         new StateAccessMeter());
   }

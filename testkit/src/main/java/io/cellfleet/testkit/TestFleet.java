@@ -10,12 +10,17 @@ import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.core.cell.execution.SystemCommands;
 import io.cellfleet.core.proto.Acknowledgement;
 import io.cellfleet.core.proto.Alarm;
+import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.Delivery;
 import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.proto.RecordedSchema;
+import io.cellfleet.core.proto.StoredClass;
 import io.cellfleet.core.proto.StoredReply;
+import io.cellfleet.core.spi.AcceptedSchema;
+import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.storage.schema.ClassHistory;
 import io.cellfleet.core.storage.schema.SchemaHistory;
 import io.cellfleet.core.storage.state.Alarms;
 import io.cellfleet.core.storage.state.CellId;
@@ -29,6 +34,7 @@ import io.cellfleet.executor.Application;
 import io.cellfleet.executor.CellMethod;
 import io.cellfleet.executor.MethodKind;
 import io.cellfleet.executor.Names;
+import io.cellfleet.executor.SchemaGuard;
 import io.cellfleet.executor.TransactionRunner;
 import io.cellfleet.executor.codec.ValueCodec;
 import java.io.Serializable;
@@ -64,6 +70,7 @@ public final class TestFleet {
   private final Map<CellId, CellState> states = new TreeMap<>();
   private final Map<ByteString, RejectionException> rejectionsByBody = new HashMap<>();
   private Application application;
+  private SchemaGuard schemaGuard;
   private RecordedSchema recordedSchema;
   private Instant currentTime = START_TIME;
 
@@ -85,8 +92,28 @@ public final class TestFleet {
    */
   public void deployVersion(Class<?>... cellClasses) {
     Application version = Application.fromClasses(List.of(cellClasses));
-    recordedSchema = SchemaHistory.addVersion(recordedSchema, version.describeSchema());
+    ApplicationSchema declared = describeSchema(version);
+    recordedSchema = SchemaHistory.addVersion(recordedSchema, declared);
     application = version;
+    schemaGuard = new SchemaGuard();
+    schemaGuard.enforceSchema(
+        new AcceptedSchema(declared, recordedSchema),
+        opened -> CompletableFuture.completedFuture(opened).thenApply(this::recordClass));
+  }
+
+  private ApplicationSchema describeSchema(Application version) {
+    ApplicationSchema scanned = version.describeSchema();
+    return scanned.toBuilder()
+        .addAllClasses(
+            version.describeClasses(ClassHistory.listUnscannedClasses(recordedSchema, scanned)))
+        .build();
+  }
+
+  private AcceptedSchema recordClass(StoredClass opened) {
+    AcceptedSchema accepted =
+        ClassHistory.addOpenedClass(recordedSchema, describeSchema(application), opened);
+    recordedSchema = accepted.recorded();
+    return accepted;
   }
 
   /** Returns a handle to a cell, which need not have been written. */
@@ -243,16 +270,16 @@ public final class TestFleet {
       return replayReply(request, earlierReply.get());
     }
     List<Throwable> thrown = new ArrayList<>(1);
-    var runner = new TransactionRunner(application, (_, exception) -> thrown.add(exception));
+    var runner =
+        new TransactionRunner(application, schemaGuard, (_, exception) -> thrown.add(exception));
+    CellExecutor executor =
+        (call, data) ->
+            schemaGuard.runCall(
+                () -> CompletableFuture.completedFuture(runner.runTransaction(call, data)));
     ExecutionResult result =
         SystemCommands.isSystemCommand(request)
-            ? SystemCommands.execute(
-                    request,
-                    state,
-                    (command, data) ->
-                        CompletableFuture.completedFuture(runner.runTransaction(command, data)))
-                .join()
-            : runner.runTransaction(request, state.data());
+            ? SystemCommands.execute(request, state, executor).join()
+            : executor.execute(request, state.data()).join();
     if (result instanceof ExecutionResult.Answered answered
         && (hasClientKey || !answered.mutations().isEmpty())) {
       CellState newState =

@@ -8,6 +8,7 @@ import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.reader.BucketReader;
+import io.cellfleet.core.storage.schema.MissingSchemaCheck;
 import io.cellfleet.core.storage.schema.SchemaStore;
 import java.util.List;
 import java.util.Optional;
@@ -42,11 +43,9 @@ record MetadataVerifier(
         .forEach(this::verifySegments);
   }
 
-  /** A node records its application's schema before it writes a lease that names cell types. */
   private void verifySchema(List<Lease> leases) {
-    if (connection.findSchema().isEmpty()
-        && leases.stream()
-            .anyMatch(lease -> lease.getProtocolRevision() > 0 && lease.getCellTypesCount() > 0)) {
+    if (connection.findSchema().filter(schema -> schema.getMembersCount() > 0).isEmpty()
+        && leases.stream().anyMatch(MissingSchemaCheck::impliesSchema)) {
       throw new CorruptObjectException(SchemaStore.KEY, "is missing");
     }
   }

@@ -1,13 +1,11 @@
 package io.cellfleet.cli.node;
 
-import com.google.common.hash.Hashing;
-import com.google.common.io.ByteSource;
-import com.google.common.io.MoreFiles;
 import io.cellfleet.cli.converter.ByteSizeConverter;
 import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.executor.Application;
+import io.cellfleet.executor.ApplicationClassPath;
 import io.cellfleet.server.FleetNodeFactory;
 import io.cellfleet.server.s3.BucketLocation;
 import io.cellfleet.server.s3.S3ObjectStore;
@@ -68,8 +66,15 @@ final class NodeOptions extends OptionGroup {
       names = "--app-version",
       paramLabel = "LABEL",
       description =
-          "The application's version. Drains prefer nodes that run the new one. Default: a hash of the JARs.")
+          "The application's version. Drains prefer nodes that run the new one. Default: a hash of the JARs, including those in their Class-Path.")
   @Nullable String appVersion;
+
+  @Option(
+      names = "--record-schema",
+      paramLabel = "VERSION",
+      description =
+          "If this node has the app version VERSION, records its schema without comparing it with the stored one. Renamed fields then read as empty.")
+  @Nullable String uncheckedVersion;
 
   @Option(
       names = "--zone",
@@ -131,7 +136,9 @@ final class NodeOptions extends OptionGroup {
                 version,
                 applicationJars.isEmpty()
                     ? ApplicationSchema.getDefaultInstance()
-                    : application.describeSchema(),
+                    : application.describeSchema().toBuilder()
+                        .setUnchecked(version.equals(uncheckedVersion))
+                        .build(),
                 zone,
                 memoryLimit,
                 commitInterval,
@@ -147,9 +154,7 @@ final class NodeOptions extends OptionGroup {
     if (applicationJars.isEmpty()) {
       return "examples";
     }
-    ByteSource content =
-        ByteSource.concat(applicationJars.stream().map(MoreFiles::asByteSource).toList());
-    return content.hash(Hashing.sha256()).toString().substring(0, 12);
+    return ApplicationClassPath.resolveJars(applicationJars).computeHash().substring(0, 12);
   }
 
   private long resolveMemoryLimit() {

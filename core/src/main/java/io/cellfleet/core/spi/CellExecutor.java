@@ -1,6 +1,8 @@
 package io.cellfleet.core.spi;
 
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.StoredClass;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs cell code off the event loop, as a pure function from a state to a result and mutations. */
@@ -19,6 +21,20 @@ public interface CellExecutor {
   default CompletableFuture<ExecutionResult> executeCommands(CommandSequence sequence) {
     return execute(sequence.getCommands().getFirst(), sequence.getState());
   }
+
+  /**
+   * Returns the layout in this application of each class that {@code recorded} names and that it
+   * has. Completes on the event loop.
+   */
+  default CompletableFuture<List<StoredClass>> describeClasses(List<StoredClass> recorded) {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
+  /**
+   * Called before the first request. From then on, a state that {@code schema} lacks is opened only
+   * after {@code recorder} has accepted its class.
+   */
+  default void enforceSchema(AcceptedSchema schema, ClassRecorder recorder) {}
 
   /** Counts {@code result} in the node's memory for results until {@code response} completes. */
   default void retainResult(ExecutionResult result, CompletableFuture<?> response) {}

@@ -1,16 +1,21 @@
 package io.cellfleet.executor.codec;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.primitives.Primitives;
+import io.cellfleet.api.StoredAs;
 import io.cellfleet.core.proto.SchemaMember;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Describes a supported Java type as the members of a stored schema. The description omits what
- * stored JSON omits: class names, boxing and the order of components.
+ * stored JSON omits: class names and boxing.
  */
 public final class StoredTypes {
   private StoredTypes() {}
@@ -24,7 +29,10 @@ public final class StoredTypes {
     return plain.isRecord() ? "record" : plain.isEnum() ? "enum" : plain.getSimpleName();
   }
 
-  /** Returns the record components and enum constants, at any depth, of the member {@code path}. */
+  /**
+   * Returns the record components and enum constants, at any depth, of the member {@code path}, in
+   * declaration order.
+   */
   public static List<SchemaMember> listMembers(String path, Type type) {
     if (type instanceof ParameterizedType generic) {
       return listMembers(path, getElementType(generic));
@@ -32,11 +40,17 @@ public final class StoredTypes {
     Class<?> plain = (Class<?>) type;
     List<SchemaMember> members = new ArrayList<>();
     if (plain.isEnum()) {
+      Set<String> annotatedNames =
+          Stream.of(plain.getFields())
+              .filter(field -> field.isAnnotationPresent(StoredAs.class))
+              .map(field -> Naming.STORED.getName(field, field.getName()))
+              .collect(toSet());
       for (String name : StoredEnumCodec.forType(plain).constants().keySet()) {
         members.add(
             SchemaMember.newBuilder()
                 .setPath(path + "." + name)
                 .setKind(SchemaMember.Kind.ENUM_CONSTANT)
+                .setStoredAs(annotatedNames.contains(name))
                 .build());
       }
     } else if (plain.isRecord()) {
@@ -49,6 +63,7 @@ public final class StoredTypes {
                 .setKind(SchemaMember.Kind.RECORD_COMPONENT)
                 .addTypes(formatType(component.getGenericType()))
                 .setRequired(member.isRequiredInStorage())
+                .setStoredAs(component.isAnnotationPresent(StoredAs.class))
                 .build());
         members.addAll(listMembers(memberPath, component.getGenericType()));
       }

@@ -2,59 +2,47 @@ package io.cellfleet.executor.schema;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import io.cellfleet.api.Replaces;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.SchemaMember;
+import io.cellfleet.core.proto.StoredClass;
 import io.cellfleet.executor.codec.StoredTypes;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/**
- * Collects the stored schema of an application. The result does not depend on the order of the
- * calls. Not thread-safe.
- */
+/** Collects the stored schema of an application. Not thread-safe. */
 public final class SchemaBuilder {
   private final Map<String, SchemaMember> members = new TreeMap<>();
   private final Set<String> replacedPaths = new TreeSet<>();
-  private final SetMultimap<String, Class<?>> valueTypesByPath = HashMultimap.create();
-  private final Map<String, String> statePathsByPath = new HashMap<>();
+  private final Table<String, String, StoredClass> classesByPathAndName = TreeBasedTable.create();
 
   /** Adds a cell type, and the state that its code can open. */
   public void addCellType(String typeName, Class<?> cellClass, List<StateDeclaration> states) {
     addMember(createMember(typeName, SchemaMember.Kind.CELL_TYPE));
-    states.forEach(state -> addState(typeName, state));
+    states.forEach(state -> addState(typeName, state, StoredClass.Origin.DIRECT_SCAN));
     Replaces replaces = cellClass.getAnnotation(Replaces.class);
     if (replaces != null) {
       replacedPaths.addAll(List.of(replaces.value()));
     }
   }
 
-  /** A value and the maps with its name have separate keys, so each is a member of its own. */
-  public void addState(String typeName, StateDeclaration state) {
-    Class<?> keyType = state.keyType();
-    String suffix = keyType == null ? "" : "[" + keyType.getSimpleName() + "]";
-    String path = typeName + "." + state.name() + suffix;
-    addMember(
-        createMember(path, SchemaMember.Kind.STATE)
-            .addTypes(StoredTypes.formatType(state.valueType())));
-    addValueType(path, path, state.valueType());
-    // Under a computed name, a new component may belong to a new state.
-    boolean constantName = !state.name().contains(StateDeclaration.WILDCARD);
-    for (SchemaMember member : StoredTypes.listMembers(path, state.valueType())) {
-      addMember(member.toBuilder().setRequired(constantName && member.getRequired()));
-      addValueType(member.getPath(), path, state.valueType());
+  /** Adds one class of a state. If it is added several times, it keeps the first {@code origin}. */
+  public void addState(String typeName, StateDeclaration state, StoredClass.Origin origin) {
+    String path = state.formatPath(typeName);
+    StoredClass layout = StoredClasses.describeState(path, state.valueType(), origin);
+    classesByPathAndName.row(path).putIfAbsent(layout.getName(), layout);
+    for (SchemaMember member : layout.getMembersList()) {
+      // Under a computed name, a new component may belong to a new state.
+      addMember(
+          member.toBuilder()
+              .setPath(path + member.getPath())
+              .setRequired(!state.hasComputedName() && member.getRequired()));
     }
-  }
-
-  private void addValueType(String path, String statePath, Class<?> valueType) {
-    valueTypesByPath.put(path, valueType);
-    statePathsByPath.put(path, statePath);
   }
 
   /** Adds a command or handler, which an alarm or message can call if {@code triggerTarget}. */
@@ -64,6 +52,8 @@ public final class SchemaBuilder {
     addMember(createMember(path, SchemaMember.Kind.METHOD).setTriggerTarget(triggerTarget));
     StoredTypes.listMembers(path, argumentType)
         .forEach(member -> addMember(member.toBuilder().clearRequired()));
+    classesByPathAndName.put(
+        path, argumentType.getName(), StoredClasses.describeArgument(path, argumentType));
   }
 
   /** Throws {@link IllegalArgumentException} if a member is both declared and replaced. */
@@ -79,20 +69,14 @@ public final class SchemaBuilder {
 
   public ApplicationSchema buildSchema() {
     return ApplicationSchema.newBuilder()
-        .addAllMembers(members.values().stream().map(this::addClassCount).toList())
+        .addAllMembers(members.values())
+        .addAllClasses(classesByPathAndName.values())
         .addAllReplacedPaths(replacedPaths)
         .build();
   }
 
-  private SchemaMember addClassCount(SchemaMember member) {
-    String statePath = statePathsByPath.get(member.getPath());
-    return statePath == null || valueTypesByPath.get(statePath).size() == 1
-        ? member
-        : member.toBuilder().setClassCount(valueTypesByPath.get(member.getPath()).size()).build();
-  }
-
   private void addMember(SchemaMember.Builder member) {
-    members.merge(member.getPath(), member.build(), SchemaBuilder::mergeMembers);
+    members.merge(member.getPath(), member.clearStoredAs().build(), SchemaBuilder::mergeMembers);
   }
 
   private static SchemaMember mergeMembers(SchemaMember first, SchemaMember second) {

@@ -1,5 +1,6 @@
 package io.cellfleet.executor.schema;
 
+import io.cellfleet.core.storage.schema.SchemaPaths;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,5 +12,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record StateDeclaration(
     String name, @Nullable Class<?> keyType, Class<?> valueType, boolean conditional) {
-  public static final String WILDCARD = "*";
+  public static final String WILDCARD = SchemaPaths.WILDCARD;
+
+  /** A value and the maps with its name have separate keys, so each has a path of its own. */
+  public String formatPath(String cellType) {
+    return cellType + "." + name + (keyType == null ? "" : "[" + keyType.getSimpleName() + "]");
+  }
+
+  boolean hasComputedName() {
+    return name.contains(WILDCARD);
+  }
 }

@@ -1,14 +1,22 @@
 package io.cellfleet.core.storage.schema;
 
+import static io.cellfleet.core.storage.schema.SchemaPaths.getName;
+import static io.cellfleet.core.storage.schema.SchemaPaths.getParentPath;
+
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.RecordedMember;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.SchemaMember;
+import io.cellfleet.core.proto.StoredClass;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Compares the members of an application version with the recorded ones. Immutable. */
@@ -20,8 +28,43 @@ final class SchemaComparison {
   SchemaComparison(RecordedSchema recordedSchema, ApplicationSchema schema) {
     recorded =
         Maps.uniqueIndex(recordedSchema.getMembersList(), entry -> entry.getMember().getPath());
-    declared = Maps.uniqueIndex(schema.getMembersList(), SchemaMember::getPath);
+    Set<String> uncertainPaths = listUncertainPaths(schema);
+    declared =
+        Maps.uniqueIndex(
+            Lists.transform(
+                schema.getMembersList(),
+                member ->
+                    uncertainPaths.contains(member.getPath())
+                        ? member.toBuilder().clearRequired().build()
+                        : member),
+            SchemaMember::getPath);
     replacedPaths = schema.getReplacedPathsList();
+  }
+
+  /**
+   * Returns the members that only an indirectly scanned class adds to a directly scanned state.
+   * That class is often another cell type's, so stored values need not have them. If it does read
+   * the state, a value without a required member fails the call.
+   */
+  private static Set<String> listUncertainPaths(ApplicationSchema schema) {
+    Set<String> directPaths = new HashSet<>();
+    Set<String> uncertainPaths = new HashSet<>();
+    for (StoredClass entry : schema.getClassesList()) {
+      if (entry.getOrigin() == StoredClass.Origin.DIRECT_SCAN) {
+        entry
+            .getMembersList()
+            .forEach(member -> directPaths.add(entry.getPath() + member.getPath()));
+      }
+    }
+    for (StoredClass entry : schema.getClassesList()) {
+      if (entry.getOrigin() == StoredClass.Origin.INDIRECT_SCAN
+          && directPaths.contains(entry.getPath())) {
+        entry
+            .getMembersList()
+            .forEach(member -> uncertainPaths.add(entry.getPath() + member.getPath()));
+      }
+    }
+    return Sets.difference(uncertainPaths, directPaths);
   }
 
   /** Describes each difference that would lose or misread data, and its remedy. */
@@ -34,18 +77,13 @@ final class SchemaComparison {
         findRemoval(entry).ifPresent(problems::add);
       } else if (!replacedPaths.contains(path)) {
         findTypeChange(entry.getMember(), current).ifPresent(problems::add);
-        if (!entry.getRemoved()) {
-          findRenameInOneClass(entry.getMember(), current).ifPresent(problems::add);
-        }
       }
     }
     for (SchemaMember member : declared.values()) {
       if (isAdded(member)
           && isRequired(member)
           && recorded.containsKey(getParentPath(member.getPath()))) {
-        problems.add(
-            "Stored values lack %s, and its type %s has no empty value: make it Optional."
-                .formatted(member.getPath(), formatTypes(member)));
+        problems.add(describeRequiredAddition(member));
       }
     }
     return problems;
@@ -102,7 +140,7 @@ final class SchemaComparison {
     return parentPath.isEmpty() || declared.containsKey(parentPath);
   }
 
-  private static Optional<String> findTypeChange(SchemaMember previous, SchemaMember current) {
+  static Optional<String> findTypeChange(SchemaMember previous, SchemaMember current) {
     if (SchemaTypes.isCompatible(previous.getTypesList(), current.getTypesList())) {
       return Optional.empty();
     }
@@ -119,34 +157,6 @@ final class SchemaComparison {
   }
 
   /**
-   * The members of a state are the union of those of its classes, so a path stays if only one class
-   * renames it. Then fewer classes have it, more lack it, and its parent has a new member. Adding
-   * or removing a whole class changes only one of the two counts.
-   */
-  private Optional<String> findRenameInOneClass(SchemaMember previous, SchemaMember current) {
-    if (current.getClassCount() == 0 || current.getClassCount() >= previous.getClassCount()) {
-      return Optional.empty();
-    }
-    String path = current.getPath();
-    String parentPath = getParentPath(path);
-    RecordedMember previousParent = recorded.get(parentPath);
-    SchemaMember currentParent = declared.get(parentPath);
-    if (current.getKind() == SchemaMember.Kind.STATE
-        || previousParent == null
-        || currentParent == null
-        || currentParent.getClassCount() - current.getClassCount()
-            <= previousParent.getMember().getClassCount() - previous.getClassCount()) {
-      return Optional.empty();
-    }
-    return declared.values().stream()
-        .filter(member -> isAdded(member) && getParentPath(member.getPath()).equals(parentPath))
-        .findFirst()
-        .map(added ->
-            "%s was removed from one of the classes that open its state, and %s was added: to keep the data, annotate the renamed member with @StoredAs(\"%s\"); otherwise finish the deploy of the removal before that of the addition."
-                .formatted(path, added.getPath(), getName(path)));
-  }
-
-  /**
    * A removal cannot be told from a rename or a move, whose other half may be in another version.
    * So every version that lacks a recorded member has to name it.
    */
@@ -156,24 +166,56 @@ final class SchemaComparison {
     if (!hasDeclaredParent(path)) {
       return Optional.empty();
     }
-    String name = getName(path).replace("()", "");
-    String renameRemedy =
-        switch (removed.getKind()) {
-          case CELL_TYPE -> "keep @Cell(\"%s\")".formatted(name);
-          case STATE -> "open it with its previous name, method and key type";
-          default -> "annotate the renamed member with @StoredAs(\"%s\")".formatted(name);
-        };
     if (!entry.getRemoved() && isRequired(removed)) {
-      return Optional.of(
-          "%s was removed, and the previous version cannot read a value without it: if it was renamed, %s; otherwise first deploy a version in which it is Optional."
-              .formatted(path, renameRemedy));
+      return Optional.of(describeRequiredRemoval(removed));
     }
     if (replacedPaths.contains(path)) {
       return Optional.empty();
     }
     return Optional.of(
         "%s was removed: to keep the data, %s; otherwise annotate a cell class with @Replaces(\"%s\")."
-            .formatted(path, renameRemedy, path));
+            .formatted(path, describeRenameRemedy(removed), path));
+  }
+
+  static String describeRequiredAddition(SchemaMember added) {
+    return "Stored values lack %s, and its type %s has no empty value: make it Optional."
+        .formatted(added.getPath(), formatTypes(added));
+  }
+
+  static String describeRequiredRemoval(SchemaMember removed) {
+    return "%s was removed, and the previous version cannot read a value without it: if it was renamed, %s; otherwise first deploy a version in which it is Optional."
+        .formatted(removed.getPath(), describeRenameRemedy(removed));
+  }
+
+  private static String describeRenameRemedy(SchemaMember removed) {
+    String name = getName(removed.getPath()).replace("()", "");
+    return switch (removed.getKind()) {
+      case CELL_TYPE -> "keep @Cell(\"%s\")".formatted(name);
+      case STATE -> "open it with its previous name, method and key type";
+      default -> "annotate the renamed member with @StoredAs(\"%s\")".formatted(name);
+    };
+  }
+
+  /** Returns whether values of the state or method {@code path} can be in the bucket. */
+  boolean isStored(String path) {
+    return !SchemaPaths.isInMethod(path) || isTriggerTarget(path);
+  }
+
+  /**
+   * Returns the components whose recorded and declared types are not all alike in being Optional.
+   */
+  Stream<String> listNonOptionalPaths() {
+    return declared.values().stream()
+        .filter(member -> recorded.containsKey(member.getPath()))
+        .filter(member ->
+            Stream.concat(
+                        member.getTypesList().stream(),
+                        getRecordedMember(member.getPath()).getTypesList().stream())
+                    .map(type -> type.startsWith("Optional<"))
+                    .distinct()
+                    .count()
+                > 1)
+        .map(SchemaMember::getPath);
   }
 
   /** An argument is stored only if an alarm or message can call its method. */
@@ -190,23 +232,16 @@ final class SchemaComparison {
   }
 
   private static boolean isInArgument(SchemaMember member) {
-    return member.getPath().contains("()");
+    return SchemaPaths.isInMethod(member.getPath());
   }
 
   private boolean isTriggerTarget(String path) {
     return declared.getOrDefault(path, SchemaMember.getDefaultInstance()).getTriggerTarget()
-        || recorded
-            .getOrDefault(path, RecordedMember.getDefaultInstance())
-            .getMember()
-            .getTriggerTarget();
+        || getRecordedMember(path).getTriggerTarget();
   }
 
-  private static String getParentPath(String path) {
-    return path.substring(0, Math.max(0, path.lastIndexOf('.')));
-  }
-
-  private static String getName(String path) {
-    return path.substring(path.lastIndexOf('.') + 1);
+  private SchemaMember getRecordedMember(String path) {
+    return recorded.getOrDefault(path, RecordedMember.getDefaultInstance()).getMember();
   }
 
   private static String formatTypes(SchemaMember member) {

@@ -1,8 +1,10 @@
 package io.cellfleet.core.storage.schema;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.CodedOutputStream;
@@ -37,42 +39,61 @@ public final class SchemaHistory {
       checkNothingRecorded(recorded);
       return recorded;
     }
-    if (schema.getSerializedSize() > MAX_SCHEMA_BYTES) {
-      throw new IllegalArgumentException(
-          "The application's stored schema has %d bytes, expected at most %d"
-              .formatted(schema.getSerializedSize(), MAX_SCHEMA_BYTES));
-    }
+    checkSize(schema);
     var comparison = new SchemaComparison(recorded, schema);
-    long fingerprint = computeFingerprint(schema);
-    boolean fingerprintRecorded = recorded.getFingerprintsList().contains(fingerprint);
     boolean newVersion = isNewVersion(recorded, schema);
-    if (newVersion) {
+    if (newVersion && !schema.getUnchecked()) {
       List<String> problems = comparison.listProblems();
       if (!problems.isEmpty()) {
         throw new IncompatibleSchemaException(problems);
       }
     }
-    List<RecordedMember> members = comparison.mergeMembers(newVersion).toList();
-    if (fingerprintRecorded
+    RecordedSchema withClasses =
+        ClassHistory.addVersion(recorded, schema, /* hasRun= */ !newVersion, comparison::isStored);
+    return addMembers(
+        addNonOptionalPaths(withClasses, comparison.listNonOptionalPaths().toList()),
+        schema,
+        comparison.mergeMembers(newVersion).toList());
+  }
+
+  private static void checkSize(ApplicationSchema schema) {
+    int memberBytes = schema.toBuilder().clearClasses().build().getSerializedSize();
+    checkArgument(
+        memberBytes <= MAX_SCHEMA_BYTES,
+        "The application's stored schema has %s bytes, expected at most %s",
+        memberBytes,
+        MAX_SCHEMA_BYTES);
+  }
+
+  static RecordedSchema addNonOptionalPaths(RecordedSchema recorded, List<String> paths) {
+    return recorded.toBuilder()
+        .clearNonOptionalPaths()
+        .addAllNonOptionalPaths(
+            ImmutableSortedSet.copyOf(Iterables.concat(recorded.getNonOptionalPathsList(), paths)))
+        .build();
+  }
+
+  private static RecordedSchema addMembers(
+      RecordedSchema recorded, ApplicationSchema schema, List<RecordedMember> members) {
+    long fingerprint = computeFingerprint(schema);
+    if (recorded.getFingerprintsList().contains(fingerprint)
         && clearTriggerTargets(recorded.getMembersList())
             .containsAll(clearTriggerTargets(members))) {
       // Versions that start together would otherwise take turns at reordering the members.
       return recorded;
     }
-    // With its partial fingerprint, the version also starts on a node of commit 83c3b02.
-    List<Long> partial =
-        schema.hasPartialFingerprint() ? List.of(schema.getPartialFingerprint()) : List.of();
     RecordedSchema.Builder result =
         recorded.toBuilder()
             .clearMembers()
             .clearFingerprints()
-            .addAllFingerprints(
-                prependFingerprints(
-                    Iterables.concat(List.of(fingerprint), partial),
-                    recorded.getFingerprintsList()))
-            .clearPartialFingerprints()
-            .addAllPartialFingerprints(
-                prependFingerprints(partial, recorded.getPartialFingerprintsList()));
+            .addAllFingerprints(prependFingerprint(fingerprint, recorded.getFingerprintsList()));
+    if (schema.hasPartialFingerprint()) {
+      result
+          .clearPartialFingerprints()
+          .addAllPartialFingerprints(
+              prependFingerprint(
+                  schema.getPartialFingerprint(), recorded.getPartialFingerprintsList()));
+    }
     int byteCount = result.build().getSerializedSize();
     for (RecordedMember member : members) {
       byteCount +=
@@ -108,9 +129,9 @@ public final class SchemaHistory {
         .collect(toSet());
   }
 
-  private static Iterable<Long> prependFingerprints(Iterable<Long> added, List<Long> recorded) {
+  static Iterable<Long> prependFingerprint(long added, List<Long> recorded) {
     return Iterables.limit(
-        ImmutableSet.copyOf(Iterables.concat(added, recorded)), MAX_FINGERPRINT_COUNT);
+        ImmutableSet.copyOf(Iterables.concat(List.of(added), recorded)), MAX_FINGERPRINT_COUNT);
   }
 
   /** Returns the names of the cell types among {@code members}. */
@@ -137,7 +158,7 @@ public final class SchemaHistory {
   public static long computeFingerprint(ApplicationSchema schema) {
     ApplicationSchema.Builder hashed = ApplicationSchema.newBuilder();
     for (SchemaMember member : schema.getMembersList()) {
-      hashed.addMembers(member.toBuilder().clearTriggerTarget().clearClassCount());
+      hashed.addMembers(member.toBuilder().clearTriggerTarget());
     }
     return Hashing.sha256().hashBytes(hashed.build().toByteArray()).asLong();
   }

@@ -2,56 +2,66 @@ package io.cellfleet.core.storage.schema;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.RecordedMember;
 import io.cellfleet.core.proto.RecordedSchema;
-import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.CasResult;
-import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.bucket.Versioned;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
- * Prepares a fleet for the cells of a backup. It checks the node's {@code schema} against the
- * backup's, as if the node started on the backup, and records the backup's members in the fleet's
+ * Prepares a fleet for the cells of a backup. It checks the node's schema against the backup's, as
+ * if the node started on the backup, and records the backup's members and classes in the fleet's
  * bucket, so that later versions are checked against them too.
  */
-public record SchemaImport(
-    Bucket bucket, ApplicationSchema schema, BooleanSupplier hasMixedAppVersions) {
+public record SchemaImport(SchemaStore store, BooleanSupplier hasMixedAppVersions) {
+  /** Omits the members and classes of the cell types that {@code typeFilter} does not accept. */
+  public static RecordedSchema selectCellTypes(
+      RecordedSchema backup, Predicate<String> typeFilter) {
+    Predicate<String> pathFilter = path -> typeFilter.test(SchemaPaths.getCellType(path));
+    return backup.toBuilder()
+        .clearMembers()
+        .addAllMembers(
+            Iterables.filter(
+                backup.getMembersList(), entry -> pathFilter.test(entry.getMember().getPath())))
+        .clearClasses()
+        .addAllClasses(
+            Iterables.filter(backup.getClassesList(), entry -> pathFilter.test(entry.getPath())))
+        .build();
+  }
+
   /** Fails with {@link IncompatibleSchemaException} if the cells must not be restored. */
   public CompletableFuture<Void> importSchema(RecordedSchema backup, boolean dryRun) {
-    return bucket
-        .find(SchemaStore.KEY, RecordedSchema.parser(), Priority.OWNERSHIP)
+    return store
+        .findObject()
         .thenCompose(found -> {
           RecordedSchema recorded =
               found.map(Versioned::value).orElse(RecordedSchema.getDefaultInstance());
-          RecordedSchema updated = addBackup(recorded, backup);
-          if (dryRun || updated.equals(recorded)) {
-            return completedFuture(null);
-          }
-          return bucket
-              .compareAndSet(
-                  SchemaStore.KEY,
-                  found.map(Versioned::etag).orElse(null),
-                  updated,
-                  RecordedSchema.parser(),
-                  Priority.OWNERSHIP)
-              .thenCompose(result ->
-                  result instanceof CasResult.Applied<RecordedSchema>
-                      ? completedFuture(null)
-                      : importSchema(backup, dryRun));
-        });
+          return store
+              .describeSchema(addClasses(recorded, backup))
+              .thenApply(declared -> addBackup(recorded, backup, declared))
+              .thenCompose(updated ->
+                  dryRun || updated.equals(recorded)
+                      ? completedFuture(true)
+                      : store
+                          .writeObject(updated, found.map(Versioned::etag).orElse(null))
+                          .thenApply(CasResult.Applied.class::isInstance));
+        })
+        .thenCompose(done -> done ? completedFuture(null) : importSchema(backup, dryRun));
   }
 
   /** The backup's fingerprints are not added, since they were not checked against this fleet. */
-  private RecordedSchema addBackup(RecordedSchema recorded, RecordedSchema backup) {
-    // Every version that wrote the backup has run here, and each later one was checked against it.
-    if (new HashSet<>(recorded.getFingerprintsList()).containsAll(backup.getFingerprintsList())) {
+  private RecordedSchema addBackup(
+      RecordedSchema recorded, RecordedSchema backup, ApplicationSchema declared) {
+    if (hasRunHere(recorded, backup)) {
       return recorded;
     }
     if (hasMixedAppVersions.getAsBoolean()) {
@@ -59,12 +69,40 @@ public record SchemaImport(
           List.of(
               "The backup is of another fleet, and this fleet runs several versions: finish the deploy first."));
     }
+    // --record-schema vouches for the fleet's own data only.
+    RecordedSchema checked =
+        SchemaHistory.addVersion(backup, declared.toBuilder().clearUnchecked().build());
     Map<String, RecordedMember> members = new LinkedHashMap<>();
     recorded.getMembersList().forEach(entry -> members.put(entry.getMember().getPath(), entry));
-    for (RecordedMember entry : SchemaHistory.addVersion(backup, schema).getMembersList()) {
+    for (RecordedMember entry : checked.getMembersList()) {
       members.merge(entry.getMember().getPath(), entry, SchemaImport::addTypes);
     }
-    return recorded.toBuilder().clearMembers().addAllMembers(members.values()).build();
+    return SchemaHistory.addNonOptionalPaths(
+            addClasses(recorded, checked), checked.getNonOptionalPathsList())
+        .toBuilder()
+        .clearMembers()
+        .addAllMembers(members.values())
+        .build();
+  }
+
+  /**
+   * Returns whether every version that wrote {@code backup} has run on this fleet, so that each
+   * later one was checked against it.
+   */
+  private static boolean hasRunHere(RecordedSchema recorded, RecordedSchema backup) {
+    return Set.copyOf(recorded.getFingerprintsList()).containsAll(backup.getFingerprintsList())
+        && Set.copyOf(recorded.getClassFingerprintsList())
+            .containsAll(backup.getClassFingerprintsList())
+        && Set.copyOf(recorded.getClassesList())
+            .containsAll(
+                backup.getClassesList().stream().filter(ClassHistory::isUnscanned).toList());
+  }
+
+  private static RecordedSchema addClasses(RecordedSchema recorded, RecordedSchema imported) {
+    return ClassHistory.setClasses(
+        recorded,
+        ImmutableSet.copyOf(
+            Iterables.concat(recorded.getClassesList(), imported.getClassesList())));
   }
 
   private static RecordedMember addTypes(RecordedMember recorded, RecordedMember imported) {

@@ -2,51 +2,131 @@ package io.cellfleet.core.storage.schema;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.RecordedSchema;
+import io.cellfleet.core.proto.StoredClass;
+import io.cellfleet.core.spi.AcceptedSchema;
+import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.storage.bucket.Bucket;
+import io.cellfleet.core.storage.bucket.CasResult;
 import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.bucket.Versioned;
+import io.cellfleet.core.storage.lease.LeaseStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks a starting node's {@code schema} against the bucket, and records it there.
+ * Checks a node's {@code schema} against the bucket, and records it there.
  *
- * <p>Invariant: a version is recorded, by conditional write, before any of its nodes joins.
- * Versions that start together are therefore checked against each other, and a refused one writes
- * nothing. The object needs no write id, since each write is valid whenever the content that it
- * replaces is current.
+ * <p>Invariant: a version is recorded, by conditional write, before any of its nodes joins, and a
+ * class that the scan has missed before cell code opens a state with it. Versions that run together
+ * are therefore checked against each other, and a refused one writes nothing. The object needs no
+ * write id, since each write is valid whenever the content that it replaces is current.
  */
 public record SchemaStore(
-    Bucket bucket, ApplicationSchema schema, RunningVersionCheck versionCheck) {
+    TaskScope scope, Bucket bucket, ApplicationSchema schema, CellExecutor executor) {
   public static final String KEY = "schema";
 
+  /** How long a call waits for the recording of a class. */
+  private static final Duration RECORDING_TIMEOUT = Duration.ofSeconds(4);
+
+  /** Gets the recorded schema and the node's, and returns both after the change. */
+  private interface Update
+      extends BiFunction<RecordedSchema, ApplicationSchema, CompletableFuture<AcceptedSchema>> {}
+
   /**
-   * Fails with {@link IncompatibleSchemaException} if the node must not join. The object is read at
-   * once, and written only after {@code precondition} has succeeded.
+   * Fails with {@link IncompatibleSchemaException} if the node must not join, and otherwise has the
+   * executor enforce the schema. The object is read at once, and written only after {@code
+   * precondition} has succeeded.
    */
-  public CompletableFuture<Void> recordSchema(CompletableFuture<?> precondition) {
-    var read = bucket.find(KEY, RecordedSchema.parser(), Priority.OWNERSHIP);
+  public CompletableFuture<Void> recordSchema(
+      RunningVersionCheck versionCheck, CompletableFuture<?> precondition) {
+    var read = findObject().thenCompose(found -> checkDeletion(found, versionCheck.appVersion()));
+    Update addVersion =
+        (recorded, declared) ->
+            versionCheck
+                .checkUpdate(recorded, SchemaHistory.addVersion(recorded, declared), declared)
+                .thenApply(updated -> new AcceptedSchema(declared, updated));
     return precondition
         .thenCompose(_ -> read)
         .thenCompose(found ->
             found.isPresent()
-                ? updateObject(found.get().value(), found.get().etag())
-                : updateObject(RecordedSchema.getDefaultInstance(), null));
+                ? updateObject(found.get().value(), found.get().etag(), addVersion)
+                : updateObject(RecordedSchema.getDefaultInstance(), null, addVersion))
+        .thenAccept(accepted -> {
+          if (schema.getMembersCount() > 0) {
+            executor.enforceSchema(accepted, this::recordClass);
+          }
+        });
   }
 
-  private CompletableFuture<Void> updateObject(RecordedSchema recorded, @Nullable String etag) {
-    return versionCheck
-        .checkUpdate(recorded, SchemaHistory.addVersion(recorded, schema), schema)
-        .thenCompose(updated -> writeIfChanged(recorded, updated, etag));
+  /** Returns the node's schema, with its layouts of the unscanned classes of {@code recorded}. */
+  CompletableFuture<ApplicationSchema> describeSchema(RecordedSchema recorded) {
+    List<StoredClass> unscanned = ClassHistory.listUnscannedClasses(recorded, schema);
+    return unscanned.isEmpty()
+        ? completedFuture(schema)
+        : scope
+            .bind(() -> executor.describeClasses(unscanned))
+            .thenApply(layouts -> schema.toBuilder().addAllClasses(layouts).build());
   }
 
-  private CompletableFuture<Void> writeIfChanged(
-      RecordedSchema recorded, RecordedSchema updated, @Nullable String etag) {
-    return updated.equals(recorded)
-        ? completedFuture(null)
-        : bucket
-            .compareAndSet(KEY, etag, updated, RecordedSchema.parser(), Priority.OWNERSHIP)
-            .thenCompose(result -> updateObject(result.current().value(), result.current().etag()));
+  CompletableFuture<Optional<Versioned<RecordedSchema>>> findObject() {
+    return bucket.find(KEY, RecordedSchema.parser(), Priority.OWNERSHIP);
+  }
+
+  CompletableFuture<CasResult<RecordedSchema>> writeObject(
+      RecordedSchema updated, @Nullable String expectedEtag) {
+    return bucket.compareAndSet(
+        KEY, expectedEtag, updated, RecordedSchema.parser(), Priority.OWNERSHIP);
+  }
+
+  private CompletableFuture<Optional<Versioned<RecordedSchema>>> checkDeletion(
+      Optional<Versioned<RecordedSchema>> found, String appVersion) {
+    if (schema.getMembersCount() == 0
+        || schema.getUnchecked()
+        || (found.isPresent() && found.get().value().getMembersCount() > 0)) {
+      return completedFuture(found);
+    }
+    return new MissingSchemaCheck(bucket, new LeaseStore(scope, bucket), appVersion)
+        .checkLeases()
+        .thenApply(_ -> found);
+  }
+
+  private CompletableFuture<AcceptedSchema> recordClass(StoredClass opened) {
+    Update addClass =
+        (recorded, declared) ->
+            completedFuture(ClassHistory.addOpenedClass(recorded, declared, opened));
+    CompletableFuture<Optional<AcceptedSchema>> recording =
+        bucket
+            .read(KEY, RecordedSchema.parser(), Priority.OWNERSHIP)
+            .thenCompose(current -> updateObject(current.value(), current.etag(), addClass))
+            .thenApply(Optional::of);
+    return scope
+        .limitWait(recording, RECORDING_TIMEOUT, Optional.empty())
+        .thenApply(accepted ->
+            accepted.orElseThrow(() ->
+                new IllegalStateException(
+                    "The store has not answered within %d s"
+                        .formatted(RECORDING_TIMEOUT.toSeconds()))));
+  }
+
+  private CompletableFuture<AcceptedSchema> updateObject(
+      RecordedSchema recorded, @Nullable String etag, Update update) {
+    return describeSchema(recorded)
+        .thenCompose(declared -> update.apply(recorded, declared))
+        .thenCompose(accepted ->
+            accepted.recorded().equals(recorded)
+                ? completedFuture(accepted)
+                : writeObject(accepted.recorded(), etag)
+                    .thenCompose(result ->
+                        result instanceof CasResult.Applied<RecordedSchema>
+                            ? completedFuture(accepted)
+                            : updateObject(
+                                result.current().value(), result.current().etag(), update)));
   }
 }

@@ -6,12 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.SchemaMember;
+import io.cellfleet.core.proto.StoredClass;
 import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SchemaImportTest {
   private static final ApplicationSchema OLD_VERSION = createVersion("cents", "long").build();
@@ -68,29 +69,75 @@ class SchemaImportTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Without the version in between, the two changes are taken for a rename",
-      withExceptions = AssertionError.class)
   void acceptsBackupFromBeforeARemovalInOneClassAndALaterAddition() {
-    ApplicationSchema first = createTwoClassVersion(2).build();
-    ApplicationSchema second = createTwoClassVersion(1).build();
-    ApplicationSchema third = second.toBuilder().addMembers(createComponent("tax", 1)).build();
+    ApplicationSchema first = createTwoClassVersion("cents").build();
+    ApplicationSchema second = createTwoClassVersion().build();
+    ApplicationSchema third =
+        createTwoClassVersion("tax").addReplacedPaths("account.order<View>.cents").build();
     var _ = recordVersions(first, second, third);
     writeSchema(recordVersions(third));
 
     assertThat(importBackup(recordVersions(first), third, false)).isCompleted();
   }
 
-  private static ApplicationSchema.Builder createTwoClassVersion(int centsClassCount) {
-    return TestEnvironment.createConfig("account").schema().toBuilder()
-        .addMembers(createMember("order", "record").setClassCount(2))
-        .addMembers(createComponent("cents", centsClassCount));
+  @Test
+  void refusesBackupThatDiffersOnlyInTheOrderOfComponents() {
+    ApplicationSchema swapped = createTwoClassVersion("tax", "cents").build();
+    writeSchema(recordVersions(swapped));
+    RecordedSchema backup = recordVersions(createTwoClassVersion("cents", "tax").build());
+
+    assertThat(importBackup(backup, swapped, false).exceptionNow())
+        .hasMessageContaining("account.order.tax now precedes cents");
   }
 
-  private static SchemaMember.Builder createComponent(String name, int classCount) {
-    return createMember("order." + name, "long")
+  @Test
+  void checksLaterVersionsAgainstClassesOfBackup() {
+    ApplicationSchema narrow = createTwoClassVersion().build();
+    writeSchema(recordVersions(narrow));
+    RecordedSchema backup = recordVersions(createTwoClassVersion("cents").build());
+
+    assertThat(importBackup(backup, narrow, false)).isCompleted();
+
+    assertThatThrownBy(
+            () -> SchemaHistory.addVersion(readSchema(), createTwoClassVersion("tax").build()))
+        .hasMessageContaining("account.order.cents was removed from class View");
+  }
+
+  @Test
+  void selectsMembersAndClassesOfChosenCellTypes() {
+    RecordedSchema backup = recordVersions(createTwoClassVersion().build());
+
+    assertThat(SchemaImport.selectCellTypes(backup, "account"::equals)).isEqualTo(backup);
+    assertThat(SchemaImport.selectCellTypes(backup, "cart"::equals))
+        .isEqualTo(backup.toBuilder().clearMembers().clearClasses().build());
+  }
+
+  /** Opens one state with {@code Order(cents)} and {@code View(viewComponents)}. */
+  private static ApplicationSchema.Builder createTwoClassVersion(String... viewComponents) {
+    ApplicationSchema.Builder version = createVersion("order", "record");
+    Stream.concat(Stream.of("cents"), Stream.of(viewComponents))
+        .distinct()
+        .forEach(name -> version.addMembers(createComponent("account.order." + name)));
+    return version
+        .addClasses(createClass("Order", "cents"))
+        .addClasses(createClass("View", viewComponents));
+  }
+
+  private static StoredClass.Builder createClass(String className, String... components) {
+    StoredClass.Builder layout =
+        StoredClass.newBuilder()
+            .setPath("account.order")
+            .setName(className)
+            .addMembers(createMember("order", "record").clearPath());
+    Stream.of(components).forEach(name -> layout.addMembers(createComponent("." + name)));
+    return layout;
+  }
+
+  private static SchemaMember.Builder createComponent(String path) {
+    return SchemaMember.newBuilder()
         .setKind(SchemaMember.Kind.RECORD_COMPONENT)
-        .setClassCount(classCount);
+        .setPath(path)
+        .addTypes("long");
   }
 
   private CompletableFuture<Void> importBackup(ApplicationSchema version, boolean dryRun) {
@@ -99,9 +146,13 @@ class SchemaImportTest {
 
   private CompletableFuture<Void> importBackup(
       RecordedSchema backup, ApplicationSchema version, boolean dryRun) {
-    var imported =
-        new SchemaImport(environment.createBucket(), version, () -> hasMixedAppVersions)
-            .importSchema(backup, dryRun);
+    var store =
+        new SchemaStore(
+            environment.scope,
+            environment.createBucket(),
+            version,
+            environment.services.executor());
+    var imported = new SchemaImport(store, () -> hasMixedAppVersions).importSchema(backup, dryRun);
     environment.loop.runFor(Duration.ofSeconds(5));
     return imported;
   }

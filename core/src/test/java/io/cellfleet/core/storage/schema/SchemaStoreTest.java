@@ -8,10 +8,20 @@ import io.cellfleet.core.FleetNode;
 import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.core.proto.ApplicationSchema;
+import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.SchemaMember;
+import io.cellfleet.core.proto.StoredClass;
+import io.cellfleet.core.spi.AcceptedSchema;
+import io.cellfleet.core.spi.CellExecutor;
+import io.cellfleet.core.spi.ClassRecorder;
+import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.bucket.Frames;
+import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,6 +57,37 @@ class SchemaStoreTest {
     assertThat(environment.store.objects).doesNotContainKey(SchemaStore.KEY);
     assertThat(startNode("account")).isNotCompletedExceptionally();
     assertThat(environment.store.objects).containsKey(SchemaStore.KEY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesOtherVersionAfterSchemaWasDeleted(boolean stopsFleet) {
+    ApplicationSchema account = createSchema("account");
+    FleetNode first = createNode("v1", account.toBuilder());
+    assertThat(runLoop(first.start())).isCompleted();
+    if (stopsFleet) {
+      assertThat(runLoop(first.stop())).isCompleted();
+    }
+    environment.store.objects.remove(SchemaStore.KEY);
+
+    assertThat(runLoop(createNode("v2", account.toBuilder()).start()).exceptionNow())
+        .hasMessageContaining("'schema' has been deleted")
+        .hasMessageContaining("[v1]")
+        .hasMessageContaining("--record-schema v2");
+    assertThat(environment.store.objects).doesNotContainKey(SchemaStore.KEY);
+    assertThat(runLoop(createNode("v2", account.toBuilder().setUnchecked(true)).start()))
+        .isCompleted();
+    assertThat(runLoop(createNode("v2", account.toBuilder()).start())).isCompleted();
+  }
+
+  @Test
+  void acceptsLeaseThatWasWrittenAfterItsReadOfTheMissingSchema() {
+    assertThat(runLoop(createNode("v1", createSchema("account").toBuilder()).start()))
+        .isCompleted();
+    Bucket bucket = environment.createBucket();
+    var check = new MissingSchemaCheck(bucket, new LeaseStore(environment.scope, bucket), "v2");
+
+    assertThat(runLoop(check.checkLeases())).isCompleted();
   }
 
   @Test
@@ -120,6 +161,51 @@ class SchemaStoreTest {
   }
 
   @Test
+  void acceptsOneOfTwoConflictingClassesThatVersionsOpenTogether() {
+    for (int seed = 0; seed < 50; seed++) {
+      environment = new TestEnvironment(seed);
+      ClassRecorder first = startRecorder();
+      ClassRecorder second = startRecorder();
+      environment.store.failureRate = 0.2;
+
+      List<CompletableFuture<AcceptedSchema>> opens =
+          runLoop(
+              List.of(
+                  first.recordClass(createUnscannedClass("cents")),
+                  second.recordClass(createUnscannedClass("amount"))));
+
+      assertThat(opens).allMatch(CompletableFuture::isDone);
+      assertThat(opens)
+          .as("seed=%d", seed)
+          .filteredOn(CompletableFuture::isCompletedExceptionally)
+          .singleElement()
+          .extracting(CompletableFuture::exceptionNow)
+          .isInstanceOf(IncompatibleSchemaException.class);
+    }
+  }
+
+  @Test
+  void failsRecordingOfClassWhileStoreFails() {
+    ClassRecorder recorder = startRecorder();
+    environment.store.failureRate = 1;
+
+    assertThat(runLoop(recorder.recordClass(createUnscannedClass("cents"))).exceptionNow())
+        .hasMessageContaining("The store has not answered");
+  }
+
+  @Test
+  void keepsOtherFieldsWhenItRecordsAClass() {
+    ClassRecorder recorder = startRecorder();
+    RecordedSchema finalized = readSchema().toBuilder().setFormatVersion(2).build();
+    environment.store.objects.put(SchemaStore.KEY, Frames.encode(SchemaStore.KEY, finalized));
+
+    assertThat(runLoop(recorder.recordClass(createUnscannedClass("cents")))).isCompleted();
+
+    assertThat(readSchema())
+        .isEqualTo(finalized.toBuilder().addClasses(createUnscannedClass("cents")).build());
+  }
+
+  @Test
   void refusesToStartOnDamagedObject() {
     environment.store.objects.put(SchemaStore.KEY, ByteString.copyFromUtf8("damaged object"));
     assertThat(startNode("account").exceptionNow()).isInstanceOf(CorruptObjectException.class);
@@ -147,8 +233,51 @@ class SchemaStoreTest {
 
   private CompletableFuture<Void> recordSchema(String... cellTypes) {
     var versionCheck = new RunningVersionCheck("v1", () -> completedFuture(List.of()));
-    return new SchemaStore(environment.createBucket(), createSchema(cellTypes), versionCheck)
-        .recordSchema(completedFuture(null));
+    return new SchemaStore(
+            environment.scope,
+            environment.createBucket(),
+            createSchema(cellTypes),
+            environment.services.executor())
+        .recordSchema(versionCheck, completedFuture(null));
+  }
+
+  /** Starts a version with the cell type {@code account}, and returns what its executor gets. */
+  private ClassRecorder startRecorder() {
+    var recorder = new CompletableFuture<ClassRecorder>();
+    CellExecutor executor =
+        new CellExecutor() {
+          @Override
+          public CompletableFuture<ExecutionResult> execute(
+              CellRequest request, StateSnapshot state) {
+            throw new UnsupportedOperationException();
+          }
+
+          @Override
+          public void enforceSchema(AcceptedSchema schema, ClassRecorder classRecorder) {
+            recorder.complete(classRecorder);
+          }
+        };
+    var store =
+        new SchemaStore(
+            environment.scope, environment.createBucket(), createSchema("account"), executor);
+    var versionCheck = new RunningVersionCheck("v1", () -> completedFuture(List.of()));
+    assertThat(runLoop(store.recordSchema(versionCheck, completedFuture(null)))).isCompleted();
+    return recorder.resultNow();
+  }
+
+  private static StoredClass createUnscannedClass(String component) {
+    return StoredClass.newBuilder()
+        .setPath("account.balance")
+        .setName("Balance")
+        .setOrigin(StoredClass.Origin.FIRST_OPEN)
+        .addMembers(SchemaMember.getDefaultInstance())
+        .addMembers(SchemaMember.newBuilder().setPath("." + component))
+        .build();
+  }
+
+  private RecordedSchema readSchema() {
+    return Frames.decode(
+        SchemaStore.KEY, environment.store.objects.get(SchemaStore.KEY), RecordedSchema.parser());
   }
 
   private static ApplicationSchema createSchema(String... cellTypes) {

@@ -1,0 +1,136 @@
+package io.cellfleet.core.storage.schema;
+
+import static io.cellfleet.core.storage.schema.SchemaPaths.getSimpleName;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import io.cellfleet.core.proto.ApplicationSchema;
+import io.cellfleet.core.proto.SchemaMember;
+import io.cellfleet.core.proto.StoredClass;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Matches the classes of an application version with the recorded ones. Immutable.
+ *
+ * <p>A recorded class is succeeded by the declared class of its state that has its name, or else by
+ * those that have its simple name. Without either, it may have been renamed to any of them, so it
+ * is compared with all.
+ *
+ * <p>Two layouts are compatible if either may replace the other, because versions record theirs in
+ * any order: in a rollback, and at the first open of a state. A class may therefore lose members,
+ * and has to declare that only once it also gains one.
+ */
+final class ClassComparison {
+  private final ListMultimap<String, StoredClass> recordedByPath;
+  private final ListMultimap<String, StoredClass> declaredByPath;
+  private final List<String> replacedPaths;
+
+  ClassComparison(List<StoredClass> recorded, ApplicationSchema schema) {
+    replacedPaths = schema.getReplacedPathsList();
+    recordedByPath = Multimaps.index(recorded, StoredClass::getPath);
+    declaredByPath =
+        Multimaps.index(
+            schema.getClassesList().stream().map(this::addReplacedPaths).toList(),
+            StoredClass::getPath);
+  }
+
+  private StoredClass addReplacedPaths(StoredClass declared) {
+    return declared.toBuilder()
+        .addAllReplacedPaths(
+            Stream.of(declared.getPath(), SchemaPaths.formatClassPath(declared))
+                .flatMap(parent ->
+                    replacedPaths.stream()
+                        .filter(path -> path.startsWith(parent + "."))
+                        .map(path -> path.substring(parent.length())))
+                .toList())
+        .build();
+  }
+
+  /** Returns the declared classes whose name, origin and layout are not recorded together. */
+  List<StoredClass> listUnrecordedClasses() {
+    return declaredByPath.values().stream()
+        .filter(declared ->
+            recordedByPath.get(declared.getPath()).stream()
+                .noneMatch(recorded ->
+                    recorded.getName().equals(declared.getName())
+                        && recorded.getOrigin() == declared.getOrigin()
+                        && hasEqualLayout(recorded, declared)))
+        .toList();
+  }
+
+  /** Describes each conflict between {@code declared} and a class that it may succeed. */
+  List<String> listProblems(StoredClass declared) {
+    List<StoredClass> predecessors =
+        recordedByPath.get(declared.getPath()).stream()
+            .filter(recorded -> listSuccessors(recorded).contains(declared))
+            .toList();
+    List<StoredClass> namesakes = selectNamesakes(predecessors, declared);
+    // The class is unchanged, or has been rolled back, or has only been renamed.
+    if ((namesakes.isEmpty() ? predecessors : namesakes)
+        .stream().anyMatch(recorded -> hasEqualLayout(recorded, declared))) {
+      return List.of();
+    }
+    return predecessors.stream()
+        .filter(recorded -> !mayReplace(declared, recorded))
+        .flatMap(recorded -> new LayoutComparison(recorded, declared).listProblems().stream())
+        .toList();
+  }
+
+  /**
+   * Returns whether no later version has to be compared with {@code recorded}: its name is gone,
+   * and either {@code @Replaces} names it or a declared class may replace it.
+   */
+  boolean isSuperseded(StoredClass recorded) {
+    if (declaredByPath.get(recorded.getPath()).stream()
+        .anyMatch(declared -> declared.getName().equals(recorded.getName()))) {
+      return false;
+    }
+    // The successor of an unscanned class is unknown until it is opened.
+    return isReplaced(recorded)
+        || (recorded.getOrigin() != StoredClass.Origin.FIRST_OPEN
+            && listSuccessors(recorded).stream()
+                .anyMatch(declared -> mayReplace(recorded, declared)));
+  }
+
+  private List<StoredClass> listSuccessors(StoredClass recorded) {
+    List<StoredClass> declared = declaredByPath.get(recorded.getPath());
+    List<StoredClass> namesakes = selectNamesakes(declared, recorded);
+    if (isReplaced(recorded)) {
+      return namesakes.stream()
+          .filter(other -> other.getName().equals(recorded.getName()))
+          .toList();
+    }
+    return namesakes.isEmpty() ? declared : namesakes;
+  }
+
+  private boolean isReplaced(StoredClass recorded) {
+    return replacedPaths.contains(SchemaPaths.formatClassPath(recorded));
+  }
+
+  /** Returns the {@code candidates} with the name of {@code named}, or else its simple name. */
+  private static List<StoredClass> selectNamesakes(
+      List<StoredClass> candidates, StoredClass named) {
+    List<StoredClass> exact =
+        candidates.stream().filter(other -> other.getName().equals(named.getName())).toList();
+    return exact.isEmpty()
+        ? candidates.stream()
+            .filter(other -> getSimpleName(other).equals(getSimpleName(named)))
+            .toList()
+        : exact;
+  }
+
+  private static boolean mayReplace(StoredClass earlier, StoredClass later) {
+    return new LayoutComparison(earlier, later).listProblems().isEmpty();
+  }
+
+  private static boolean hasEqualLayout(StoredClass first, StoredClass second) {
+    return listLayout(first).equals(listLayout(second));
+  }
+
+  private static List<SchemaMember> listLayout(StoredClass storedClass) {
+    return storedClass.getMembersList().stream()
+        .map(member -> member.toBuilder().clearStoredAs().build())
+        .toList();
+  }
+}

@@ -1,0 +1,184 @@
+package io.cellfleet.core.storage.schema;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
+import io.cellfleet.core.proto.ApplicationSchema;
+import io.cellfleet.core.proto.RecordedSchema;
+import io.cellfleet.core.proto.StoredClass;
+import io.cellfleet.core.spi.AcceptedSchema;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Checks and records the layout of each class with which a state or argument is read, as pure
+ * functions. {@link SchemaHistory} does that for the stored data, which is the union of them.
+ *
+ * <p>Invariant: the recorded classes have at most {@link #MAX_CLASS_BYTES}; beyond that, the oldest
+ * layouts are dropped.
+ */
+public final class ClassHistory {
+  static final int MAX_CLASS_BYTES = 3 << 19;
+
+  /** Names that are computed per request would otherwise each cost a write of the schema. */
+  static final int MAX_UNSCANNED_STATE_COUNT = 64;
+
+  private ClassHistory() {}
+
+  /**
+   * Returns one entry per state and class name that was recorded at its first open, and that the
+   * scan of {@code schema} has not found. If the version has a class of that name, the caller adds
+   * its layout to {@code schema}, so that it is checked before the node serves a request.
+   */
+  public static List<StoredClass> listUnscannedClasses(
+      RecordedSchema recorded, ApplicationSchema schema) {
+    Set<StoredClass> scanned =
+        schema.getClassesList().stream().map(ClassHistory::clearLayout).collect(toSet());
+    return recorded.getClassesList().stream()
+        .filter(ClassHistory::isUnscanned)
+        .map(ClassHistory::clearLayout)
+        .distinct()
+        .filter(entry ->
+            !scanned.contains(entry)
+                && !schema.getReplacedPathsList().contains(SchemaPaths.formatClassPath(entry)))
+        .toList();
+  }
+
+  /**
+   * Returns {@code opened}, with a wildcard for its state's name if that is new and its cell type
+   * already has {@link #MAX_UNSCANNED_STATE_COUNT} unscanned states.
+   */
+  public static StoredClass limitStateCount(RecordedSchema recorded, StoredClass opened) {
+    String cellType = SchemaPaths.getCellType(opened.getPath());
+    long stateCount =
+        recorded.getClassesList().stream()
+            .filter(ClassHistory::isUnscanned)
+            .map(StoredClass::getPath)
+            .filter(path -> SchemaPaths.getCellType(path).equals(cellType))
+            .distinct()
+            .count();
+    return stateCount < MAX_UNSCANNED_STATE_COUNT
+            || recorded.getClassesList().stream()
+                .anyMatch(entry -> entry.getPath().equals(opened.getPath()))
+        ? opened
+        : opened.toBuilder().setPath(SchemaPaths.replaceStateName(opened.getPath())).build();
+  }
+
+  /**
+   * Adds the class {@code opened}, which the scan has missed, to both schemas.
+   *
+   * @param schema that of the running version, with its {@link #listUnscannedClasses}
+   * @throws IncompatibleSchemaException if the state must not be opened with that class
+   */
+  public static AcceptedSchema addOpenedClass(
+      RecordedSchema recorded, ApplicationSchema schema, StoredClass opened) {
+    StoredClass limited = limitStateCount(recorded, opened);
+    Predicate<StoredClass> isOpened = entry -> clearLayout(entry).equals(clearLayout(limited));
+    ApplicationSchema declared =
+        schema.getClassesList().stream().anyMatch(isOpened)
+            ? schema
+            : schema.toBuilder().addClasses(limited).build();
+    var comparison = new ClassComparison(recorded.getClassesList(), declared);
+    List<StoredClass> added = comparison.listUnrecordedClasses().stream().filter(isOpened).toList();
+    if (!schema.getUnchecked()) {
+      checkClasses(comparison, added);
+    }
+    return new AcceptedSchema(
+        declared, setClasses(recorded, Iterables.concat(added, recorded.getClassesList())));
+  }
+
+  /**
+   * Returns {@code recorded} with the classes of {@code schema}.
+   *
+   * @param hasRun whether the fingerprint of the version's members was recorded before
+   * @param isStored whether values of the state or argument with this path are stored
+   * @throws IncompatibleSchemaException if that version must not run
+   */
+  static RecordedSchema addVersion(
+      RecordedSchema recorded,
+      ApplicationSchema schema,
+      boolean hasRun,
+      Predicate<String> isStored) {
+    long fingerprint = SchemaHistory.computeFingerprint(schema);
+    long classFingerprint = computeClassFingerprint(schema);
+    boolean newClasses = !recorded.getClassFingerprintsList().contains(classFingerprint);
+    // A release that recorded no classes has accepted these members. Only the first version with
+    // them is taken for that one, since a later one may differ in its classes.
+    boolean ranOnEarlierRelease =
+        hasRun && !recorded.getFingerprintsWithClassesList().contains(fingerprint);
+    var comparison = new ClassComparison(recorded.getClassesList(), schema);
+    List<StoredClass> added = comparison.listUnrecordedClasses();
+    if (!ranOnEarlierRelease && !schema.getUnchecked()) {
+      checkClasses(
+          comparison,
+          added.stream()
+              .filter(entry -> (newClasses || isUnscanned(entry)) && isStored.test(entry.getPath()))
+              .toList());
+    }
+    if (!newClasses && added.isEmpty()) {
+      return recorded;
+    }
+    // A version that has run before may only be restarting during the deploy of a later one.
+    Iterable<StoredClass> retained =
+        Iterables.filter(
+            recorded.getClassesList(), entry -> !(newClasses && comparison.isSuperseded(entry)));
+    return setClasses(recorded, Iterables.concat(added, retained)).toBuilder()
+        .clearClassFingerprints()
+        .addAllClassFingerprints(
+            SchemaHistory.prependFingerprint(classFingerprint, recorded.getClassFingerprintsList()))
+        .clearFingerprintsWithClasses()
+        .addAllFingerprintsWithClasses(
+            SchemaHistory.prependFingerprint(
+                fingerprint, recorded.getFingerprintsWithClassesList()))
+        .build();
+  }
+
+  /** Returns {@code recorded} with as many of the first {@code classes} as fit. */
+  static RecordedSchema setClasses(RecordedSchema recorded, Iterable<StoredClass> classes) {
+    RecordedSchema.Builder result = recorded.toBuilder().clearClasses();
+    int byteCount = 0;
+    for (StoredClass entry : classes) {
+      byteCount += entry.getSerializedSize();
+      if (byteCount > MAX_CLASS_BYTES) {
+        break;
+      }
+      result.addClasses(entry);
+    }
+    return result.build();
+  }
+
+  static boolean isUnscanned(StoredClass entry) {
+    return entry.getOrigin() == StoredClass.Origin.FIRST_OPEN;
+  }
+
+  private static void checkClasses(ClassComparison comparison, List<StoredClass> declared) {
+    List<String> problems =
+        declared.stream()
+            .flatMap(entry -> comparison.listProblems(entry).stream())
+            .distinct()
+            .toList();
+    if (!problems.isEmpty()) {
+      throw new IncompatibleSchemaException(problems);
+    }
+  }
+
+  /** Identifies a version by its members and its scanned classes. */
+  private static long computeClassFingerprint(ApplicationSchema schema) {
+    ApplicationSchema scanned =
+        ApplicationSchema.newBuilder()
+            .addAllClasses(Iterables.filter(schema.getClassesList(), entry -> !isUnscanned(entry)))
+            .build();
+    return Hashing.sha256()
+        .newHasher()
+        .putLong(SchemaHistory.computeFingerprint(schema))
+        .putBytes(scanned.toByteArray())
+        .hash()
+        .asLong();
+  }
+
+  private static StoredClass clearLayout(StoredClass entry) {
+    return StoredClass.newBuilder().setPath(entry.getPath()).setName(entry.getName()).build();
+  }
+}

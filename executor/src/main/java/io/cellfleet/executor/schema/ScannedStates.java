@@ -1,0 +1,51 @@
+package io.cellfleet.executor.schema;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Lists;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Looks up the states that the scan of one cell type has found. Immutable. */
+public final class ScannedStates {
+  private record Entry(@Nullable Class<?> keyType, Predicate<String> nameMatcher, String path) {}
+
+  /** Literal names precede patterns. */
+  private final ImmutableListMultimap<Class<?>, Entry> entriesByValueType;
+
+  public ScannedStates(String cellType, List<StateDeclaration> states) {
+    entriesByValueType =
+        states.stream()
+            .sorted(Comparator.comparing(StateDeclaration::hasComputedName))
+            .collect(
+                ImmutableListMultimap.toImmutableListMultimap(
+                    StateDeclaration::valueType,
+                    state ->
+                        new Entry(
+                            state.keyType(),
+                            createNameMatcher(state),
+                            state.formatPath(cellType))));
+  }
+
+  /** Returns the schema path of the scanned state that {@code opened} matches, or null. */
+  public @Nullable String findPath(StateDeclaration opened) {
+    for (Entry entry : entriesByValueType.get(opened.valueType())) {
+      if (entry.keyType() == opened.keyType() && entry.nameMatcher().test(opened.name())) {
+        return entry.path();
+      }
+    }
+    return null;
+  }
+
+  private static Predicate<String> createNameMatcher(StateDeclaration state) {
+    if (!state.hasComputedName()) {
+      return state.name()::equals;
+    }
+    List<String> literals = Splitter.on(StateDeclaration.WILDCARD).splitToList(state.name());
+    return Pattern.compile(String.join(".*", Lists.transform(literals, Pattern::quote)))
+        .asMatchPredicate();
+  }
+}
