@@ -12,6 +12,7 @@ import io.cellfleet.core.cell.execution.AdmissionControl;
 import io.cellfleet.core.cell.execution.CellAccess;
 import io.cellfleet.core.cell.execution.CellRunner;
 import io.cellfleet.core.cell.execution.DateCheck;
+import io.cellfleet.core.cell.execution.KeyCheck;
 import io.cellfleet.core.cell.execution.MessageGate;
 import io.cellfleet.core.cell.execution.ResponseGate;
 import io.cellfleet.core.cell.routing.Router;
@@ -90,6 +91,7 @@ public final class CellSubsystem {
             clock,
             messageGate,
             new DateCheck(scope, clock, cluster.barrier),
+            new KeyCheck(scope, shardState.keyIndex, responseGate),
             membership,
             new RestoreRecordStore(storage.bucket));
     var evictor = new CellEvictor(scope, shards, memory, horizon, runner::isBusy, counters);

@@ -130,7 +130,6 @@ public final class CellAccess {
     ResidentCell cell = shard.getCache().findCell(invocation.cellId());
     if (cell == null) {
       invocation.timer().startStage(Stage.LOAD);
-      // A successor may have deleted the layer, so even this error needs ownership to be confirmed.
       return CorruptObjectException.handleWith(
           loader
               .loadCell(shard, attempt.getCellHash())
@@ -143,15 +142,7 @@ public final class CellAccess {
                     CellErrors.buildOverloadResponse("loads in progress or memory for cells"));
                 return completedFuture(null);
               }),
-          corruption -> {
-            CellResponse error = CellErrors.buildCorruptionResponse(corruption);
-            if (corruption.isUnreadable()) {
-              // A refusal has no generation, so it settles no earlier attempt of the command.
-              invocation.refuseRequest(error);
-            } else {
-              gate.releaseObservation(invocation, 0, error);
-            }
-          });
+          corruption -> gate.releaseCorruption(invocation, corruption));
     }
     long nowNanos = scope.readNanos();
     cell.recordAccess(nowNanos);

@@ -44,12 +44,13 @@ public final class CellRunner {
       StoreClock clock,
       MessageGate messageGate,
       DateCheck dateCheck,
+      KeyCheck keyCheck,
       Membership membership,
       RestoreRecordStore restoreRecords) {
     this.scope = scope;
     this.admission = admission;
     queries = new QueryRunner(scope, config.nodeId(), executor, access, gate, commitLog, dateCheck);
-    var evaluators = new EvaluatorFactory(config, horizon, membership);
+    var evaluators = new EvaluatorFactory(config, horizon, membership, keyCheck);
     var appender =
         new ChangeAppender(config, admission, access, gate, commitLog, rollUps, messageGate);
     var applier =

@@ -31,7 +31,8 @@ record CommandEvaluator(
     long horizonDateSeconds,
     long retentionStartSeconds,
     long stampSeconds,
-    boolean usesFormat2) {
+    boolean usesFormat2,
+    KeyCheck.Snapshot keys) {
   private static final CommandOutcome TOO_MANY_RECORDS =
       new CommandOutcome.Refusal(
           CellErrors.buildOverloadResponse("idempotency records for this cell"));
@@ -49,6 +50,10 @@ record CommandEvaluator(
                 ? new CommandOutcome.Repeat(record.get())
                 : evaluateRepeat(invocation, state, record.get()));
       }
+    }
+    Optional<CommandOutcome> keyOutcome = keys.findOutcome(invocation);
+    if (keyOutcome.isPresent()) {
+      return keyOutcome;
     }
     // After the lookup, because the refusal says that the command has not been applied.
     if (RestoreSteps.isLocked(state.data()) && !invocation.request().hasRestoreStep()) {
@@ -101,7 +106,10 @@ record CommandEvaluator(
     }
     CellState state = appliedState.expireReplies(horizonDateSeconds);
     CellChange change =
-        state.createChange(invocation.cellId(), invocation.request(), result, stampSeconds);
+        keys.addEntry(
+            state.createChange(invocation.cellId(), invocation.request(), result, stampSeconds),
+            invocation,
+            /* applied= */ result instanceof ExecutionResult.Returned);
     CellState newState = state.applyChange(change);
     Optional<CellError> violation =
         CellLimits.findViolation(

@@ -28,6 +28,9 @@ sealed interface CommandOutcome {
     CellState newState();
   }
 
+  /** The command's key has no idempotency record any more, but has a key entry. */
+  record LateRepeat(CellResponse response) implements CommandOutcome {}
+
   /** The command has not run. */
   record Refusal(CellResponse response) implements CommandOutcome {}
 

@@ -17,11 +17,14 @@ final class EvaluatorFactory {
   private final NodeConfig config;
   private final ExpiryHorizon horizon;
   private final Membership membership;
+  private final KeyCheck keyCheck;
 
-  EvaluatorFactory(NodeConfig config, ExpiryHorizon horizon, Membership membership) {
+  EvaluatorFactory(
+      NodeConfig config, ExpiryHorizon horizon, Membership membership, KeyCheck keyCheck) {
     this.config = config;
     this.horizon = horizon;
     this.membership = membership;
+    this.keyCheck = keyCheck;
   }
 
   /** Returns the evaluator for the commands of {@code shard}. */
@@ -31,7 +34,8 @@ final class EvaluatorFactory {
         horizon.getDateSeconds(),
         horizon.getRetentionStartSeconds(),
         horizon.getStampSeconds(),
-        shard.usesFormat2());
+        shard.usesFormat2(),
+        keyCheck.takeSnapshot(shard));
   }
 
   /**

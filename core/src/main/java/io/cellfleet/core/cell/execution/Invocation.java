@@ -9,6 +9,7 @@ import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ForwardRequest;
 import io.cellfleet.core.proto.ForwardResponse;
 import io.cellfleet.core.proto.StoredReply;
+import io.cellfleet.core.shard.keys.KeyLookup;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.IdempotencyRecords;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * One attempt of a request at the cell's owner, from its arrival to its response.
  *
  * @param dateChecked whether the {@link DateCheck} has completed for this attempt
+ * @param keyLookup the result of the {@link KeyCheck} that has read the key files for this attempt
  */
 record Invocation(
     CellId cellId,
@@ -25,7 +27,8 @@ record Invocation(
     long arrivalNanos,
     OwnerTimer timer,
     CompletableFuture<ForwardResponse> response,
-    boolean dateChecked) {
+    boolean dateChecked,
+    KeyLookup keyLookup) {
 
   Invocation(
       CellId cellId,
@@ -33,11 +36,15 @@ record Invocation(
       long arrivalNanos,
       OwnerTimer timer,
       CompletableFuture<ForwardResponse> response) {
-    this(cellId, attempt, arrivalNanos, timer, response, false);
+    this(cellId, attempt, arrivalNanos, timer, response, false, KeyLookup.UNDECIDED);
   }
 
   Invocation withDateChecked() {
-    return new Invocation(cellId, attempt, arrivalNanos, timer, response, true);
+    return new Invocation(cellId, attempt, arrivalNanos, timer, response, true, keyLookup);
+  }
+
+  Invocation withKeyLookup(KeyLookup lookup) {
+    return new Invocation(cellId, attempt, arrivalNanos, timer, response, dateChecked, lookup);
   }
 
   CellRequest request() {

@@ -80,6 +80,8 @@ final class OutcomeApplier {
         }
       }
       case CommandOutcome.Refusal(CellResponse response) -> invocation.refuseRequest(response);
+      case CommandOutcome.LateRepeat(CellResponse response) ->
+          gate.releaseObservation(invocation, turn.observedSequence(), response);
       case CommandOutcome.Deferral deferral -> deferCommand(deferral);
       case CommandOutcome.Observation(ExecutionResult result, CellResponse response) -> {
         if (!dateCheck.tryDefer(invocation, result, restart)) {

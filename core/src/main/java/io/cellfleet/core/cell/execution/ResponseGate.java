@@ -10,6 +10,7 @@ import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ForwardResponse;
 import io.cellfleet.core.proto.RequestStages;
 import io.cellfleet.core.shard.ownership.ResidentCell;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.lease.OwnershipCheck;
 
 /**
@@ -56,6 +57,19 @@ public final class ResponseGate {
   void releaseObservation(Invocation invocation, long observedSequence, CellResponse response) {
     sendAfterConfirmation(
         invocation, observedSequence, ForwardResponse.newBuilder().setResponse(response));
+  }
+
+  /**
+   * A successor may have deleted the object, so even this error needs ownership to be confirmed.
+   */
+  void releaseCorruption(Invocation invocation, CorruptObjectException corruption) {
+    CellResponse error = CellErrors.buildCorruptionResponse(corruption);
+    if (corruption.isUnreadable()) {
+      // A refusal has no generation, so it settles no earlier attempt of the command.
+      invocation.refuseRequest(error);
+    } else {
+      releaseObservation(invocation, 0, error);
+    }
   }
 
   private void sendAfterConfirmation(

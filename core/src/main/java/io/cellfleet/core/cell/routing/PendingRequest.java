@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.PendingList;
 import io.cellfleet.core.base.trace.RoutingTimer;
 import io.cellfleet.core.cell.execution.CellErrors;
+import io.cellfleet.core.cell.execution.SystemCommands;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
@@ -118,6 +119,11 @@ final class PendingRequest {
         .setCellHash(cellHash)
         .setDeadlineDateSeconds(deadlineDateSeconds)
         .setGeneration(route.getGeneration())
+        .setClientKey(
+            hasClientKey
+                && request.getCommand()
+                && !request.getRestore()
+                && !SystemCommands.isSystemCommand(request))
         .setSoleAttempt(!hasClientKey && !hasUncertainAttempt());
   }
 

@@ -7,6 +7,7 @@ import com.google.protobuf.Parser;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.proto.BackupRequest;
+import io.cellfleet.core.proto.FleetSettings;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.RecordedSchema;
@@ -20,6 +21,7 @@ import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.reader.BucketReader;
 import io.cellfleet.core.storage.schema.SchemaStore;
+import io.cellfleet.core.storage.settings.SettingsStore;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -84,6 +86,7 @@ public record Backup(
                 .thenCompose(progress ->
                     copySchema()
                         .thenCompose(_ -> new RestoreGuard(this).copyNumber())
+                        .thenCompose(_ -> copySettings())
                         .thenCompose(_ -> awaitExpiry(progress))
                         .thenCompose(
                             _ -> targetRequests.writeRequest(BackupRequest.newBuilder(), etag))
@@ -159,6 +162,16 @@ public record Backup(
             found.isEmpty()
                 ? completedFuture(null)
                 : createExclusively(SchemaStore.KEY, found.get().value(), RecordedSchema.parser()));
+  }
+
+  private CompletableFuture<Void> copySettings() {
+    return source
+        .find(SettingsStore.KEY, FleetSettings.parser(), Priority.OWNERSHIP)
+        .thenCompose(found ->
+            found.isEmpty()
+                ? completedFuture(null)
+                : createExclusively(
+                    SettingsStore.KEY, found.get().value(), FleetSettings.parser()));
   }
 
   /** The operator may have deleted the copy, and begun another, while this process was paused. */

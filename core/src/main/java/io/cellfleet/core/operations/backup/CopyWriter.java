@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.Pacer;
 import io.cellfleet.core.base.async.TaskScope;
@@ -20,6 +21,7 @@ import io.cellfleet.core.proto.SplitState;
 import io.cellfleet.core.shard.checkpoint.PurgeSchedule;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.keyfile.KeyFileStore;
 import io.cellfleet.core.storage.layer.Batches;
 import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.layer.LogRecords;
@@ -60,6 +62,11 @@ final class CopyWriter {
   private final Consumer<Backup.Progress> progressListener;
   private final WeightedSemaphore limiter = new WeightedSemaphore(MAX_BUFFERED_BYTES);
   private final List<String> writtenKeys = new ArrayList<>();
+  private final KeyCopier keyCopier;
+
+  /** The key entries of each shard's log records and inline changes. */
+  private final Map<ShardId, ByteString> laterKeyEntries = new LinkedHashMap<>();
+
   private Backup.Progress progress;
   private @Nullable Throwable firstFailure;
 
@@ -75,6 +82,7 @@ final class CopyWriter {
     this.targetLayers = new LayerStore(scope, target, Tuning.DEFAULT.blockBytes());
     // This clock gets no date, so a merge expires no idempotency record.
     this.horizon = new ExpiryHorizon(scope, new StoreClock(scope), _ -> {});
+    this.keyCopier = new KeyCopier(backup, this::runLimited, writtenKeys::add);
     this.cut = cut;
     this.expiryNanos = scope.readNanos();
     this.progressListener = backup.progressListener();
@@ -110,7 +118,9 @@ final class CopyWriter {
         OwnershipRecord.newBuilder()
             .setShard(image.record().getShard())
             .setGeneration(image.record().getGeneration())
+            .setFormatVersion(image.record().getFormatVersion())
             .addAllPurgeDatesSeconds(image.record().getPurgeDatesSecondsList());
+    List<ByteString> keyEntries = new ArrayList<>();
     return Futures.flatMapAll(
             Batches.partitionByBytes(
                 image.laterRecords(),
@@ -118,17 +128,23 @@ final class CopyWriter {
                 BATCH_BYTES),
             batch ->
                 copyBatch(
-                    record, LogRecords.sumChangeBytes(batch), () -> mergeRecords(batch, record)))
-        .thenApply(record::addAllLayers);
+                    record,
+                    LogRecords.sumChangeBytes(batch),
+                    () -> mergeRecords(batch, record, keyEntries)))
+        .thenApply(layers -> {
+          laterKeyEntries.put(ShardId.of(image.record()), ByteString.copyFrom(keyEntries));
+          return record.addAllLayers(layers);
+        });
   }
 
   private CompletableFuture<List<CellChange>> mergeRecords(
-      List<LogRecord> batch, OwnershipRecord.Builder record) {
+      List<LogRecord> batch, OwnershipRecord.Builder record, List<ByteString> keyEntries) {
     return sourceLayers
         .resolveReferences(batch, PRIORITY)
         .thenCompose(resolved -> {
           List<CellChange> changes = Lists.transform(resolved, LogRecord::getChange);
           PurgeSchedule.addDates(record, changes, horizon);
+          keyEntries.add(KeyFileStore.collectEntries(changes));
           return scope.compute(() -> CellChanges.mergeByCell(changes, 0));
         });
   }
@@ -161,10 +177,22 @@ final class CopyWriter {
                                     : completedFuture(changes))))
         .thenCompose(layers ->
             target.deleteKeys(Lists.transform(mergedLayers, Layer::getKey)).thenApply(_ -> layers))
+        .thenCombine(copyKeys(image, record), (layers, _) -> layers)
         .thenApply(layers -> {
           progress = progress.addShard(image.countBytes());
           progressListener.accept(progress);
           return record.clearLayers().addAllLayers(layers).addAllLayers(retainedLayers).build();
+        });
+  }
+
+  private CompletableFuture<Void> copyKeys(ShardImage image, OwnershipRecord.Builder record) {
+    ShardId shard = ShardId.of(image.record());
+    return keyCopier
+        .copyKeys(shard, image.record().getKeys(), requireNonNull(laterKeyEntries.remove(shard)))
+        .thenAccept(keys -> {
+          if (keys.getSerializedSize() > 0) {
+            record.setKeys(keys);
+          }
         });
   }
 
@@ -193,6 +221,11 @@ final class CopyWriter {
       OwnershipRecord.Builder record,
       long bytes,
       Supplier<CompletableFuture<List<CellChange>>> reader) {
+    return runLimited(
+        bytes, () -> reader.get().thenCompose(changes -> writeLayer(record, changes)));
+  }
+
+  private <T> CompletableFuture<T> runLimited(long bytes, Supplier<CompletableFuture<T>> copy) {
     return limiter.submit(
         Math.max(bytes, MAX_BUFFERED_BYTES / MAX_CONCURRENT_BATCHES),
         () -> {
@@ -201,8 +234,7 @@ final class CopyWriter {
           }
           return pacer
               .acquireUnits(bytes)
-              .thenCompose(_ -> reader.get())
-              .thenCompose(changes -> writeLayer(record, changes))
+              .thenCompose(_ -> copy.get())
               .whenComplete((_, failure) -> {
                 if (firstFailure == null) {
                   firstFailure = failure;

@@ -28,6 +28,7 @@ record ShardImage(OwnershipRecord record, List<LogRecord> laterRecords) {
 
   long countBytes() {
     return record.getLayersList().stream().mapToLong(LayerStore::countBytes).sum()
+        + KeyCopier.countBytes(record.getKeys())
         + LogRecords.sumChangeBytes(laterRecords);
   }
 }

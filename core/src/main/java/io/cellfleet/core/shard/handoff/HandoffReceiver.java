@@ -8,7 +8,9 @@ import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.proto.HandoffChunk;
 import io.cellfleet.core.proto.HandoffCompletion;
 import io.cellfleet.core.proto.HandoffOffer;
+import io.cellfleet.core.proto.KeyFilterPreload;
 import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.shard.keys.KeyIndex;
 import io.cellfleet.core.shard.memory.MemoryBudget;
 import io.cellfleet.core.shard.ownership.CellCache;
 import io.cellfleet.core.shard.ownership.OwnedShards;
@@ -54,6 +56,7 @@ public final class HandoffReceiver {
   private final StoreClock clock;
   private final OwnedShards shards;
   private final MemoryBudget memory;
+  private final KeyIndex keys;
   private final BooleanSupplier acceptingShards;
   private final Function<ShardId, CompletableFuture<Void>> resolveShard;
   private final Map<Long, Reservation> reservations = new LinkedHashMap<>();
@@ -63,12 +66,14 @@ public final class HandoffReceiver {
       StoreClock clock,
       OwnedShards shards,
       MemoryBudget memory,
+      KeyIndex keys,
       BooleanSupplier acceptingShards,
       Function<ShardId, CompletableFuture<Void>> resolveShard) {
     this.scope = scope;
     this.clock = clock;
     this.shards = shards;
     this.memory = memory;
+    this.keys = keys;
     this.acceptingShards = acceptingShards;
     this.resolveShard = resolveShard;
   }
@@ -128,6 +133,19 @@ public final class HandoffReceiver {
         });
   }
 
+  /** Loads the shard's key filters, and returns false if that is still in progress. */
+  CompletableFuture<Boolean> handleKeyFilterPreload(KeyFilterPreload preload) {
+    Reservation reservation = reservations.get(preload.getHandoffId());
+    if (reservation == null) {
+      return CompletableFuture.completedFuture(true);
+    }
+    reservation.activityNanos = scope.readNanos();
+    return scope.limitWait(
+        keys.preloadFilters(reservation.shard, preload.getRunsList()).thenApply(_ -> true),
+        KeyFilterPreloader.POLL_DURATION,
+        false);
+  }
+
   public void handleCompletion(HandoffCompletion completion) {
     Reservation reservation = removeReservation(completion.getHandoffId());
     if (!completion.hasRecord()) {
@@ -166,6 +184,8 @@ public final class HandoffReceiver {
     HandoffTerms terms = HandoffTerms.fromOffer(offer);
     double newShare = getProjectedShare() + new ShardId(offer.getShard()).getShare();
     return terms.allowsShare(newShare)
+        && keys.hasRoomFor(
+            offer.getKeyFilterBytes(), /* urgent= */ terms instanceof HandoffTerms.Drain)
         && switch (terms) {
           case HandoffTerms.Drain _, HandoffTerms.Offload _, HandoffTerms.Evacuation _ -> true;
           // The target must end with less than the source had, so no sequence of moves can cycle.

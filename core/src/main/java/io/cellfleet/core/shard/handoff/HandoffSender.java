@@ -16,6 +16,7 @@ import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.shard.activity.MoveHistory;
 import io.cellfleet.core.shard.checkpoint.Checkpointer;
 import io.cellfleet.core.shard.checkpoint.TransferBuilder;
+import io.cellfleet.core.shard.keys.KeyIndex;
 import io.cellfleet.core.shard.memory.MemoryBudget;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.Shard;
@@ -33,7 +34,8 @@ import java.util.concurrent.CompletableFuture;
  *
  * <ol>
  *   <li>The target reserves memory, or refuses.
- *   <li>The source streams a snapshot of the resident cells, and goes on serving.
+ *   <li>The source streams a snapshot of the resident cells, and goes on serving. Meanwhile the
+ *       target loads the filters of the idempotency keys.
  *   <li>It freezes the shard and makes one conditional write: the new owner, the next generation,
  *       and every change since the checkpoint, committed or not. The record alone now restores the
  *       shard.
@@ -64,6 +66,9 @@ public final class HandoffSender {
   /** Each failed attempt would otherwise add a layer, which every later load has to read. */
   private static final int MAX_UNCOMPACTED_LAYERS = 6;
 
+  /** A target needs seconds to load larger filters, during which the shard's changes accumulate. */
+  private static final long LARGE_FILTER_BYTES = 32 << 20;
+
   private final TaskScope scope;
   private final StoreClock clock;
   private final OwnedShards shards;
@@ -71,6 +76,7 @@ public final class HandoffSender {
   private final TransferBuilder transfers;
   private final MemoryBudget memory;
   private final PeerClient peers;
+  private final KeyFilterPreloader preloader;
   private final MoveHistory moves;
   private final long checkpointBytes;
 
@@ -83,6 +89,7 @@ public final class HandoffSender {
       TransferBuilder transfers,
       MemoryBudget memory,
       PeerClient peers,
+      KeyIndex keys,
       MoveHistory moves) {
     this.scope = scope;
     this.clock = clock;
@@ -91,6 +98,7 @@ public final class HandoffSender {
     this.transfers = transfers;
     this.memory = memory;
     this.peers = peers;
+    this.preloader = new KeyFilterPreloader(scope, peers, keys);
     this.moves = moves;
     this.checkpointBytes = tuning.checkpointBytes();
   }
@@ -109,6 +117,7 @@ public final class HandoffSender {
             .toOffer()
             .setHandoffId(scope.getRandom().nextLong())
             .setShard(shard.getId().bits())
+            .setKeyFilterBytes(preloader.getFilterBytes(shard))
             .setResidentBytes(
                 scope.readNanos() < stateDeadlineNanos
                         && shard.getFailedTransferCount() < MAX_FAILED_TRANSFERS
@@ -121,8 +130,14 @@ public final class HandoffSender {
                 _ -> peers.sendControl(target, PeerRequest.newBuilder().setHandoffOffer(offer)))
             .thenCompose(response ->
                 response.hasReservedBytes()
-                    ? transferShard(
-                        shard, target, offer, response.getReservedBytes(), stateDeadlineNanos)
+                    ? preloadLargeFilters(shard, target, offer, stateDeadlineNanos)
+                        .thenCompose(_ ->
+                            transferShard(
+                                shard,
+                                target,
+                                offer,
+                                response.getReservedBytes(),
+                                stateDeadlineNanos))
                     : completedFuture(new Outcome.Refused(response.getProjectedShare()))));
   }
 
@@ -143,6 +158,15 @@ public final class HandoffSender {
         : completedFuture(null);
   }
 
+  private CompletableFuture<Void> preloadLargeFilters(
+      Shard shard, Member target, HandoffOffer offer, long stateDeadlineNanos) {
+    return offer.getKeyFilterBytes() > LARGE_FILTER_BYTES
+        ? preloader
+            .preloadFilters(shard, target, offer.getHandoffId(), stateDeadlineNanos)
+            .thenCompose(_ -> checkpointIfLarge(shard))
+        : completedFuture(null);
+  }
+
   private CompletableFuture<Outcome> transferShard(
       Shard shard, Member target, HandoffOffer offer, long reservedBytes, long stateDeadlineNanos) {
     // The shard may have grown since the offer; a full reservation covers that too.
@@ -153,6 +177,9 @@ public final class HandoffSender {
     var snapshot = ShardSnapshot.capture(shard.getCache(), budgetBytes);
     return new StateStream(scope, memory, peers, target, offer.getHandoffId(), stateDeadlineNanos)
         .sendSnapshot(snapshot)
+        .thenCombine(
+            preloader.preloadFilters(shard, target, offer.getHandoffId(), stateDeadlineNanos),
+            (streamed, _) -> streamed)
         .thenCompose(streamed ->
             streamed
                 ? commitHandoff(shard, target, offer, snapshot)

@@ -35,6 +35,7 @@ public final class HandoffSubsystem {
             context.clock(),
             ownership.shards,
             shardState.memory,
+            shardState.keyIndex,
             () -> canAcceptShard(lifecycle, shardState.backlog),
             recovery.claimer::resolveShard);
     sender =
@@ -47,6 +48,7 @@ public final class HandoffSubsystem {
             shardState.transfers,
             shardState.memory,
             cluster.peers,
+            shardState.keyIndex,
             activity.moves);
 
     lifecycle.runAfterJoin(receiver::startTimers);
@@ -58,6 +60,12 @@ public final class HandoffSubsystem {
         BodyCase.HANDOFF_CHUNK,
         (request, response, _) ->
             receiver.handleChunk(request.getHandoffChunk()).thenApply(response::setConfirmed));
+    registry.addAsyncPeerHandler(
+        BodyCase.KEY_FILTER_PRELOAD,
+        (request, response, _) ->
+            receiver
+                .handleKeyFilterPreload(request.getKeyFilterPreload())
+                .thenApply(response::setConfirmed));
     registry.addPeerHandler(BodyCase.HANDOFF_COMPLETION, this::handleCompletion);
   }
 

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 record KeyFileSweeper(
     Bucket bucket, OwnedShards shards, ExpiryHorizon horizon, DeletionQueue deletions) {
   private static final Duration SWEEP_INTERVAL = Duration.ofMinutes(2);
+  private static final int KEYS_PER_SWEEP = 1_000;
 
   void startTimers(TaskScope scope) {
     scope.repeatSequentially(SWEEP_INTERVAL, this::sweepFiles);
@@ -29,7 +30,7 @@ record KeyFileSweeper(
       return completedFuture(null);
     }
     return bucket
-        .listKeys(KeyFileFormat.PREFIX, "", Priority.SWEEP)
+        .listFirstKeys(KeyFileFormat.PREFIX, KEYS_PER_SWEEP, Priority.SWEEP)
         .thenAccept(keys ->
             keys.stream()
                 .filter(key ->

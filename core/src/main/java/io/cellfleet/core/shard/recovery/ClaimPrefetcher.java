@@ -6,6 +6,7 @@ import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.PendingRecovery;
+import io.cellfleet.core.shard.keys.KeyIndex;
 import io.cellfleet.core.shard.ownership.RouteTable;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.bucket.Versioned;
@@ -19,9 +20,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
- * While a fenced node is being recovered, reads the ownership records and layers of the shards that
- * this node is likely to claim. Nothing is wrong if it does not: a claim is conditional on its
- * record.
+ * While a fenced node is being recovered, reads the ownership records, layers and key filters of
+ * the shards that this node is likely to claim. Nothing is wrong if it does not: a claim is
+ * conditional on its record.
  */
 public final class ClaimPrefetcher {
   private static final Duration RETENTION = Duration.ofSeconds(2);
@@ -35,6 +36,7 @@ public final class ClaimPrefetcher {
   private final TaskScope scope;
   private final OwnershipStore store;
   private final LayerStore layers;
+  private final KeyIndex keys;
   private final RouteTable routes;
   private final Membership membership;
   private final BooleanSupplier acceptingShards;
@@ -46,12 +48,14 @@ public final class ClaimPrefetcher {
       NodeConfig config,
       OwnershipStore store,
       LayerStore layers,
+      KeyIndex keys,
       RouteTable routes,
       Membership membership,
       BooleanSupplier acceptingShards) {
     this.scope = scope;
     this.store = store;
     this.layers = layers;
+    this.keys = keys;
     this.routes = routes;
     this.membership = membership;
     this.acceptingShards = acceptingShards;
@@ -90,6 +94,11 @@ public final class ClaimPrefetcher {
     var prefetched = new PrefetchedRecord(owner, store.readRecord(shard, Priority.OWNERSHIP));
     records.put(shard, prefetched);
     scope.schedule(RETENTION, () -> records.remove(shard, prefetched));
+    var _ =
+        prefetched
+            .read()
+            .thenCompose(
+                record -> keys.preloadFilters(shard, record.value().getKeys().getRunsList()));
     // A quarter of the memory remains for the recovery's result.
     var _ =
         prefetched

@@ -77,7 +77,14 @@ public final class RecoverySubsystem {
             cluster.recoveryFailures);
     var prefetcher =
         new ClaimPrefetcher(
-            scope, config, ownershipRecords, layers, routes, membership, lifecycle::isReady);
+            scope,
+            config,
+            ownershipRecords,
+            layers,
+            shardState.keyIndex,
+            routes,
+            membership,
+            lifecycle::isReady);
     claimer =
         new ShardClaimer(
             shardState.transfers,

@@ -191,10 +191,15 @@ public final class Bucket {
         scope, sender, new StoreRequest.ListKeys(prefix, startAfter), Integer.MAX_VALUE, priority);
   }
 
+  /** Lists the lowest keys with {@code prefix}, in whole pages, until it has {@code minCount}. */
+  public CompletableFuture<List<String>> listFirstKeys(
+      String prefix, int minCount, Priority priority) {
+    return new Listing(scope, sender, new StoreRequest.ListKeys(prefix, ""), minCount, priority)
+        .collectKeys();
+  }
+
   public CompletableFuture<Boolean> containsPrefix(String prefix, Priority priority) {
-    return new Listing(scope, sender, new StoreRequest.ListKeys(prefix, ""), 1, priority)
-        .collectKeys()
-        .thenApply(keys -> !keys.isEmpty());
+    return listFirstKeys(prefix, 1, priority).thenApply(keys -> !keys.isEmpty());
   }
 
   /** Deletes {@code keys} in small batches, one at a time. */

@@ -1,0 +1,104 @@
+package io.cellfleet.core.operations.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.base.async.Futures;
+import io.cellfleet.core.base.config.Tuning;
+import io.cellfleet.core.proto.LayerFile;
+import io.cellfleet.core.proto.LayerRun;
+import io.cellfleet.core.proto.StoredKeys;
+import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.keyfile.KeyFileStore;
+import io.cellfleet.core.storage.keyfile.KeyRetention;
+import io.cellfleet.core.storage.ownership.ShardId;
+import io.cellfleet.core.storage.settings.SettingsStore;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Copies the idempotency keys of a cut. Key files keep their names and their bytes. */
+final class KeyCopier {
+  private static final Priority PRIORITY = Priority.RESTORE;
+
+  /** Runs a copy of {@code bytes} within the backup's limits of memory and bandwidth. */
+  interface CopyLimiter {
+    CompletableFuture<Void> runCopy(long bytes, Supplier<CompletableFuture<Void>> copy);
+  }
+
+  private final Backup backup;
+  private final KeyFileStore sourceFiles;
+  private final KeyFileStore targetFiles;
+  private final CopyLimiter limiter;
+  private final Consumer<String> writeListener;
+
+  /**
+   * Several shards list a file that a split has shared. A failed attempt leaves these files in the
+   * target, because a delayed deletion could remove what the next attempt has copied again.
+   */
+  private final Set<String> copiedKeys = new HashSet<>();
+
+  KeyCopier(Backup backup, CopyLimiter limiter, Consumer<String> writeListener) {
+    this.backup = backup;
+    this.sourceFiles =
+        new KeyFileStore(backup.scope(), backup.source(), Tuning.DEFAULT.blockBytes());
+    this.targetFiles =
+        new KeyFileStore(backup.scope(), backup.target(), Tuning.DEFAULT.blockBytes());
+    this.limiter = limiter;
+    this.writeListener = writeListener;
+  }
+
+  static long countBytes(StoredKeys keys) {
+    return listFiles(keys.getRunsList()).stream().mapToLong(KeyCopier::countBytes).sum();
+  }
+
+  /** Returns the keys of {@code shard} in the copy: {@code keys}, and then {@code laterEntries}. */
+  CompletableFuture<StoredKeys> copyKeys(ShardId shard, StoredKeys keys, ByteString laterEntries) {
+    // The copy's owners apply the retention of its settings, which is at most this.
+    var retention =
+        new KeyRetention(SettingsStore.MAX_KEY_RETENTION.toSeconds(), /* pastDateSeconds= */ 0);
+    return Futures.runAll(listFiles(keys.getRunsList()), this::copyFile)
+        .thenCompose(_ ->
+            targetFiles.addEntries(
+                keys,
+                laterEntries,
+                shard,
+                retention,
+                targetFiles.getMaxTransferEntryCount(),
+                PRIORITY))
+        .thenApply(addition -> {
+          addition
+              .newRun()
+              .ifPresent(run ->
+                  run.run().getFilesList().forEach(file -> writeListener.accept(file.getKey())));
+          return addition.keys();
+        });
+  }
+
+  private CompletableFuture<Void> copyFile(LayerFile file) {
+    return copiedKeys.add(file.getKey())
+        ? limiter.runCopy(
+            countBytes(file),
+            () ->
+                sourceFiles
+                    .readVerifiedFile(file, PRIORITY)
+                    .thenCompose(body ->
+                        body.isPresent() ? writeFile(file, body.get()) : completedFuture(null)))
+        : completedFuture(null);
+  }
+
+  private CompletableFuture<Void> writeFile(LayerFile file, ByteString body) {
+    return backup.target().createUnique(file.getKey(), body, PRIORITY);
+  }
+
+  private static List<LayerFile> listFiles(List<LayerRun> runs) {
+    return runs.stream().flatMap(run -> run.getFilesList().stream()).toList();
+  }
+
+  private static long countBytes(LayerFile file) {
+    return (long) file.getIndexOffset() + file.getIndexLength();
+  }
+}
