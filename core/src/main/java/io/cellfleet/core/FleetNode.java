@@ -20,8 +20,10 @@ import io.cellfleet.core.cluster.membership.ApplicationCheck;
 import io.cellfleet.core.operations.backup.BackupRequestStore;
 import io.cellfleet.core.operations.rollout.GateDecision;
 import io.cellfleet.core.operations.rollout.GateQuery;
+import io.cellfleet.core.operations.version.StartupVersionCheck;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.ClusterVersionStatus;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.proto.RecordedSchema;
@@ -72,6 +74,10 @@ public final class FleetNode implements Node {
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private @Nullable SuccessionCheck successionCheck;
   private @Nullable Incarnation incarnation;
+
+  /** Whether the next incarnation's lease starts with format 2. */
+  private boolean finalized;
+
   private boolean drainRequested;
   private boolean stopRequested;
 
@@ -98,19 +104,24 @@ public final class FleetNode implements Node {
     successionCheck = new SuccessionCheck(identity, leases);
     // These checks run beside the probe, which takes more round trips than they do.
     List<String> cellTypes = SchemaHistory.listCellTypes(config.schema().getMembersList());
-    var applicationCheck = new ApplicationCheck(scope, leases, cellTypes);
+    var applicationCheck = new ApplicationCheck(leases, cellTypes);
     var versionCheck =
         new RunningVersionCheck(config.appVersion(), applicationCheck::listAppVersions);
+    // The root is created before any lease, so a missing root beside a lease is damage, not a new
+    // fleet.
+    CompletableFuture<Boolean> initialized = leases.containsAnyLease();
+    var clusterVersion = new StartupVersionCheck(scope, bucket, config);
+    CompletableFuture<Boolean> existingFleetFinalized =
+        initialized.thenCompose(
+            exists -> exists ? clusterVersion.checkExistingFleet() : completedFuture(false));
     CompletableFuture<Void> compatible =
         new SchemaStore(scope, bucket, config.schema(), environment.executor())
             .recordSchema(
                 versionCheck,
                 CompletableFuture.allOf(
                     new BackupRequestStore(scope, bucket).checkCopyComplete(),
-                    applicationCheck.checkFleet()));
-    // The root is created before any lease, so a missing root beside a lease is damage, not a new
-    // fleet.
-    CompletableFuture<Boolean> initialized = leases.containsAnyLease();
+                    applicationCheck.checkFleet(),
+                    existingFleetFinalized));
     var probe = new BucketProbe(bucket, scope.generateId());
     CompletableFuture<?> deletionPermitted = probe.checkDeletion();
     return probe
@@ -120,8 +131,13 @@ public final class FleetNode implements Node {
         .thenCompose(_ -> compatible)
         .thenCompose(_ -> initialized)
         .thenCompose(exists ->
-            exists ? completedFuture(null) : new OwnershipStore(scope, bucket).createRoot())
-        .thenCompose(_ -> {
+            exists
+                ? existingFleetFinalized
+                : new OwnershipStore(scope, bucket)
+                    .createRoot()
+                    .thenCombine(clusterVersion.initializeNewFleet(), (_, result) -> result))
+        .thenCompose(result -> {
+          finalized = result;
           startIncarnation(Optional.empty());
           return started;
         });
@@ -207,10 +223,17 @@ public final class FleetNode implements Node {
   }
 
   @Override
-  public boolean hasOlderRevision() {
-    return incarnation == null
-        || incarnation.lifecycle.getState() == NodeState.STARTING
-        || incarnation.cluster.membership.hasOlderRevision();
+  public boolean isFinalized() {
+    return finalized || (incarnation != null && incarnation.storage.lease.isFleetFinalized());
+  }
+
+  @Override
+  public CompletableFuture<ClusterVersionStatus> finalizeClusterVersion() {
+    ClusterVersionStatus undecided = ClusterVersionStatus.getDefaultInstance();
+    return incarnation == null || !incarnation.lifecycle.isJoined()
+        ? completedFuture(undecided)
+        : scope.limitWait(
+            incarnation.version.finalizer.forceFinalization(), FLEET_QUERY_TIMEOUT, undecided);
   }
 
   @Override
@@ -296,7 +319,7 @@ public final class FleetNode implements Node {
     var lifecycle = new Lifecycle(environment, this::handleIncarnationEnd);
     var context =
         new IncarnationContext(config, environment, clock, counters, lifecycle, new Registry());
-    var next = new Incarnation(context, identity, history);
+    var next = new Incarnation(context, identity, history, finalized);
     incarnation = next;
     counters.increment(Counters.Event.INCARNATIONS_STARTED);
     if (config.schema().getMembersCount() == 0) {
@@ -312,6 +335,7 @@ public final class FleetNode implements Node {
 
   private void handleIncarnationEnd() {
     Incarnation ended = requireNonNull(incarnation);
+    finalized |= ended.cluster.membership.isFinalizationKnown();
     incarnation = null;
     ended.cells.router.failPendingRequests(NOT_JOINED);
     ended.dispatcher.failPendingRequests();

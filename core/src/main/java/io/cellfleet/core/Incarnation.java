@@ -10,11 +10,13 @@ import io.cellfleet.core.cluster.ClusterSubsystem;
 import io.cellfleet.core.cluster.health.StoreMonitor;
 import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.Membership;
+import io.cellfleet.core.cluster.membership.Releases;
 import io.cellfleet.core.log.LogHost;
 import io.cellfleet.core.log.LogSubsystem;
 import io.cellfleet.core.operations.backup.BackupSubsystem;
 import io.cellfleet.core.operations.placement.PlacementSubsystem;
 import io.cellfleet.core.operations.rollout.RolloutSubsystem;
+import io.cellfleet.core.operations.version.VersionSubsystem;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.WrittenLog;
@@ -27,6 +29,7 @@ import io.cellfleet.core.shard.ownership.RouteTable;
 import io.cellfleet.core.shard.recovery.RecoverySubsystem;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.storage.StorageSubsystem;
+import io.cellfleet.core.storage.bucket.FormatVersion;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.schema.SchemaHistory;
 
@@ -46,15 +49,23 @@ final class Incarnation {
   final ClusterSubsystem cluster;
   final CellSubsystem cells;
   final RolloutSubsystem rollout;
+  final VersionSubsystem version;
   final JoinSequence join;
   final LeaveSequence leave;
   final Reporter reporter;
   final PeerRequestDispatcher dispatcher;
 
-  /** {@code identity} and {@code history} belong to the process, and outlive the incarnation. */
-  Incarnation(IncarnationContext context, FleetIdentity identity, ProcessHistory history) {
+  /**
+   * {@code identity} and {@code history} belong to the process, and outlive the incarnation. If the
+   * process knows that the cluster version is {@code finalized}, the lease starts with format 2.
+   */
+  Incarnation(
+      IncarnationContext context,
+      FleetIdentity identity,
+      ProcessHistory history,
+      boolean finalized) {
     lifecycle = context.lifecycle();
-    Lease initialLease = buildInitialLease(context);
+    Lease initialLease = buildInitialLease(context, finalized);
     address = Member.toAddress(initialLease);
     var storeMonitor =
         new StoreMonitor(
@@ -82,6 +93,7 @@ final class Incarnation {
     rollout =
         new RolloutSubsystem(
             context, initialLease, cluster, ownership, activity, log, shardState, recovery);
+    version = new VersionSubsystem(context, storage, cluster, ownership, log, recovery);
     BackupSubsystem.register(context, storage, cells);
 
     exchangeFleetId(identity, cluster.membership, context.registry());
@@ -109,14 +121,16 @@ final class Incarnation {
     registry.addStatusFields(status -> status.setFleetId(identity.getId()));
   }
 
-  private static Lease buildInitialLease(IncarnationContext context) {
+  private static Lease buildInitialLease(IncarnationContext context, boolean finalized) {
     NodeConfig config = context.config();
     byte[] secret = new byte[SECRET_BYTES];
     context.scope().getRandom().nextBytes(secret);
     LogDescriptor ownLog = LogHost.describeOwnLog(context.incarnation());
     return Lease.newBuilder()
         .setIncarnation(context.incarnation())
-        .setProtocolRevision(Membership.PROTOCOL_REVISION)
+        .setProtocolRevision(Releases.PROTOCOL_REVISION)
+        .setFormatVersion(finalized ? FormatVersion.FORMAT_2 : 0)
+        .setPostponesFinalization(config.postponesFinalization())
         .setNodeId(config.nodeId())
         .setHost(config.peerHost())
         .setPort(config.peerPort())

@@ -7,6 +7,7 @@ import io.cellfleet.core.operations.rollout.GateDecision;
 import io.cellfleet.core.operations.rollout.GateQuery;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.ClusterVersionStatus;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.spi.PeerAddress;
@@ -88,8 +89,18 @@ public interface Node {
    */
   CompletableFuture<Boolean> isSuccessorOf(String fleetId, String leaseVersion);
 
-  /** Returns false only if this node knows that no peer has an older protocol revision. */
-  boolean hasOlderRevision();
+  /**
+   * Returns whether this node knows that the cluster version is finalized, so that no node of the
+   * previous release is or becomes its peer. Once true, it stays true.
+   */
+  boolean isFinalized();
+
+  /**
+   * Finalizes the cluster version, even if that is postponed, unless a node of the previous release
+   * is live. A result that is not finalized and names no such node leaves the outcome unknown.
+   * Fails with {@code CorruptObjectException} if the schema is damaged. Idempotent.
+   */
+  CompletableFuture<ClusterVersionStatus> finalizeClusterVersion();
 
   /**
    * Checks that the application can read the cells of a backup that has {@code backupSchema}, and

@@ -10,12 +10,8 @@ import io.cellfleet.core.cell.execution.CellErrors;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
-import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
-import io.cellfleet.core.spi.StoreRequest;
-import io.cellfleet.core.storage.bucket.Frames;
-import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
@@ -28,34 +24,12 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * The open bugs of mixed releases, clocks, links and shared logs, which the README lists. As in
- * {@link KnownIssuesTest}, a failed precondition is an {@link IllegalStateException}.
+ * The open bugs of clocks, links and shared logs, which the README lists. As in {@link
+ * KnownIssuesTest}, a failed precondition is an {@link IllegalStateException}.
  */
 class KnownFleetIssuesTest {
   private final TestFleet fleet = new TestFleet();
   private final TestEnvironment environment = fleet.environment;
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void appliesNoCommandAfterItsRejectionBesideNodeOfFirstRelease() {
-    TestNode owner = fleet.startNode("owner");
-    TestNode older = fleet.createNode("older", 1L << 30);
-    older.store =
-        (request, pool, timeout) ->
-            environment.store.send(clearProtocolRevision(request), pool, timeout);
-    older.start();
-    fleet.runSeconds(30);
-    var command = buildCommand(fleet.findCellOwnedBy("owner", owner)).setIdempotencyKey("key");
-    fleet.cellMethod = (_, _) -> new ExecutionResult.Rejected(ByteString.copyFromUtf8("{}"));
-    CellResponse rejection = owner.sendRequest(command);
-    checkState(rejection.getReply().getRejected(), rejection);
-    fleet.cellMethod = (request, _) -> TestEnvironment.storeArgument(request);
-
-    CellResponse delayedAttempt = owner.sendRequest(command);
-
-    checkState(delayedAttempt.hasReply(), delayedAttempt);
-    assertThat(delayedAttempt.getReply().getRejected()).isTrue();
-  }
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
@@ -199,23 +173,6 @@ class KnownFleetIssuesTest {
     return request.getDateUnconfirmed()
         ? TestEnvironment.TIME_UNAVAILABLE
         : TestEnvironment.storeArgument(request);
-  }
-
-  /** Gives each lease in {@code request} the protocol revision of the first release. */
-  private static StoreRequest clearProtocolRevision(StoreRequest request) {
-    return switch (request) {
-      case StoreRequest.Create(String key, ByteString body) when LeaseStore.isLeaseKey(key) ->
-          new StoreRequest.Create(key, clearProtocolRevision(key, body));
-      case StoreRequest.Replace(String key, ByteString body, String etag)
-          when LeaseStore.isLeaseKey(key) ->
-          new StoreRequest.Replace(key, clearProtocolRevision(key, body), etag);
-      default -> request;
-    };
-  }
-
-  private static ByteString clearProtocolRevision(String key, ByteString frame) {
-    Lease lease = Frames.decode(key, frame, Lease.parser());
-    return Frames.encode(key, lease.toBuilder().clearProtocolRevision().build());
   }
 
   /** Any error but the known one is a failed precondition. */

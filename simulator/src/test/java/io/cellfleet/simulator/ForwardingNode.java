@@ -9,6 +9,7 @@ import io.cellfleet.core.cell.routing.ClientRequest;
 import io.cellfleet.core.cell.routing.ClientResponse;
 import io.cellfleet.core.operations.rollout.GateDecision;
 import io.cellfleet.core.operations.rollout.GateQuery;
+import io.cellfleet.core.proto.ClusterVersionStatus;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.spi.NodeEnvironment;
@@ -93,8 +94,13 @@ class ForwardingNode implements Node {
   }
 
   @Override
-  public boolean hasOlderRevision() {
-    return delegate.hasOlderRevision();
+  public boolean isFinalized() {
+    return delegate.isFinalized();
+  }
+
+  @Override
+  public CompletableFuture<ClusterVersionStatus> finalizeClusterVersion() {
+    return delegate.finalizeClusterVersion();
   }
 
   @Override

@@ -116,8 +116,6 @@ public final class ClusterSubsystem {
             challenger
                 .answerChallenge(request.getBucketChallenge())
                 .thenApply(response::setBucketChallenge));
-    // The caller then confirms its reads through the bucket.
-    registry.addPeerHandler(BodyCase.CONFIRM_OWNER, (_, response) -> response.setConfirmed(false));
   }
 
   private void addFields(Registry registry, Lifecycle lifecycle) {

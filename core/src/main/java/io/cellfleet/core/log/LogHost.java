@@ -127,6 +127,7 @@ public final class LogHost {
               .setWriter(lease.getIncarnation())
               .setNumber(logs.size())
               .setWindow(SHARED_LOG_WINDOW)
+              .setFormatVersion(lease.getDraftFormatVersion())
               .build();
       addLog(
           opened,
@@ -141,6 +142,13 @@ public final class LogHost {
     }
     LogDescriptor descriptor = logs.getLast().getDescriptor();
     return sharedLogPublished.thenApply(_ -> Optional.of(descriptor));
+  }
+
+  /** Stops the shared log, so that it confirms nothing more and its clients open a new one. */
+  public void stopSharedLog() {
+    if (logs.size() > 1) {
+      logs.getLast().getWriter().stop();
+    }
   }
 
   /**

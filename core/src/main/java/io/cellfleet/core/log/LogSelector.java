@@ -164,7 +164,8 @@ public final class LogSelector {
     return client
         .openSharedLog(writer)
         .thenCompose(log -> {
-          if (log.isEmpty()) {
+          // An older node could recover a lease of format 1, but could not seal such a log.
+          if (log.isEmpty() || log.get().getFormatVersion() > lease.getDraftFormatVersion()) {
             avoidWriter(writer);
             return completedFuture(List.of());
           }

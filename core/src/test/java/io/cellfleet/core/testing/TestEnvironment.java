@@ -43,6 +43,10 @@ public final class TestEnvironment {
   public final NodeEnvironment services;
   public final TaskScope scope;
   public CellRequest lastExecutedRequest;
+
+  /** Whether the nodes that are created from now on keep a new bucket in format 1. */
+  public boolean postponesFinalization;
+
   public Function<CellRequest, ExecutionResult> cellMethod = TestEnvironment::storeArgument;
 
   public TestEnvironment(long seed) {
@@ -68,7 +72,7 @@ public final class TestEnvironment {
   public FleetNode startNode(long memoryLimitBytes, CellExecutor executor) {
     var node =
         new FleetNode(
-            createConfig("node", memoryLimitBytes),
+            createConfig("node", memoryLimitBytes, postponesFinalization),
             new NodeEnvironment(
                 services.clock(),
                 services.scheduler(),

@@ -38,11 +38,9 @@ final class RestoreEndpoint {
   private RestoreEndpoint() {}
 
   static Route findRoute(Future<Node> nodeFuture, String path, HttpRequest request) {
-    if (!nodeFuture.isDone() || nodeFuture.resultNow().hasOlderRevision()) {
+    if (!nodeFuture.isDone() || nodeFuture.resultNow().getLeaseVersion().isEmpty()) {
       return new Problem(
-          HttpResponseStatus.SERVICE_UNAVAILABLE,
-          "not_ready",
-          "The node is starting, or one of its peers runs a release that cannot restore cells");
+          HttpResponseStatus.SERVICE_UNAVAILABLE, "not_ready", "The node is joining the fleet");
     }
     Node node = nodeFuture.resultNow();
     try {

@@ -19,6 +19,7 @@ import io.cellfleet.core.operations.rollout.GateQuery;
 import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.ClusterVersionStatus;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.shard.activity.MethodTotals;
@@ -54,6 +55,8 @@ public final class FakeNode implements Node {
       CompletableFuture::completedFuture;
   public volatile PeerAddress peerAddress;
   public volatile boolean mixedAppVersions;
+  public volatile ClusterVersionStatus clusterVersion =
+      ClusterVersionStatus.newBuilder().setFinalized(true).build();
   public volatile String fleetId = "fleet1";
   public volatile long dateSeconds = DATE_SECONDS;
   public volatile long latestWaitedNanos;
@@ -172,8 +175,13 @@ public final class FakeNode implements Node {
   }
 
   @Override
-  public boolean hasOlderRevision() {
-    return false;
+  public boolean isFinalized() {
+    return clusterVersion.getFinalized();
+  }
+
+  @Override
+  public CompletableFuture<ClusterVersionStatus> finalizeClusterVersion() {
+    return completedFuture(clusterVersion);
   }
 
   @Override

@@ -2,14 +2,8 @@ package io.cellfleet.core.cluster.membership;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Lists;
-import io.cellfleet.core.base.async.Futures;
-import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.proto.Lease;
-import io.cellfleet.core.proto.LeaseState;
-import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
-import io.cellfleet.core.storage.lease.LeaseKeeper;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import java.util.Collections;
 import java.util.List;
@@ -23,7 +17,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param cellTypes the starting node's cell types
  */
-public record ApplicationCheck(TaskScope scope, LeaseStore leases, List<String> cellTypes) {
+public record ApplicationCheck(LeaseStore leases, List<String> cellTypes) {
   private static final Logger logger = LoggerFactory.getLogger(ApplicationCheck.class);
 
   /** Incarnation ids are random, so the first ones of a listing are a sample of the fleet. */
@@ -65,40 +59,26 @@ public record ApplicationCheck(TaskScope scope, LeaseStore leases, List<String> 
     });
   }
 
-  /** The leases of a fleet that has crashed are live too, until a new node fences them. */
   private CompletableFuture<Void> failIfRenewed(List<Lease> sample) {
-    return scope
-        .sleep(LeaseKeeper.TTL)
-        .thenCompose(_ -> readApplicationLeases(Lists.transform(sample, Lease::getIncarnation)))
-        .thenAccept(current -> {
-          for (Lease lease : current) {
-            if (!sample.contains(lease)) {
-              throw new IllegalStateException(
-                  "Cannot join the fleet: its node %s has the cell types %s, and this node has %s; set --app to JARs with at least one of the fleet's types"
-                      .formatted(
-                          lease.getNodeId(),
-                          lease.getCellTypesList(),
-                          cellTypes.isEmpty() ? "no application" : cellTypes));
-            }
+    return leases
+        .findRenewedLeases(sample)
+        .thenAccept(renewed -> {
+          if (!renewed.isEmpty()) {
+            throw new IllegalStateException(
+                "Cannot join the fleet: its node %s has the cell types %s, and this node has %s; set --app to JARs with at least one of the fleet's types"
+                    .formatted(
+                        renewed.getFirst().getNodeId(),
+                        renewed.getFirst().getCellTypesList(),
+                        cellTypes.isEmpty() ? "no application" : cellTypes));
           }
         });
   }
 
   /** Omits the leases that are damaged, have ended or name no cell type. */
   private CompletableFuture<List<Lease>> readApplicationLeases(List<String> incarnations) {
-    return Futures.flatMapAll(
-            incarnations,
-            incarnation ->
-                CorruptObjectException.recoverWith(
-                    leases
-                        .readLease(incarnation, Priority.OWNERSHIP)
-                        .thenApply(lease -> List.of(lease.value())),
-                    _ -> completedFuture(List.of())))
-        .thenApply(readable ->
-            readable.stream()
-                .filter(
-                    lease -> lease.getState() == LeaseState.LIVE && lease.getCellTypesCount() > 0)
-                .toList());
+    return leases
+        .readLiveLeases(incarnations)
+        .thenApply(live -> live.stream().filter(lease -> lease.getCellTypesCount() > 0).toList());
   }
 
   private boolean sharesCellType(Lease lease) {

@@ -12,6 +12,7 @@ import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.NodeStatus;
 import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.bucket.FormatVersion;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
@@ -20,14 +21,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -40,11 +39,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A lease only moves forward through its states, so an observation from any source and of any
  * age can be merged in. "Live" may be out of date; "recovered" and "retired" are facts.
+ *
+ * <p>A node of an unsupported release never becomes a member. Once the finalization of the cluster
+ * version is known, no node of the previous release does.
  */
 public final class Membership {
-  /** The protocol revision of this release. The leases of the first release have 0. */
-  public static final int PROTOCOL_REVISION = 1;
-
   private static final int MAX_ENDED_LEASES = 2_048;
   private static final int FULL_RATE_NODE_COUNT = 100;
   private static final double MAX_INTERVAL_FACTOR = 5;
@@ -56,7 +55,6 @@ public final class Membership {
   private final LeaseStore leases;
   private final String ownIncarnation;
   private final Map<String, Member> members = new LinkedHashMap<>();
-  private final Set<String> olderIncarnations = new HashSet<>();
   private final NavigableMap<String, Member> ring = new TreeMap<>();
   private final SequencedMap<String, Lease> endedLeases = new LinkedHashMap<>();
   private final Map<String, CompletableFuture<Void>> discoveries = new HashMap<>();
@@ -65,6 +63,9 @@ public final class Membership {
   private final List<Consumer<NodeStatus>> statusListeners = new ArrayList<>();
   private final List<Consumer<Member>> fenceListeners = new ArrayList<>();
   private final List<Consumer<Lease>> arrivalListeners = new ArrayList<>();
+  private final List<Consumer<String>> exclusionListeners = new ArrayList<>();
+  private final List<Runnable> finalizationListeners = new ArrayList<>();
+  private boolean finalizationKnown;
   private long lastDrainNanos;
 
   public Membership(TaskScope scope, LeaseStore leases, String ownIncarnation) {
@@ -97,6 +98,46 @@ public final class Membership {
   /** Calls {@code listener} once with the ended lease of each member. */
   public void addDepartureListener(Consumer<Lease> listener) {
     departureListeners.add(listener);
+  }
+
+  /** Calls {@code listener} whenever a live incarnation of an excluded release is observed. */
+  public void addExclusionListener(Consumer<String> listener) {
+    exclusionListeners.add(listener);
+  }
+
+  /** Calls {@code listener} when {@link #isFinalizationKnown} becomes true. */
+  public void addFinalizationListener(Runnable listener) {
+    finalizationListeners.add(listener);
+  }
+
+  /**
+   * Returns whether this node has learned that the cluster version is finalized. It may use format
+   * 2 only once {@link LeaseKeeper#isFleetFinalized} is true as well.
+   */
+  public boolean isFinalizationKnown() {
+    return finalizationKnown;
+  }
+
+  /** Notes that an object of the fleet has format 2. Older members remain until they are fenced. */
+  public void observeFinalization() {
+    if (!finalizationKnown) {
+      finalizationKnown = true;
+      listOlderMembers().forEach(member -> reportExclusion(member.getIncarnation()));
+      finalizationListeners.forEach(Runnable::run);
+    }
+  }
+
+  public List<Member> listOlderMembers() {
+    return listMembers(member -> Releases.isOlder(member.lease));
+  }
+
+  /** Returns whether the release that wrote {@code lease} must not take part in the fleet. */
+  boolean isExcluded(Lease lease) {
+    return finalizationKnown ? Releases.isOlder(lease) : Releases.isUnsupported(lease);
+  }
+
+  private void reportExclusion(String incarnation) {
+    exclusionListeners.forEach(listener -> listener.accept(incarnation));
   }
 
   public String getOwnIncarnation() {
@@ -137,11 +178,6 @@ public final class Membership {
         .anyMatch(member -> !member.lease.getAppVersion().equals(appVersion));
   }
 
-  /** Returns whether a node of the previous release may still be part of the fleet. */
-  public boolean hasOlderRevision() {
-    return !olderIncarnations.isEmpty();
-  }
-
   public Optional<Lease> findEndedLease(String incarnation) {
     return Optional.ofNullable(endedLeases.get(incarnation));
   }
@@ -176,6 +212,13 @@ public final class Membership {
                 .thenRun(() -> discoveries.keySet().remove(incarnation)));
   }
 
+  /** Lists the fleet in the bucket, and reads the leases that are not yet known. */
+  public CompletableFuture<Void> discoverListedIncarnations(Priority priority) {
+    return leases
+        .listIncarnations(priority)
+        .thenCompose(listed -> Futures.runAll(listed, this::discoverIncarnation));
+  }
+
   /**
    * Merges a lease that a peer has passed on, which may be older than one that this node has read.
    */
@@ -198,13 +241,17 @@ public final class Membership {
         || (ended != null && ended.getStateValue() >= lease.getStateValue())) {
       return;
     }
+    if (FormatVersion.isFormat2(lease)) {
+      observeFinalization();
+    }
+    if (lease.getState() == LeaseState.LIVE && isExcluded(lease)) {
+      reportExclusion(incarnation);
+      return;
+    }
     if (lease.getState() == LeaseState.LIVE) {
       Member member = members.computeIfAbsent(incarnation, _ -> new Member(lease));
       member.lease = Member.summarizeLease(lease);
       boolean arrived = ring.put(incarnation, member) == null;
-      if (lease.getProtocolRevision() < PROTOCOL_REVISION) {
-        olderIncarnations.add(incarnation);
-      }
       if (arrived) {
         arrivalListeners.forEach(listener -> listener.accept(lease));
       }
@@ -212,7 +259,6 @@ public final class Membership {
     }
     Member removed = members.remove(incarnation);
     ring.remove(incarnation);
-    olderIncarnations.remove(incarnation);
     if (removed != null) {
       departureListeners.forEach(listener -> listener.accept(lease));
     }
@@ -267,6 +313,9 @@ public final class Membership {
       }
       if (status.getLeaseWriteId() != member.status.getLeaseWriteId()) {
         member.renewalSeenNanos = scope.readNanos();
+      }
+      if (status.getFormatVersion() >= FormatVersion.FORMAT_2) {
+        observeFinalization();
       }
       member.status = status;
       member.introductionKey = status.getIntroductionKey();

@@ -57,11 +57,14 @@ public final class PeerAuthorizer {
       member.proven |= !proofRequest && !member.foreign;
       return proofRequest || !member.foreign;
     }
+    if (membership.findEndedLease(sender).filter(membership::isExcluded).isPresent()) {
+      return false;
+    }
     boolean known = membership.isKnown(sender);
     if (!known && scope.hasElapsed(warningNanos, WARNING_INTERVAL)) {
       warningNanos = scope.readNanos();
       logger.warn(
-          "Refusing incarnation {}, which has no lease in this bucket; it may run on a copy",
+          "Refusing incarnation {}, which has no lease in this bucket; it may run on a copy, or run an older release",
           sender);
     }
     return known;

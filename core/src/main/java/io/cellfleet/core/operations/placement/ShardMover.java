@@ -14,6 +14,7 @@ import io.cellfleet.core.shard.memory.MemoryBudget;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.RouteTable;
 import io.cellfleet.core.shard.ownership.Shard;
+import io.cellfleet.core.storage.bucket.FormatVersion;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -178,6 +179,11 @@ public final class ShardMover {
   CompletableFuture<Void> moveShard(PlannedMove move, long stateDeadlineNanos) {
     Shard shard = Objects.requireNonNull(shards.findShard(move.shard().id().getStartHash()));
     Member target = Objects.requireNonNull(membership.findMember(move.target().incarnation()));
+    if (shard.usesFormat2() && target.getStatus().getFormatVersion() < FormatVersion.FORMAT_2) {
+      // An older node could still recover the target, whose lease will be upgraded shortly.
+      recordRefusal(target, 0);
+      return CompletableFuture.completedFuture(null);
+    }
     targetsInFlight.put(shard, target);
     return sender
         .moveShard(shard, target, move.terms(), stateDeadlineNanos)

@@ -13,14 +13,15 @@ import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.PendingRecovery;
-import io.cellfleet.core.shard.witness.ReadRevocation;
 import io.cellfleet.core.storage.bucket.CasResult;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.layer.LayerStore;
+import io.cellfleet.core.storage.layer.LogRecords;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.reader.RecordReplay;
+import io.cellfleet.core.storage.segment.LogKeys;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -50,10 +51,8 @@ public final class LogRecovery {
   private final SealedLogs sealedLogs;
   private final LeaseStore leases;
   private final LayerStore layers;
-  private final RecoveryResultWriter results;
   private final PeerClient peers;
   private final LogClient logClient;
-  private final ReadRevocation revocation;
   private final Counters counters;
   private final WeightedSemaphore limiter = new WeightedSemaphore(MAX_RECOVERING_BYTES);
   private int pendingCount;
@@ -65,20 +64,16 @@ public final class LogRecovery {
       SealedLogs sealedLogs,
       LeaseStore leases,
       LayerStore layers,
-      RecoveryResultWriter results,
       PeerClient peers,
       LogClient logClient,
-      ReadRevocation revocation,
       Counters counters) {
     this.scope = scope;
     this.ownIncarnation = ownIncarnation;
     this.sealedLogs = sealedLogs;
     this.leases = leases;
     this.layers = layers;
-    this.results = results;
     this.peers = peers;
     this.logClient = logClient;
-    this.revocation = revocation;
     this.counters = counters;
   }
 
@@ -169,7 +164,7 @@ public final class LogRecovery {
     return fence
         .thenCompose(result ->
             result instanceof CasResult.Applied<Lease>
-                ? publishAfterRevocation(result.current(), written.thenApply(Optional::orElseThrow))
+                ? publishAndAnnounce(result.current(), written.thenApply(Optional::orElseThrow))
                 : completedFuture(null))
         .whenComplete((_, _) -> unpublishedCount--);
   }
@@ -194,26 +189,32 @@ public final class LogRecovery {
     });
   }
 
-  private CompletableFuture<Void> publishAfterRevocation(
+  private CompletableFuture<Void> publishAndAnnounce(
       Versioned<Lease> fenced, CompletableFuture<Lease.Builder> written) {
-    CompletableFuture<Void> readsRevoked = revocation.revokeReads(fenced.value());
     CompletableFuture<Lease> recovered =
-        written.thenCompose(
-            result -> readsRevoked.thenCompose(_ -> publishResult(result, fenced.etag())));
+        written.thenCompose(result -> publishResult(result, fenced.etag()));
     return CorruptObjectException.recoverWith(
             recovered, corruption -> requireRecoveredElsewhere(fenced.value(), corruption))
         .thenAccept(lease -> scope.spawn(peers.announceEndedLease(lease)));
   }
 
-  /** Stores {@code records}, and returns the lease that references them. */
+  /**
+   * Stores {@code records} in hash order, and returns the lease that references them. A large
+   * change stays in its own object, which only the node that claims its shard reads.
+   */
   private CompletableFuture<Lease.Builder> writeResult(Lease fenced, List<LogRecord> records) {
     Lease.Builder recovered =
         fenced.toBuilder().setState(LeaseState.RECOVERED).clearRollUps().clearLogs();
     if (records.isEmpty()) {
       return completedFuture(recovered);
     }
-    return results
-        .writeRecords(fenced.getIncarnation(), records)
+    return scope
+        .compute(() -> LogRecords.sortByHash(records.stream()))
+        .thenCompose(sorted ->
+            layers.writeIndexed(
+                LogKeys.getRecordPrefix(fenced.getIncarnation()) + scope.generateId(),
+                sorted,
+                Priority.RECOVERY))
         .thenApply(recovered::setRecoveredRecords);
   }
 

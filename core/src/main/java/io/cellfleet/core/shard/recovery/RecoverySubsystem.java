@@ -16,7 +16,6 @@ import io.cellfleet.core.shard.ShardStateSubsystem;
 import io.cellfleet.core.shard.activity.ActivitySubsystem;
 import io.cellfleet.core.shard.ownership.OwnershipSubsystem;
 import io.cellfleet.core.shard.ownership.RouteTable;
-import io.cellfleet.core.shard.witness.ReadRevocation;
 import io.cellfleet.core.storage.StorageSubsystem;
 import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
@@ -27,6 +26,7 @@ import io.cellfleet.core.storage.ownership.OwnershipStore;
 public final class RecoverySubsystem {
   private static final int MAX_REPORTED_SUSPECTS = 16;
 
+  public final LogRecovery logRecovery;
   public final FailureDetector detector;
   public final ShardClaimer claimer;
   public final OrphanScanner orphans;
@@ -49,20 +49,15 @@ public final class RecoverySubsystem {
     Membership membership = cluster.membership;
     PeerClient peers = cluster.peers;
     RouteTable routes = ownership.routes;
-    var resultWriter =
-        new RecoveryResultWriter(
-            scope, layers, config.getMaxUncheckpointedBytes(), membership::hasOlderRevision);
-    var recovery =
+    logRecovery =
         new LogRecovery(
             scope,
             context.incarnation(),
             log.sealedLogs,
             storage.leases,
             layers,
-            resultWriter,
             peers,
             log.client,
-            new ReadRevocation(scope, clock, membership, peers),
             context.counters());
     var prober = new PeerProber(scope, membership, peers, cluster.statuses);
     detector =
@@ -73,7 +68,7 @@ public final class RecoverySubsystem {
             storage.lease,
             membership,
             prober,
-            recovery,
+            logRecovery,
             cluster.recoveryFailures);
     var prefetcher =
         new ClaimPrefetcher(
@@ -93,6 +88,7 @@ public final class RecoverySubsystem {
             layers,
             ownership.shards,
             routes,
+            storage.lease,
             membership,
             lifecycle::isReady,
             cluster.statuses,
@@ -101,7 +97,7 @@ public final class RecoverySubsystem {
         new OrphanScanner(scope, routes, membership, ownership.shards, claimer, detector, prober);
     coldStart = new ColdStart(scope, membership, cluster.statuses, routes, shardState.loader);
     var heartbeats =
-        new HeartbeatMonitor(scope, membership, cluster.observer, recovery, context.counters());
+        new HeartbeatMonitor(scope, membership, cluster.observer, logRecovery, context.counters());
     var lateObjectSweeper = new LateObjectSweeper(scope, clock, storage.bucket, storage.leases);
     var incarnationSweeper =
         new IncarnationSweeper(
@@ -113,7 +109,7 @@ public final class RecoverySubsystem {
     lifecycle.runAfterJoin(() -> incarnationSweeper.startTimers(scope));
     lifecycle.addServingCondition(() -> !coldStart.isInProgress());
     lifecycle.addDrainedCondition(() -> !claimer.isClaiming());
-    lifecycle.addRetirementCondition(() -> !recovery.isRunning());
+    lifecycle.addRetirementCondition(() -> !logRecovery.isRunning());
 
     Registry registry = context.registry();
     registry.addAsyncPeerHandler(

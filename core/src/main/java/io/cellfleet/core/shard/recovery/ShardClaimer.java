@@ -16,9 +16,11 @@ import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.RouteTable;
 import io.cellfleet.core.storage.bucket.CasResult;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.bucket.FormatVersion;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.layer.LayerStore;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
@@ -45,6 +47,7 @@ public final class ShardClaimer {
   private final LayerStore layers;
   private final OwnedShards shards;
   private final RouteTable routes;
+  private final LeaseKeeper ownLease;
   private final Membership membership;
   private final BooleanSupplier acceptingShards;
   private final MoveHistory moves;
@@ -59,6 +62,7 @@ public final class ShardClaimer {
       LayerStore layers,
       OwnedShards shards,
       RouteTable routes,
+      LeaseKeeper ownLease,
       Membership membership,
       BooleanSupplier acceptingShards,
       StatusExchange statuses,
@@ -69,6 +73,7 @@ public final class ShardClaimer {
     this.layers = layers;
     this.shards = shards;
     this.routes = routes;
+    this.ownLease = ownLease;
     this.membership = membership;
     this.acceptingShards = acceptingShards;
     this.statuses = statuses;
@@ -167,8 +172,16 @@ public final class ShardClaimer {
     if (!acceptingShards.getAsBoolean()) {
       return completedFuture(null);
     }
+    if (FormatVersion.isFormat2(record.value()) && !ownLease.isFleetFinalized()) {
+      // An older node could still recover this incarnation. The claim is repeated after the
+      // upgrade.
+      membership.observeFinalization();
+      return completedFuture(null);
+    }
     claimCount++;
     return buildClaim(record.value(), recovered)
+        .thenApply(
+            transfer -> transfer.setFormatVersion(ownLease.getPublishedLease().getFormatVersion()))
         .thenCompose(transfer -> store.replaceRecord(record, transfer, Priority.OWNERSHIP))
         .thenCompose(result -> {
           if (result instanceof CasResult.Applied<OwnershipRecord>) {

@@ -90,6 +90,11 @@ public final class LeaseKeeper {
     return FormatVersion.isFormat2(published);
   }
 
+  /** Returns the {@code format_version} that the next write of the lease will have. */
+  public int getDraftFormatVersion() {
+    return draft.getFormatVersion();
+  }
+
   /** Returns the sequence up to which no version of the lease from its mark on needs a log. */
   public long getReleasedSequence() {
     return LeaseStore.getReleasedSequence(marked);

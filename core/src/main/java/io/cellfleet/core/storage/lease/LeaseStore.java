@@ -2,13 +2,16 @@ package io.cellfleet.core.storage.lease;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.VersionMark;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.CasResult;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.bucket.VersionMarks;
 import io.cellfleet.core.storage.bucket.Versioned;
@@ -70,6 +73,31 @@ public final class LeaseStore {
 
   public CompletableFuture<Versioned<Lease>> readLease(String incarnation, Priority priority) {
     return bucket.read(getKey(incarnation), Lease.parser(), priority);
+  }
+
+  /** Reads the leases of {@code incarnations}, and omits those that are damaged or have ended. */
+  public CompletableFuture<List<Lease>> readLiveLeases(List<String> incarnations) {
+    return Futures.flatMapAll(
+            incarnations,
+            incarnation ->
+                CorruptObjectException.recoverWith(
+                    readLease(incarnation, Priority.OWNERSHIP)
+                        .thenApply(lease -> List.of(lease.value())),
+                    _ -> completedFuture(List.of())))
+        .thenApply(readable ->
+            readable.stream().filter(lease -> lease.getState() == LeaseState.LIVE).toList());
+  }
+
+  /**
+   * Returns those of {@code liveLeases} that are renewed within a TTL, and so have a running node.
+   * The leases of a fleet that has crashed are live too, until a new node fences them.
+   */
+  public CompletableFuture<List<Lease>> findRenewedLeases(List<Lease> liveLeases) {
+    return scope
+        .sleep(LeaseKeeper.TTL)
+        .thenCompose(_ -> readLiveLeases(Lists.transform(liveLeases, Lease::getIncarnation)))
+        .thenApply(
+            current -> current.stream().filter(lease -> !liveLeases.contains(lease)).toList());
   }
 
   /** Replaces the lease that has {@code expectedEtag}, or creates it when that is null. */

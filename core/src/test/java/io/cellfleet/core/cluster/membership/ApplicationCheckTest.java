@@ -48,7 +48,11 @@ class ApplicationCheckTest {
     assertThat(runLoop(node.start())).isCompleted();
     assertThat(node.isReady()).isTrue();
 
-    Lease.Builder lease = Lease.newBuilder().setIncarnation("peer").addCellTypes("account");
+    Lease.Builder lease =
+        Lease.newBuilder()
+            .setIncarnation("peer")
+            .setProtocolRevision(Releases.PROTOCOL_REVISION)
+            .addCellTypes("account");
     assertThat(
             runLoop(
                 CompletableFuture.allOf(
@@ -79,8 +83,7 @@ class ApplicationCheckTest {
   }
 
   private CompletableFuture<Void> checkFleet(String... cellTypes) {
-    return runLoop(
-        new ApplicationCheck(environment.scope, leases, List.of(cellTypes)).checkFleet());
+    return runLoop(new ApplicationCheck(leases, List.of(cellTypes)).checkFleet());
   }
 
   private <T> CompletableFuture<T> runLoop(CompletableFuture<T> operation) {
