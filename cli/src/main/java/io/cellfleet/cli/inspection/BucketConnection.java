@@ -12,6 +12,7 @@ import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.operations.backup.Backup;
 import io.cellfleet.core.operations.backup.BackupRequestStore;
 import io.cellfleet.core.proto.RecordedSchema;
+import io.cellfleet.core.proto.RestoreRecord;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.StoreRequest;
@@ -23,6 +24,7 @@ import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.bucket.RequestSender;
 import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.reader.BucketReader;
+import io.cellfleet.core.storage.restore.RestoreRecordStore;
 import io.cellfleet.core.storage.schema.SchemaStore;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.s3.AwsSettings;
@@ -124,6 +126,10 @@ public final class BucketConnection implements AutoCloseable {
 
   void checkCopyComplete() {
     callOnLoop(() -> new BackupRequestStore(scope, createBucket()).checkCopyComplete());
+  }
+
+  public RestoreRecord readRestoreRecord() {
+    return callBucket((_, bucket) -> new RestoreRecordStore(bucket).readRecord());
   }
 
   public Optional<RecordedSchema> findSchema() {

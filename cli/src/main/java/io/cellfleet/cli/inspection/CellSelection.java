@@ -2,16 +2,20 @@ package io.cellfleet.cli.inspection;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.operator.Output;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -34,8 +38,13 @@ public final class CellSelection {
       description = "Only these cells.")
   private List<String> names = new ArrayList<>();
 
-  @Option(names = "--type", paramLabel = "TYPE", description = "Only cells of this type.")
-  private String type = "";
+  @Option(
+      names = "--type",
+      paramLabel = "TYPE",
+      split = ",",
+      showDefaultValue = Visibility.NEVER,
+      description = "Only cells of these types.")
+  private List<String> types = new ArrayList<>();
 
   @Option(
       names = "--id-prefix",
@@ -44,38 +53,63 @@ public final class CellSelection {
   private String idPrefix = "";
 
   public boolean isUnrestricted() {
-    return names.isEmpty() && type.isEmpty() && idPrefix.isEmpty();
+    return names.isEmpty() && types.stream().allMatch(String::isEmpty) && idPrefix.isEmpty();
   }
 
   /** Returns whether a chosen cell may have a given type. */
   public Predicate<String> createTypeFilter() {
-    Set<String> namedTypes =
-        names.stream().map(name -> parseCellName(command, name).type()).collect(Collectors.toSet());
+    Set<String> namedTypes = parseNames().stream().map(CellId::type).collect(Collectors.toSet());
     return cellType ->
         (namedTypes.isEmpty() || namedTypes.contains(cellType))
-            && (type.isEmpty() || type.equals(cellType));
+            && (types.stream().allMatch(String::isEmpty) || types.contains(cellType));
+  }
+
+  public Predicate<CellId> createCellFilter() {
+    Set<CellId> namedCells = parseNames();
+    Predicate<String> typeFilter = createTypeFilter();
+    return cell ->
+        (namedCells.isEmpty() || namedCells.contains(cell))
+            && typeFilter.test(cell.type())
+            && cell.id().startsWith(idPrefix);
+  }
+
+  /** Returns the arguments in a form that does not depend on their order. */
+  public String formatArguments() {
+    return Streams.concat(
+            types.stream().sorted().distinct().map(type -> "--type " + type),
+            idPrefix.isEmpty() ? Stream.empty() : Stream.of("--id-prefix " + idPrefix),
+            names.stream().sorted().distinct())
+        .collect(Collectors.joining(" "));
   }
 
   /** Passes the chosen cells to {@code handler}, and then fails if a named cell does not exist. */
   public void scanCells(BucketOptions bucket, CellScanner.RangeHandler handler) {
-    Set<CellId> namedCells =
-        names.stream().map(name -> parseCellName(command, name)).collect(Collectors.toSet());
-    var missingCells = new TreeSet<>(namedCells);
-    List<Range<Long>> ranges =
-        namedCells.isEmpty() || namedCells.size() > MAX_SEPARATE_SCANS
-            ? List.of(ShardId.ROOT.getHashRange())
-            : missingCells.stream()
-                .map(cell -> Range.closedOpen(cell.hash(), cell.hash() + 1))
-                .toList();
-    for (Range<Long> range : ranges) {
-      bucket.scanCells(
-          range,
-          (record, owner, cells) -> {
-            cells.keySet().forEach(missingCells::remove);
-            return handler.handleRange(
-                record, owner, Maps.filterKeys(cells, cell -> isChosen(cell, namedCells)));
-          });
+    Set<CellId> namedCells = parseNames();
+    Set<CellId> foundCells = new HashSet<>();
+    Predicate<CellId> filter = createCellFilter();
+    scanRanges(
+        bucket,
+        /* allCells= */ false,
+        (record, owner, cells) -> {
+          foundCells.addAll(Sets.intersection(cells.keySet(), namedCells));
+          return handler.handleRange(record, owner, Maps.filterKeys(cells, filter::test));
+        });
+    checkNamedCellsExist(foundCells);
+  }
+
+  /** Passes on the cells of the hash ranges that hold a chosen cell, or of all hash ranges. */
+  public void scanRanges(BucketOptions bucket, boolean allCells, CellScanner.RangeHandler handler) {
+    Set<CellId> namedCells = parseNames();
+    if (allCells || namedCells.isEmpty() || namedCells.size() > MAX_SEPARATE_SCANS) {
+      bucket.scanCells(ShardId.ROOT.getHashRange(), handler);
+    } else {
+      namedCells.forEach(
+          cell -> bucket.scanCells(Range.closedOpen(cell.hash(), cell.hash() + 1), handler));
     }
+  }
+
+  public void checkNamedCellsExist(Set<CellId> foundCells) {
+    Set<CellId> missingCells = Sets.difference(parseNames(), foundCells);
     if (!missingCells.isEmpty()) {
       throw new CommandException(
           "the bucket has no cell "
@@ -85,10 +119,10 @@ public final class CellSelection {
     }
   }
 
-  private boolean isChosen(CellId cell, Set<CellId> namedCells) {
-    return (namedCells.isEmpty() || namedCells.contains(cell))
-        && (type.isEmpty() || type.equals(cell.type()))
-        && cell.id().startsWith(idPrefix);
+  private Set<CellId> parseNames() {
+    return names.stream()
+        .map(name -> parseCellName(command, name))
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   public static String formatCellName(CellId cell) {

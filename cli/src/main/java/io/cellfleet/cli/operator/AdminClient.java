@@ -1,8 +1,11 @@
 package io.cellfleet.cli.operator;
 
 import com.google.common.base.Suppliers;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.ErrorReporter;
+import io.cellfleet.core.proto.RestoreRecord;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -27,6 +30,8 @@ import tools.jackson.databind.node.MissingNode;
 public final class AdminClient {
   /** Whether the next node may be drained, and if not, why. */
   public record RolloutGate(boolean open, List<String> reasons, List<String> regressions) {}
+
+  public static final String RESTORE_STATUS_PATH = "/v1/restore/status";
 
   private static final Supplier<HttpClient> DEFAULT_HTTP_CLIENT =
       Suppliers.memoize(HttpClient::newHttpClient);
@@ -70,6 +75,14 @@ public final class AdminClient {
       throw new CommandException("the node at %s has not joined the fleet".formatted(baseUrl));
     }
     return fleet;
+  }
+
+  /** Returns the default instance for a node of 60a4fa4, whose fleet has no restore with locks. */
+  RestoreRecord getRestoreRecord() {
+    HttpResponse<String> response = sendRequest("GET", RESTORE_STATUS_PATH);
+    return response.statusCode() == 404
+        ? RestoreRecord.getDefaultInstance()
+        : parseMessage(parseResult(response, "record").path("record"), RestoreRecord.parser());
   }
 
   /** Waits until the node owns no shard, and returns its report. */
@@ -137,6 +150,15 @@ public final class AdminClient {
       throw createResponseException(response);
     }
     return body;
+  }
+
+  /** Decodes a member of a response that holds a Protocol Buffers message in Base64. */
+  public static <T> T parseMessage(JsonNode member, Parser<T> parser) {
+    try {
+      return parser.parseFrom(member.binaryValue());
+    } catch (InvalidProtocolBufferException | JacksonException failure) {
+      throw new CommandException("the node's response is malformed", failure);
+    }
   }
 
   public static JsonNode parseBody(HttpResponse<String> response) {

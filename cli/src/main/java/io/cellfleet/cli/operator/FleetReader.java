@@ -3,9 +3,12 @@ package io.cellfleet.cli.operator;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.ErrorReporter;
 import io.cellfleet.cli.operator.AdminClient.RolloutGate;
+import io.cellfleet.core.operations.restore.RestoreRecordWriter;
+import io.cellfleet.core.storage.restore.RestoreRecordStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /** Reads the fleet through one of several nodes, and prefers one that is ready. Not thread-safe. */
 public final class FleetReader {
@@ -35,6 +38,17 @@ public final class FleetReader {
       throw new CommandException(String.join("; ", errors));
     }
     return view;
+  }
+
+  /** Describes an unfinished restore, or why the node that gave the latest view cannot tell. */
+  public Optional<String> describeUnfinishedRestore() {
+    try {
+      return Optional.of(clients.getFirst().getRestoreRecord())
+          .filter(RestoreRecordStore::isUnfinished)
+          .map(RestoreRecordWriter::describeUnfinished);
+    } catch (CommandException failure) {
+      return Optional.of("unknown, because " + ErrorReporter.describeFailure(failure));
+    }
   }
 
   public PortProbe createPortProbe() {

@@ -10,8 +10,10 @@ import io.cellfleet.cli.operator.Output;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -27,7 +29,8 @@ public final class StatusCommand implements Runnable {
       List<FleetView.Node> nodes,
       List<FleetView.Failure> failures,
       List<String> problems,
-      RolloutGate rolloutGate) {}
+      RolloutGate rolloutGate,
+      @Nullable String unfinishedRestore) {}
 
   @Mixin private FleetOptions options;
   @Mixin private Output output;
@@ -38,11 +41,13 @@ public final class StatusCommand implements Runnable {
     FleetView fleet = client.getFleet();
     List<FleetView.Node> nodes = fleet.nodes();
     RolloutGate gate = client.getRolloutGate(1, "");
+    Optional<String> restore = client.describeUnfinishedRestore();
     output.printResult(
-        new FleetStatus(nodes, fleet.failures(), fleet.problems(), gate),
+        new FleetStatus(nodes, fleet.failures(), fleet.problems(), gate, restore.orElse(null)),
         formatNodes(fleet)
             + "\n\n"
             + formatWarnings(fleet)
+            + restore.map(text -> "Restore: " + Output.escapeText(text) + "\n").orElse("")
             + formatVersions(nodes)
             + "\n"
             + formatRolloutGate(gate, fleet));
