@@ -86,7 +86,8 @@ public final class TestFleet {
           };
       node =
           new FleetNode(
-              TestEnvironment.createConfig(nodeId, memoryLimitBytes),
+              TestEnvironment.createConfig(
+                  nodeId, memoryLimitBytes, environment.postponesFinalization),
               new NodeEnvironment(
                   clock,
                   scheduler,
