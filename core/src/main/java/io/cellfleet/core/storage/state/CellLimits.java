@@ -33,12 +33,11 @@ public final class CellLimits {
   private record Usage(long stateBytes, long outboxBytes, long receiptBytes) {
     static Usage of(Table data) {
       long outboxBytes = Outbox.countBytes(data);
-      long receiptBytes = data.countBytes(SystemKeys.RECEIPT_PREFIX, SystemKeys.RESTORE_PROGRESS);
-      long restoreBytes = data.countBytes(SystemKeys.RESTORE_PROGRESS, SystemKeys.RANGE_TOMBSTONE);
-      return new Usage(
-          data.getEncodedBytes() - outboxBytes - receiptBytes - restoreBytes,
-          outboxBytes,
-          receiptBytes);
+      long receiptBytes =
+          data.countBytes(SystemKeys.RECEIPT_PREFIX, SystemKeys.EQUIVALENT_VERSIONS);
+      // Keys of a fixed size count towards no limit, because nothing could free them.
+      long runtimeBytes = data.countBytes(SystemKeys.OUTBOX_PREFIX, SystemKeys.RANGE_TOMBSTONE);
+      return new Usage(data.getEncodedBytes() - runtimeBytes, outboxBytes, receiptBytes);
     }
   }
 
@@ -52,10 +51,8 @@ public final class CellLimits {
     MessageLimits limits = tuning.messageLimits();
     long lowestLimitBytes =
         Math.min(tuning.maxCellBytes(), Math.min(limits.outboxBytes(), limits.receiptBytes()));
-    // These steps can add a delivered flag or EquivalentVersions, but are needed to free any space.
-    if (newData.getEncodedBytes() <= lowestLimitBytes
-        || command.hasAcknowledgement()
-        || command.hasReleaseReceipt()) {
+    // An acknowledgement can grow an entry by its delivered flag, and is needed to delete it.
+    if (newData.getEncodedBytes() <= lowestLimitBytes || command.hasAcknowledgement()) {
       return Optional.empty();
     }
     Usage before = Usage.of(oldData);
