@@ -4,12 +4,12 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellfleet.core.cell.routing.ClientRequest;
+import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An attempt reaches the node after the record of its retry has expired. */
 class DelayedRequestTest {
@@ -34,11 +34,12 @@ class DelayedRequestTest {
     assertThat(response.getError().getCode()).isEqualTo("request_expired");
   }
 
-  /** Nothing tells this attempt from a new use of its key. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void appliesDelayedAttemptWithoutDeadlineOnce() {
-    assertThat(sendAgainAfterExpiry(COMMAND).getReply().getVersion()).isLessThan(2);
+    CellError error = sendAgainAfterExpiry(COMMAND).getError();
+
+    assertThat(error.getCode()).isEqualTo("outcome_expired");
+    assertThat(error.getApplied()).isTrue();
   }
 
   private CellResponse sendAgainAfterExpiry(ClientRequest command) {

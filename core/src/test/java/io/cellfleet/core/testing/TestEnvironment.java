@@ -90,7 +90,7 @@ public final class TestEnvironment {
     return createConfig("node", 1L << 30, cellTypes);
   }
 
-  static NodeConfig createConfig(String nodeId, long memoryLimitBytes, String... cellTypes) {
+  public static NodeConfig createConfig(String nodeId, long memoryLimitBytes, String... cellTypes) {
     return createConfig(nodeId, memoryLimitBytes, /* postponesFinalization= */ false, cellTypes);
   }
 
