@@ -172,6 +172,9 @@ public final class Clients {
 
   private void startOperation() {
     Operation operation = generator.drawOperation();
+    if (operation.kind() == Operation.Kind.VERSIONED_WRITE) {
+      operation = operation.withExpectedVersion(history.getLatestVersion(operation.cell()));
+    }
     boolean repeatable =
         operation.kind() == Operation.Kind.QUERY || !operation.idempotencyKey().isEmpty();
     sendWithRetries(operation, repeatable ? random.nextInt(MAX_RETRY_COUNT + 1) : 0);
@@ -195,7 +198,7 @@ public final class Clients {
                   if (!HistoryChecker.isRetryable(response)) {
                     retry.cancel();
                   }
-                  if (response.hasReply()
+                  if ((response.hasReply() || response.getError().getRecorded())
                       && !operation.idempotencyKey().isEmpty()
                       && random.nextBoolean(0.2)) {
                     world

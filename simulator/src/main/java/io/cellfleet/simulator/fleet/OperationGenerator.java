@@ -65,7 +65,13 @@ final class OperationGenerator {
     Map<ByteString, Optional<ByteString>> mutations =
         switch (kind) {
           case QUERY, EMPTY_COMMAND, FAILING_COMMAND -> Map.of();
-          case WRITE, CONDITIONAL_WRITE, FALLIBLE_WRITE, KEY_REUSE -> drawMutations();
+          case WRITE,
+              CONDITIONAL_WRITE,
+              FALLIBLE_WRITE,
+              THROWING_WRITE,
+              VERSIONED_WRITE,
+              KEY_REUSE ->
+              drawMutations();
           case OVERSIZED_WRITE ->
               Map.of(keys.getFirst(), Optional.of(drawBytes((int) maxCellBytes + 1)));
         };
@@ -83,6 +89,9 @@ final class OperationGenerator {
           maxCellBytes < MAX_VALUE_BYTES ? Operation.Kind.OVERSIZED_WRITE : Operation.Kind.WRITE;
       case 2, 3 -> Operation.Kind.EMPTY_COMMAND;
       case 4, 5, 6, 7, 8 -> Operation.Kind.CONDITIONAL_WRITE;
+      case 9, 10 -> Operation.Kind.THROWING_WRITE;
+      case 11 -> Operation.Kind.FALLIBLE_WRITE;
+      case 12, 13, 14 -> Operation.Kind.VERSIONED_WRITE;
       default -> Operation.Kind.WRITE;
     };
   }

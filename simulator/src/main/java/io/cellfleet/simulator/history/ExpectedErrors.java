@@ -13,13 +13,19 @@ final class ExpectedErrors implements HistoryInvariant {
           Operation.Kind.OVERSIZED_WRITE, ErrorKind.TOO_LARGE,
           Operation.Kind.KEY_REUSE, ErrorKind.KEY_REUSED);
 
+  private static final Map<Operation.Kind, ErrorKind> STATE_DEPENDENT_ERRORS =
+      Map.of(
+          Operation.Kind.FALLIBLE_WRITE, ErrorKind.CELL_FAILED,
+          Operation.Kind.THROWING_WRITE, ErrorKind.CELL_FAILED,
+          Operation.Kind.VERSIONED_WRITE, ErrorKind.PRECONDITION_FAILED);
+
   @Override
   public void checkResponse(Attempt attempt, CellResponse response) {
     ErrorKind actual = response.hasReply() ? null : response.getError().getKind();
     ErrorKind expected = EXPECTED_ERRORS.get(attempt.operation().kind());
-    boolean mayFail = attempt.operation().kind() == Operation.Kind.FALLIBLE_WRITE;
+    ErrorKind permitted = STATE_DEPENDENT_ERRORS.get(attempt.operation().kind());
     if (actual != expected
-        && !(mayFail && actual == ErrorKind.CELL_FAILED)
+        && (actual == null || actual != permitted)
         && actual != ErrorKind.DATA_CORRUPT
         && !HistoryChecker.isRetryable(response)) {
       throw new InvariantViolation(

@@ -9,10 +9,17 @@ import java.util.Map;
 /** Checks each response, as it arrives, against every {@link HistoryInvariant} of its cell. */
 public final class HistoryChecker {
   private final TestCell testCell;
+  private final boolean isFinalized;
   private final Map<CellName, CellHistory> histories = new HashMap<>();
   private int attemptCount;
 
   public HistoryChecker(TestCell testCell) {
+    this(testCell, /* isFinalized= */ true);
+  }
+
+  /** With {@code isFinalized}, every shard has format 2 from its start, and so records failures. */
+  public HistoryChecker(TestCell testCell, boolean isFinalized) {
+    this.isFinalized = isFinalized;
     this.testCell = testCell;
   }
 
@@ -42,8 +49,13 @@ public final class HistoryChecker {
     history.maxGeneration = Math.max(history.maxGeneration, response.getReply().getGeneration());
   }
 
+  /** Returns the highest version of {@code cell} in any reply so far. */
+  public long getLatestVersion(CellName cell) {
+    return getHistory(cell).maxVersion;
+  }
+
   private CellHistory getHistory(CellName cell) {
-    return histories.computeIfAbsent(cell, _ -> new CellHistory(cell, testCell));
+    return histories.computeIfAbsent(cell, _ -> new CellHistory(cell, testCell, isFinalized));
   }
 
   private static final class CellHistory {
@@ -51,13 +63,15 @@ public final class HistoryChecker {
     long maxVersion;
     long maxGeneration;
 
-    CellHistory(CellName cell, TestCell testCell) {
+    CellHistory(CellName cell, TestCell testCell, boolean isFinalized) {
       invariants.add(new ExpectedErrors());
       invariants.add(new TotalOrder(cell, testCell, invariants));
       invariants.add(new RealTimeOrder());
       invariants.add(new StateMatchesModel());
       invariants.add(new ExactlyOnce());
       invariants.add(new RefusalsNeverApplied());
+      invariants.add(new FailuresAreFinal(isFinalized));
+      invariants.add(new PreconditionsHold());
       invariants.add(new MonotonicGenerations());
     }
   }

@@ -2,7 +2,7 @@ package io.cellfleet.simulator.history;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import io.cellfleet.core.proto.CellError;
+import io.cellfleet.core.cell.execution.CellErrors;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.ExecutionResult;
@@ -23,9 +23,9 @@ import java.util.Optional;
  */
 public final class TestCell {
   private static final ByteString HISTORY_KEY = ByteString.copyFromUtf8("history");
-  private static final ExecutionResult FAILURE =
-      new ExecutionResult.Failed(
-          CellError.newBuilder().setKind(ErrorKind.CELL_FAILED).setCode("cell_failed").build());
+  private static final ExecutionResult FAILURE = buildFailure("cell_exception");
+  private static final ExecutionResult TEMPORARY_FAILURE =
+      buildFailure(CellErrors.QUARANTINED_CODE);
 
   /** An execution of a write, committed or not, on the history with {@code parentHash}. */
   record Execution(long parentHash, Operation operation) {
@@ -56,12 +56,14 @@ public final class TestCell {
     var observed = new ReplyBody(historyHash, computeDigest(state.scanFrom(ByteString.EMPTY)));
     return switch (operation.kind()) {
       case QUERY, EMPTY_COMMAND -> new ExecutionResult.Returned(observed.encode(), Map.of());
-      case WRITE, OVERSIZED_WRITE, KEY_REUSE -> executeWrite(operation, observed);
+      case WRITE, VERSIONED_WRITE, OVERSIZED_WRITE, KEY_REUSE -> executeWrite(operation, observed);
       case CONDITIONAL_WRITE ->
           historyHash < 0
               ? new ExecutionResult.Rejected(observed.encode())
               : executeWrite(operation, observed);
-      case FALLIBLE_WRITE -> historyHash < 0 ? FAILURE : executeWrite(operation, observed);
+      case FALLIBLE_WRITE ->
+          historyHash < 0 ? TEMPORARY_FAILURE : executeWrite(operation, observed);
+      case THROWING_WRITE -> historyHash < 0 ? FAILURE : executeWrite(operation, observed);
       case FAILING_COMMAND -> FAILURE;
     };
   }
@@ -91,6 +93,12 @@ public final class TestCell {
       digest = mixHash(mixHash(digest, entry.getKey().hashCode()), entry.getValue().hashCode());
     }
     return digest;
+  }
+
+  private static ExecutionResult buildFailure(String code) {
+    return new ExecutionResult.Failed(
+        CellErrors.buildResponse(ErrorKind.CELL_FAILED, code, "The test cell has failed")
+            .getError());
   }
 
   private ExecutionResult executeWrite(Operation operation, ReplyBody observed) {
