@@ -78,8 +78,18 @@ final class MemoryMeter implements StateSnapshot {
 
   @Override
   public Iterator<Map.Entry<ByteString, ByteString>> scanFrom(ByteString fromKey) {
+    return countEntries(state.scanFrom(fromKey));
+  }
+
+  @Override
+  public Iterator<Map.Entry<ByteString, ByteString>> scanBefore(ByteString toKey) {
+    return countEntries(state.scanBefore(toKey));
+  }
+
+  private Iterator<Map.Entry<ByteString, ByteString>> countEntries(
+      Iterator<Map.Entry<ByteString, ByteString>> entries) {
     return Iterators.transform(
-        state.scanFrom(fromKey),
+        entries,
         entry -> {
           countValue(entry.getKey(), entry.getValue());
           return entry;

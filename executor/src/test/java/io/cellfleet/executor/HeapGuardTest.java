@@ -131,6 +131,11 @@ class HeapGuardTest {
           public Iterator<Map.Entry<ByteString, ByteString>> scanFrom(ByteString fromKey) {
             return Collections.emptyIterator();
           }
+
+  @Override
+  public Iterator<Map.Entry<ByteString, ByteString>> scanBefore(ByteString toKey) {
+    return Collections.emptyIterator();
+  }
         };
     var call =
         new FutureTask<>(

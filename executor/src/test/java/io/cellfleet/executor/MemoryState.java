@@ -28,4 +28,9 @@ record MemoryState(NavigableMap<ByteString, ByteString> entries) implements Stat
   public Iterator<Map.Entry<ByteString, ByteString>> scanFrom(ByteString fromKey) {
     return entries.tailMap(fromKey).entrySet().iterator();
   }
+
+  @Override
+  public Iterator<Map.Entry<ByteString, ByteString>> scanBefore(ByteString toKey) {
+    return entries.headMap(toKey, false).descendingMap().entrySet().iterator();
+  }
 }

@@ -12,4 +12,7 @@ public interface StateSnapshot {
 
   /** Iterates lazily in ascending order, starting at the first key not below {@code fromKey}. */
   Iterator<Map.Entry<ByteString, ByteString>> scanFrom(ByteString fromKey);
+
+  /** Iterates lazily in descending order, starting at the last key below {@code toKey}. */
+  Iterator<Map.Entry<ByteString, ByteString>> scanBefore(ByteString toKey);
 }

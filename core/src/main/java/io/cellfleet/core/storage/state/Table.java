@@ -155,6 +155,41 @@ public final class Table implements StateSnapshot {
     };
   }
 
+  @Override
+  public Iterator<Map.Entry<ByteString, ByteString>> scanBefore(ByteString toKey) {
+    return new AbstractIterator<>() {
+      private ByteString bound = toKey;
+      private List<Map.Entry<ByteString, ByteString>> remaining = List.of();
+
+      @Override
+      protected Map.@Nullable Entry<ByteString, ByteString> computeNext() {
+        if (remaining.isEmpty()) {
+          remaining = listLastPageBelow(SortedRun.encodeBound(bound));
+          if (remaining.isEmpty()) {
+            return endOfData();
+          }
+          bound = remaining.getFirst().getKey();
+        }
+        return remaining.removeLast();
+      }
+    };
+  }
+
+  /** Returns the entries below {@code bound} of the last page that has any, in ascending order. */
+  private List<Map.Entry<ByteString, ByteString>> listLastPageBelow(byte[] bound) {
+    if (children.length == 0) {
+      List<Map.Entry<ByteString, ByteString>> entries = new ArrayList<>();
+      int endOffset = seek(bound).getOffset();
+      for (var cursor = new SortedRun.Cursor(page); cursor.getOffset() < endOffset; cursor.advance()) {
+        entries.add(cursor.getEntry());
+      }
+      return entries;
+    }
+    int index = findChildIndex(new SortedRun.Cursor(bound));
+    List<Map.Entry<ByteString, ByteString>> entries = children[index].listLastPageBelow(bound);
+    return entries.isEmpty() && index > 0 ? children[index - 1].listLastPageBelow(bound) : entries;
+  }
+
   /** Returns a cursor, within one page, at the first entry that is not below {@code bound}. */
   private SortedRun.Cursor seek(byte[] bound) {
     if (children.length == 0) {

@@ -145,10 +145,23 @@ public final class Transaction {
       return snapshot.scanFrom(fromKey);
     }
     Iterator<Map.Entry<ByteString, ByteString>> unchanged =
-        isDeletedWithCell(fromKey) ? Collections.emptyIterator() : new UnchangedEntries(fromKey);
+        isDeletedWithCell(fromKey) ? Collections.emptyIterator() : new UnchangedEntries(snapshot.scanFrom(fromKey), /* descending= */ false);
     return Iterators.mergeSorted(
         List.of(unchanged, getWrittenEntries().tailMap(fromKey).entrySet().iterator()),
         Map.Entry.comparingByKey(KEY_ORDER));
+  }
+
+  /** Iterates backwards over the entries below {@code toKey}. A write invalidates the iterator. */
+  public Iterator<Map.Entry<ByteString, ByteString>> scanBefore(ByteString toKey) {
+    if (mutations.isEmpty()) {
+      return snapshot.scanBefore(toKey);
+    }
+    ByteString snapshotBound = isDeletedWithCell(toKey) ? SystemKeys.RANGE_TOMBSTONE : toKey;
+    return Iterators.mergeSorted(
+        List.of(
+            new UnchangedEntries(snapshot.scanBefore(snapshotBound), /* descending= */ true),
+            getWrittenEntries().headMap(toKey, false).descendingMap().entrySet().iterator()),
+        Map.Entry.comparingByKey(KEY_ORDER.reversed()));
   }
 
   private NavigableMap<ByteString, ByteString> getWrittenEntries() {
@@ -162,15 +175,17 @@ public final class Transaction {
 
   /** The entries of the snapshot that this transaction has neither written nor deleted. */
   private final class UnchangedEntries extends AbstractIterator<Map.Entry<ByteString, ByteString>> {
+    private final boolean descending;
     private Iterator<Map.Entry<ByteString, ByteString>> entries;
 
-    UnchangedEntries(ByteString fromKey) {
-      entries = snapshot.scanFrom(fromKey);
+    UnchangedEntries(Iterator<Map.Entry<ByteString, ByteString>> entries, boolean descending) {
+      this.entries = entries;
+      this.descending = descending;
     }
 
     @Override
     protected Map.@Nullable Entry<ByteString, ByteString> computeNext() {
-      ByteString runStart = null;
+      Map.Entry<ByteString, ByteString> skipped = null;
       while (entries.hasNext()) {
         Map.Entry<ByteString, ByteString> entry = entries.next();
         if (isDeletedWithCell(entry.getKey())) {
@@ -180,21 +195,32 @@ public final class Transaction {
           return entry;
         }
         Map.Entry<ByteString, ByteString> run = skipRun(entry.getKey());
-        runStart = runStart == null ? run.getKey() : runStart;
-        mutatedRuns.put(runStart, run.getValue());
+        if (skipped == null) {
+          skipped = run;
+        } else if (descending) {
+          mutatedRuns.remove(skipped.getKey());
+          skipped = Map.entry(run.getKey(), skipped.getValue());
+        } else {
+          skipped = Map.entry(skipped.getKey(), run.getValue());
+        }
+        mutatedRuns.put(skipped.getKey(), skipped.getValue());
       }
       return endOfData();
     }
 
-    /** Removes and returns the run that contains {@code key}, and continues after its last key. */
+    /** Removes and returns the run that contains {@code key}, and continues beyond it. */
     private Map.Entry<ByteString, ByteString> skipRun(ByteString key) {
       Map.Entry<ByteString, ByteString> run = mutatedRuns.floorEntry(key);
       if (run == null || KEY_ORDER.compare(run.getValue(), key) < 0) {
         return Map.entry(key, key);
       }
       mutatedRuns.remove(run.getKey());
-      entries = snapshot.scanFrom(run.getValue());
-      var _ = entries.next();
+      if (descending) {
+        entries = snapshot.scanBefore(run.getKey());
+      } else {
+        entries = snapshot.scanFrom(run.getValue());
+        var _ = entries.next();
+      }
       return run;
     }
   }

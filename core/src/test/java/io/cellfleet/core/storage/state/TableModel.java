@@ -93,18 +93,19 @@ final class TableModel {
         .substring(padding.length, padding.length + run.length);
   }
 
-  void assertReadsMatch(UnaryOperator<ByteString> readKey, Scan scan) {
+  void assertReadsMatch(UnaryOperator<ByteString> readKey, Scan scan, Scan reverseScan) {
     assertScanMatches(scan, ByteString.EMPTY, Integer.MAX_VALUE);
     for (int index = 0; index < 20; index++) {
       ByteString key = generateKey();
       assertThat(Optional.ofNullable(readKey.apply(key)))
           .isEqualTo(Optional.ofNullable(entries.get(key)));
       assertScanMatches(scan, key, 3);
+      assertReverseScanMatches(reverseScan, key, index == 0 ? Integer.MAX_VALUE : 3);
     }
   }
 
   void assertMatches(Table table) {
-    assertReadsMatch(table::get, table::scanFrom);
+    assertReadsMatch(table::get, table::scanFrom, table::scanBefore);
     assertThat(table.getEncodedBytes()).isEqualTo(countBytes(entries));
     ByteString bound = generateKey();
     assertThat(table.countBytes(ByteString.EMPTY, bound))
@@ -116,6 +117,13 @@ final class TableModel {
         .mapToLong(
             entry -> SortedRun.HEADER_BYTES + entry.getKey().size() + entry.getValue().size())
         .sum();
+  }
+
+  private void assertReverseScanMatches(Scan scan, ByteString toKey, int limit) {
+    assertThat(Streams.stream(scan.scanFrom(toKey)).limit(limit).toList())
+        .isEqualTo(
+            ImmutableList.copyOf(
+                Iterables.limit(entries.headMap(toKey, false).descendingMap().entrySet(), limit)));
   }
 
   private void assertScanMatches(Scan scan, ByteString fromKey, int limit) {

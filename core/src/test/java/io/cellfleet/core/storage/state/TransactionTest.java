@@ -17,7 +17,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TransactionTest {
   @Property(seed = "1", tries = 100)
@@ -38,7 +38,7 @@ class TransactionTest {
       mutations.forEach((key, value) ->
           value.ifPresentOrElse(
               bytes -> transaction.writeKey(key, bytes), () -> transaction.deleteKey(key)));
-      model.assertReadsMatch(transaction::readKey, transaction::scanFrom);
+      model.assertReadsMatch(transaction::readKey, transaction::scanFrom, transaction::scanBefore);
     }
 
     model.assertMatches(TableModel.applyMutations(snapshot, transaction.takeMutations()));
@@ -51,8 +51,8 @@ class TransactionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void loopThatRemovesTheFirstEntryReadsEachEntryAFewTimes(boolean overwritesFirst) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void loopThatRemovesTheFirstEntryReadsEachEntryAFewTimes(boolean overwritesFirst, boolean descending) {
     int entryCount = 2_000;
     Map<ByteString, Optional<ByteString>> entries = new HashMap<>();
     IntStream.range(0, entryCount)
@@ -72,6 +72,12 @@ class TransactionTest {
                 return Iterators.filter(
                     table.scanFrom(fromKey), _ -> readCount.incrementAndGet() > 0);
               }
+
+              @Override
+              public Iterator<Map.Entry<ByteString, ByteString>> scanBefore(ByteString toKey) {
+                return Iterators.filter(
+                    table.scanBefore(toKey), _ -> readCount.incrementAndGet() > 0);
+              }
             });
     transaction.allowWrites();
     if (overwritesFirst) {
@@ -79,8 +85,13 @@ class TransactionTest {
     }
 
     for (int index = 0; index < entryCount; index++) {
-      assertThat(transaction.scanFrom(createKey(0)).next().getKey()).isEqualTo(createKey(index));
-      transaction.deleteKey(createKey(index));
+      ByteString expected = createKey(descending ? entryCount - 1 - index : index);
+      Iterator<Map.Entry<ByteString, ByteString>> scan =
+          descending
+              ? transaction.scanBefore(createKey(entryCount))
+              : transaction.scanFrom(createKey(0));
+      assertThat(scan.next().getKey()).isEqualTo(expected);
+      transaction.deleteKey(expected);
     }
 
     assertThat(transaction.scanFrom(createKey(0))).isExhausted();
