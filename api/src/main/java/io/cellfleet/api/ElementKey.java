@@ -12,8 +12,8 @@ import java.lang.annotation.Target;
  *
  * <p>When one application version rewrites the list, each element keeps the fields that other
  * versions stored under the same key. An element that was read and is stored unchanged keeps its
- * own. New instances with equal keys are matched in list order, and first by value if some were
- * added or removed, or all were only reordered. If elements are only added and removed, mark every
+ * own. A new instance among equal keys must stay at the index of the element that it replaces, or
+ * the older version's command is refused. If elements are only added and removed, mark every
  * component.
  */
 @Documented

@@ -11,7 +11,8 @@ import java.lang.annotation.Target;
  * and not renamed or moved. Every later version needs the annotation too, until the member returns.
  *
  * <p>A member that takes their place starts empty. Their data stays in the bucket, where a rollback
- * finds it.
+ * finds it. This version never refuses a write to protect that data, so a record that it rebuilds
+ * under another key has the data of that key.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)
@@ -19,7 +20,9 @@ import java.lang.annotation.Target;
 public @interface Replaces {
   /**
    * The paths of the removed members, as the start-up error prints them: {@code
-   * "account.balance.cents"}, {@code "account.expireHold()"}.
+   * "account.balance.cents"}, {@code "account.expireHold()"}. If a state has several classes,
+   * {@code "account.balance<Summary>.cents"} names a member of one, and {@code
+   * "account.balance<Summary>"} that class.
    */
   String[] value();
 }

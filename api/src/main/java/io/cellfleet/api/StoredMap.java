@@ -37,4 +37,18 @@ public interface StoredMap<K, V> {
 
   /** Returns the first entries with {@code fromKey <= key < toKey}, at most {@code limit}. */
   List<Entry<K, V>> scanRange(K fromKey, K toKey, int limit);
+
+  /** Returns the last entries in descending key order, at most {@code limit}. */
+  List<Entry<K, V>> scanLast(int limit);
+
+  /**
+   * Returns the last entries with {@code key < toKey} in descending order, at most {@code limit}.
+   */
+  List<Entry<K, V>> scanBefore(K toKey, int limit);
+
+  /**
+   * Returns the last entries with {@code fromKey <= key < toKey} in descending order, at most
+   * {@code limit}.
+   */
+  List<Entry<K, V>> scanRangeDescending(K fromKey, K toKey, int limit);
 }

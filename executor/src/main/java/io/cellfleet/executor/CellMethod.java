@@ -10,6 +10,8 @@ import io.cellfleet.core.storage.state.Transaction;
 import io.cellfleet.executor.codec.ArgumentCodec;
 import io.cellfleet.executor.codec.Handles;
 import io.cellfleet.executor.codec.Naming;
+import io.cellfleet.executor.codec.ResultFormat;
+import io.cellfleet.executor.codec.StoredMembers;
 import io.cellfleet.executor.codec.ValueCodec;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -124,7 +126,8 @@ public final class CellMethod {
 
   /** Returns the request that a client would send to call this method with {@code argument}. */
   public CellRequest.Builder createRequest(String cellId, Record argument) {
-    return createRequest(cellId).setArgument(encodeArgument(argumentCodec, argument));
+    return createRequest(cellId)
+        .setArgument(argumentCodec.encodeArgument(checkArgumentType(argument)));
   }
 
   private CellRequest.Builder createRequest(String cellId) {
@@ -140,8 +143,10 @@ public final class CellMethod {
   }
 
   /** Encodes the argument of an alarm or message, and validates it like that of a client. */
-  ByteString encodeStoredArgument(Record argument) {
-    ByteString json = encodeArgument(storedArgumentCodec, argument);
+  ByteString encodeStoredArgument(Record argument, StoredMembers members) {
+    ByteString json =
+        storedArgumentCodec.encodeStoredArgument(
+            checkArgumentType(argument), members.forMethod(typeName, storedName));
     try {
       checkArgument(
           json.size() <= MAX_STORED_ARGUMENT_BYTES,
@@ -166,9 +171,13 @@ public final class CellMethod {
     }
   }
 
-  private ByteString encodeArgument(ArgumentCodec codec, Record argument) {
-    checkNotNull(argument, "The argument for %s is null", this);
-    return codec.encodeArgument(argumentType.cast(argument));
+  private Object checkArgumentType(Record argument) {
+    return argumentType.cast(checkNotNull(argument, "The argument for %s is null", this));
+  }
+
+  /** Returns whether the argument record has any component. */
+  boolean hasArgumentMembers() {
+    return argumentCodec.hasMembers();
   }
 
   /** Returns whether {@code request} has the verb and the origin that this method requires. */
@@ -201,6 +210,7 @@ public final class CellMethod {
     }
     return resultCodec.encodeResult(
         (Object) handle.invokeExact(cell, argument),
+        ResultFormat.fromRequest(request),
         kind == MethodKind.QUERY ? meter::countResultBytes : meter::countCommandResultBytes);
   }
 

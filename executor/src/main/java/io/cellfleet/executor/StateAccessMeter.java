@@ -44,23 +44,24 @@ final class StateAccessMeter {
    */
   <T> ByteString encodeState(
       ValueCodec<T> codec,
+      ByteString key,
       T value,
       @Nullable ByteString previousJson,
       String stateName,
-      @Nullable StateView sources) {
-    ByteString json = codec.encodeState(value, previousJson, sources);
+      StateView sources) {
+    ByteString json = codec.encodeState(key, value, previousJson, sources);
     codec.checkReadable(json, stateName, maxDecodingBytes);
     return json;
   }
 
   /** Decodes a value of the state {@code stateName} within an access. */
   <T> T decodeState(
-      ValueCodec<T> codec, ByteString json, String stateName, @Nullable StateView sources) {
+      ValueCodec<T> codec, ByteString key, ByteString json, String stateName, StateView sources) {
     codec.prepareDecoding(json, sources);
     return measureDecoding(
         json.size(),
         ValueCodec.needsDecodingTrial(json, maxDecodingBytes),
-        () -> codec.decodeState(json, stateName, sources));
+        () -> codec.decodeState(key, json, stateName, sources));
   }
 
   /**

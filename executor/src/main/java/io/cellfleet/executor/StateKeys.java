@@ -45,6 +45,11 @@ public final class StateKeys {
       return createKey(name, entryTag);
     }
 
+    /** Returns the lowest key above every entry of the map {@code name}. */
+    ByteString createEntryEnd(String name) {
+      return createKey(name, (char) (entryTag + 1));
+    }
+
     ByteString createSizeKey(String name) {
       return createKey(name, sizeTag);
     }

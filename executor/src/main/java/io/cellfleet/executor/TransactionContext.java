@@ -16,7 +16,9 @@ import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.state.Alarms;
 import io.cellfleet.core.storage.state.Outbox;
 import io.cellfleet.core.storage.state.Transaction;
+import io.cellfleet.executor.codec.NewerStateException;
 import io.cellfleet.executor.codec.RecordSources;
+import io.cellfleet.executor.codec.StateMembers;
 import io.cellfleet.executor.codec.ValueCodec;
 import io.cellfleet.executor.schema.StateDeclaration;
 import java.io.Serializable;
@@ -35,9 +37,7 @@ final class TransactionContext implements CellContext {
   private final CellRequest request;
   private final Transaction transaction;
   private final StateAccessMeter accessMeter;
-
-  /** Null in a query, which stores nothing. */
-  private final @Nullable RecordSources recordSources;
+  private final RecordSources recordSources;
 
   private ExecutionResult.@Nullable Failed refusal;
 
@@ -52,15 +52,22 @@ final class TransactionContext implements CellContext {
     this.guard = guard;
     this.request = request;
     this.transaction = transaction;
-    recordSources = request.getCommand() ? new RecordSources() : null;
+    recordSources = request.getCommand() ? RecordSources.forCommand() : RecordSources.forQuery();
   }
 
   /**
-   * Returns the call's result if reading the time or opening a state has aborted it, even if cell
-   * code caught the error. Otherwise returns null.
+   * Returns the call's result if reading the time, opening a state or an ambiguous write has
+   * aborted it, even if cell code caught the error. Otherwise returns null.
    */
   ExecutionResult.@Nullable Failed getRefusal() {
-    return refusal;
+    NewerStateException ambiguity = findAmbiguousWrite();
+    return refusal != null || ambiguity == null
+        ? refusal
+        : Failure.NEWER_STATE.createResult(String.valueOf(ambiguity.getMessage()));
+  }
+
+  @Nullable NewerStateException findAmbiguousWrite() {
+    return recordSources.getAmbiguityCheck().findRefusal();
   }
 
   @Override
@@ -74,15 +81,15 @@ final class TransactionContext implements CellContext {
     ByteString key = StateKeys.createValueKey(name);
     ValueCodec<T> codec = ValueCodec.forState(type);
     checkState(name, null, type);
-    RecordSources.StateView sources =
-        recordSources == null ? null : recordSources.createView(key, type);
+    RecordSources.StateView sources = recordSources.createView(key, type, getMembers(name, null));
     return new StoredValue<>() {
       @Override
       public T get() {
         ByteString json = transaction.readKey(key);
         return json == null
             ? defaultValue
-            : accessMeter.measureAccess(() -> accessMeter.decodeState(codec, json, name, sources));
+            : accessMeter.measureAccess(
+                () -> accessMeter.decodeState(codec, key, json, name, sources));
       }
 
       @Override
@@ -90,15 +97,14 @@ final class TransactionContext implements CellContext {
         accessMeter.measureWrite(() ->
             transaction.writeKey(
                 key,
-                accessMeter.encodeState(codec, value, transaction.readKey(key), name, sources)));
+                accessMeter.encodeState(
+                    codec, key, value, transaction.readKey(key), name, sources)));
       }
 
       @Override
       public void clear() {
         transaction.deleteKey(key);
-        if (sources != null) {
-          sources.recordWrite();
-        }
+        sources.recordDeletion();
       }
     };
   }
@@ -107,9 +113,19 @@ final class TransactionContext implements CellContext {
   public <K, V> StoredMap<K, V> openMap(String name, Class<K> keyType, Class<V> valueType) {
     var map =
         new TransactionMap<>(
-            transaction, name, Primitives.wrap(keyType), valueType, recordSources, accessMeter);
+            transaction,
+            name,
+            Primitives.wrap(keyType),
+            valueType,
+            recordSources,
+            getMembers(name, keyType),
+            accessMeter);
     checkState(name, Primitives.wrap(keyType), valueType);
     return map;
+  }
+
+  private StateMembers getMembers(String name, @Nullable Class<?> keyType) {
+    return guard.getStoredMembers().forState(request.getType(), name, keyType);
   }
 
   /** Returns the schema path of a state whose name and types are valid. */
@@ -159,7 +175,7 @@ final class TransactionContext implements CellContext {
             .setName(name)
             .setDateSeconds(Alarms.roundUpToSeconds(time))
             .setMethod(target.getStoredName())
-            .setArgument(target.encodeStoredArgument(argument))
+            .setArgument(encodeArgument(target, argument))
             .build());
   }
 
@@ -193,7 +209,14 @@ final class TransactionContext implements CellContext {
             .setType(target.getTypeName())
             .setId(cellId)
             .setMethod(target.getStoredName())
-            .setArgument(target.encodeStoredArgument(argument)));
+            .setArgument(encodeArgument(target, argument)));
+  }
+
+  private ByteString encodeArgument(CellMethod target, Record argument) {
+    if (target.hasArgumentMembers()) {
+      recordSources.getAmbiguityCheck().checkStoredArgument();
+    }
+    return target.encodeStoredArgument(argument, guard.getStoredMembers());
   }
 
   private CellMethod resolveTarget(Serializable reference) {
@@ -209,8 +232,6 @@ final class TransactionContext implements CellContext {
   @Override
   public void deleteCell() {
     transaction.deleteCell();
-    if (recordSources != null) {
-      recordSources.recordCellDeletion();
-    }
+    recordSources.recordCellDeletion();
   }
 }

@@ -7,14 +7,15 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.api.StoredMap;
 import io.cellfleet.core.storage.state.Transaction;
 import io.cellfleet.executor.codec.RecordSources;
+import io.cellfleet.executor.codec.StateMembers;
 import io.cellfleet.executor.codec.ValueCodec;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A stored map over one {@link Transaction}, owned by the same thread.
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: the size key holds the number of entry keys, and is absent when there are none.
  */
 final class TransactionMap<K, V> implements StoredMap<K, V> {
+  private static final Comparator<ByteString> KEY_ORDER =
+      ByteString.unsignedLexicographicalComparator();
+
   private final Transaction transaction;
   private final StateAccessMeter accessMeter;
   private final String name;
@@ -29,14 +33,15 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
   private final StateKeys.KeyFormat keyFormat;
   private final ByteString entryPrefix;
   private final ValueCodec<V> codec;
-  private final RecordSources.@Nullable StateView sources;
+  private final RecordSources.StateView sources;
 
   TransactionMap(
       Transaction transaction,
       String name,
       Class<K> keyType,
       Class<V> valueType,
-      @Nullable RecordSources recordSources,
+      RecordSources recordSources,
+      StateMembers members,
       StateAccessMeter accessMeter) {
     this.accessMeter = accessMeter;
     this.transaction = transaction;
@@ -45,13 +50,16 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
     keyFormat = StateKeys.KeyFormat.forType(keyType);
     entryPrefix = keyFormat.createEntryPrefix(name);
     codec = ValueCodec.forState(valueType);
-    sources = recordSources == null ? null : recordSources.createView(entryPrefix, valueType);
+    sources = recordSources.createView(entryPrefix, valueType, members);
   }
 
   @Override
   public Optional<V> get(K key) {
-    return accessMeter.measureAccess(
-        () -> Optional.ofNullable(transaction.readKey(encodeKey(key))).map(this::decodeValue));
+    return accessMeter.measureAccess(() -> {
+      ByteString entryKey = encodeKey(key);
+      return Optional.ofNullable(transaction.readKey(entryKey))
+          .map(json -> decodeValue(entryKey, json));
+    });
   }
 
   @Override
@@ -67,7 +75,8 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
   private void writeEntry(K key, V value) {
     ByteString entryKey = encodeKey(key);
     ByteString previous = transaction.readKey(entryKey);
-    transaction.writeKey(entryKey, accessMeter.encodeState(codec, value, previous, name, sources));
+    transaction.writeKey(
+        entryKey, accessMeter.encodeState(codec, entryKey, value, previous, name, sources));
     if (previous == null) {
       writeSize(size() + 1);
     }
@@ -85,9 +94,7 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
       return false;
     }
     transaction.deleteKey(entryKey);
-    if (sources != null) {
-      sources.recordWrite();
-    }
+    sources.recordDeletion();
     writeSize(size() - 1);
     return true;
   }
@@ -109,43 +116,66 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
 
   @Override
   public List<Entry<K, V>> scanFirst(int limit) {
-    return scanEntries(entryPrefix, null, limit);
+    return scanAscending(entryPrefix, keyFormat.createEntryEnd(name), limit);
   }
 
   @Override
   public List<Entry<K, V>> scanFrom(K fromKey, int limit) {
-    return scanEntries(encodeKey(fromKey), null, limit);
+    return scanAscending(encodeKey(fromKey), keyFormat.createEntryEnd(name), limit);
   }
 
   @Override
   public List<Entry<K, V>> scanRange(K fromKey, K toKey, int limit) {
-    return scanEntries(encodeKey(fromKey), encodeKey(toKey), limit);
+    return scanAscending(encodeKey(fromKey), encodeKey(toKey), limit);
   }
 
-  private List<Entry<K, V>> scanEntries(ByteString fromKey, @Nullable ByteString toKey, int limit) {
+  @Override
+  public List<Entry<K, V>> scanLast(int limit) {
+    return scanDescending(entryPrefix, keyFormat.createEntryEnd(name), limit);
+  }
+
+  @Override
+  public List<Entry<K, V>> scanBefore(K toKey, int limit) {
+    return scanDescending(entryPrefix, encodeKey(toKey), limit);
+  }
+
+  @Override
+  public List<Entry<K, V>> scanRangeDescending(K fromKey, K toKey, int limit) {
+    return scanDescending(encodeKey(fromKey), encodeKey(toKey), limit);
+  }
+
+  private List<Entry<K, V>> scanAscending(ByteString fromKey, ByteString toKey, int limit) {
+    return accessMeter.measureAccess(
+        () -> readEntries(transaction.scanFrom(fromKey), fromKey, toKey, limit));
+  }
+
+  private List<Entry<K, V>> scanDescending(ByteString fromKey, ByteString toKey, int limit) {
+    return accessMeter.measureAccess(
+        () -> readEntries(transaction.scanBefore(toKey), fromKey, toKey, limit));
+  }
+
+  /** Decodes the entries of {@code iterator} until one is outside {@code [fromKey, toKey)}. */
+  private List<Entry<K, V>> readEntries(
+      Iterator<Map.Entry<ByteString, ByteString>> iterator,
+      ByteString fromKey,
+      ByteString toKey,
+      int limit) {
     checkArgument(limit >= 0, "Cannot scan state '%s': limit=%s is negative", name, limit);
-    return accessMeter.measureAccess(() -> readEntries(fromKey, toKey, limit));
-  }
-
-  private List<Entry<K, V>> readEntries(ByteString fromKey, @Nullable ByteString toKey, int limit) {
     List<Entry<K, V>> entries = new ArrayList<>();
-    Iterator<Map.Entry<ByteString, ByteString>> iterator = transaction.scanFrom(fromKey);
     while (entries.size() < limit && iterator.hasNext()) {
       Map.Entry<ByteString, ByteString> stored = iterator.next();
       ByteString entryKey = stored.getKey();
-      if (!entryKey.startsWith(entryPrefix)
-          || (toKey != null
-              && ByteString.unsignedLexicographicalComparator().compare(entryKey, toKey) >= 0)) {
+      if (KEY_ORDER.compare(entryKey, fromKey) < 0 || KEY_ORDER.compare(entryKey, toKey) >= 0) {
         break;
       }
       K key = keyType.cast(keyFormat.decodeKey(entryKey.substring(entryPrefix.size())));
-      entries.add(new Entry<>(key, decodeValue(stored.getValue())));
+      entries.add(new Entry<>(key, decodeValue(entryKey, stored.getValue())));
     }
     return Collections.unmodifiableList(entries);
   }
 
-  private V decodeValue(ByteString json) {
-    return accessMeter.decodeState(codec, json, name, sources);
+  private V decodeValue(ByteString entryKey, ByteString json) {
+    return accessMeter.decodeState(codec, entryKey, json, name, sources);
   }
 
   private ByteString encodeKey(K key) {

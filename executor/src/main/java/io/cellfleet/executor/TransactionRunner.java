@@ -87,7 +87,7 @@ public final class TransactionRunner {
         WorkerThread.markTainted();
       }
       if (context.getRefusal() != null) {
-        return context.getRefusal();
+        return reportRefusal(request, context, context.getRefusal());
       }
       if (thrown instanceof HeapGuard.SharedShortageError) {
         return Failure.RESULTS_OVERLOADED;
@@ -103,7 +103,7 @@ public final class TransactionRunner {
       result = convertThrowable(thrown, request);
     }
     if (context.getRefusal() != null) {
-      return context.getRefusal();
+      return reportRefusal(request, context, context.getRefusal());
     }
     if (meter.isRefused()) {
       return Failure.RESULTS_OVERLOADED;
@@ -113,6 +113,15 @@ public final class TransactionRunner {
             "%s buffered more than %d bytes of writes"
                 .formatted(formatMethod(request), Transaction.MAX_BUFFERED_BYTES))
         : result;
+  }
+
+  /** An ambiguous write needs an operator, so the listener gets its stack trace. */
+  private ExecutionResult reportRefusal(
+      CellRequest request, TransactionContext context, ExecutionResult refusal) {
+    if (context.findAmbiguousWrite() instanceof Throwable ambiguity) {
+      exceptionListener.accept(request, ambiguity);
+    }
+    return refusal;
   }
 
   static String formatMethod(CellRequest request) {

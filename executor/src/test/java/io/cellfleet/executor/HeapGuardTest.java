@@ -132,10 +132,10 @@ class HeapGuardTest {
             return Collections.emptyIterator();
           }
 
-  @Override
-  public Iterator<Map.Entry<ByteString, ByteString>> scanBefore(ByteString toKey) {
-    return Collections.emptyIterator();
-  }
+          @Override
+          public Iterator<Map.Entry<ByteString, ByteString>> scanBefore(ByteString toKey) {
+            return Collections.emptyIterator();
+          }
         };
     var call =
         new FutureTask<>(

@@ -7,7 +7,10 @@ import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import io.cellfleet.api.ElementKey;
 import io.cellfleet.api.StoredAs;
+import io.cellfleet.core.proto.ApplicationSchema;
+import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.executor.codec.RecordSources;
+import io.cellfleet.executor.codec.StoredMembers;
 import io.cellfleet.executor.codec.ValueCodec;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -16,12 +19,16 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All that a read allocates while it decodes counts towards the call's allocation limit. */
 class UnknownMemberAllocationTest {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final int SALE_COUNT = 40_000;
+  private static final ByteString KEY = ByteString.copyFromUtf8("key");
+  private static final StoredMembers MEMBERS =
+      new StoredMembers(
+          ApplicationSchema.newBuilder().addReplacedPaths("shop.sales.items.buyer").build(),
+          RecordedSchema.getDefaultInstance());
 
   record Sale(@ElementKey String sku, long quantity) {}
 
@@ -46,33 +53,29 @@ class UnknownMemberAllocationTest {
     ByteString json = encodeSales(100);
     long readBytes = measureRead(json, Sales.class);
     var meter = new StateAccessMeter();
-    var sources = new RecordSources();
-    RecordSources.StateView sales =
-        sources.createView(ByteString.copyFromUtf8("sales"), Sales.class);
-    RecordSources.StateView other =
-        sources.createView(ByteString.copyFromUtf8("other"), Sales.class);
+    var sources = RecordSources.forCommand();
+    RecordSources.StateView sales = createView(sources, "sales", Sales.class);
+    RecordSources.StateView other = createView(sources, "other", Sales.class);
     ValueCodec<Sales> codec = ValueCodec.forState(Sales.class);
-    var _ = meter.decodeState(codec, json, "sales", sales);
+    var _ = meter.decodeState(codec, KEY, json, "sales", sales);
     long startBytes = THREADS.getCurrentThreadAllocatedBytes();
 
     var _ =
         switch (access) {
-          case "readOtherState" -> meter.decodeState(codec, json, "other", other);
+          case "readOtherState" -> meter.decodeState(codec, KEY, json, "other", other);
           case "writeOtherState" ->
-              codec.encodeState(new Sales(List.of(new Sale("a", 1))), null, other);
-          default -> meter.decodeState(codec, json, "sales", sales);
+              codec.encodeState(KEY, new Sales(List.of(new Sale("a", 1))), null, other);
+          default -> meter.decodeState(codec, KEY, json, "sales", sales);
         };
 
     assertThat(THREADS.getCurrentThreadAllocatedBytes() - startBytes)
         .isLessThan(access.startsWith("read") ? readBytes * 3 / 2 : readBytes / 2);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The write decodes the stored list again, and matches and parses each element",
-      withExceptions = AssertionError.class)
-  void removedFieldDoesNotMultiplyTheAllocationOfARewrite() {
-    ByteString json = encodeSales(SALE_COUNT);
+  @ParameterizedTest
+  @ValueSource(ints = {100, SALE_COUNT})
+  void removedFieldDoesNotMultiplyTheAllocationOfARewrite(int keyCount) {
+    ByteString json = encodeSales(keyCount);
     long fullBytes = measureRewrite(json, FullSales.class, FullSales::items, FullSales::new);
 
     assertThat(measureRewrite(json, Sales.class, Sales::items, Sales::new))
@@ -82,11 +85,17 @@ class UnknownMemberAllocationTest {
   private static <T, E> long measureRewrite(
       ByteString json, Class<T> type, Function<T, List<E>> getter, Function<List<E>, T> factory) {
     ValueCodec<T> codec = ValueCodec.forState(type);
-    RecordSources.StateView sources = new RecordSources().createView(ByteString.EMPTY, type);
+    RecordSources.StateView sources = createView(RecordSources.forCommand(), "sales", type);
     long startBytes = THREADS.getCurrentThreadAllocatedBytes();
-    T value = new StateAccessMeter().decodeState(codec, json, "sales", sources);
-    var _ = codec.encodeState(factory.apply(getter.apply(value)), json, sources);
+    T value = new StateAccessMeter().decodeState(codec, KEY, json, "sales", sources);
+    var _ = codec.encodeState(KEY, factory.apply(getter.apply(value)), json, sources);
     return THREADS.getCurrentThreadAllocatedBytes() - startBytes;
+  }
+
+  private static RecordSources.StateView createView(
+      RecordSources sources, String stateName, Class<?> type) {
+    return sources.createView(
+        ByteString.copyFromUtf8(stateName), type, MEMBERS.forState("shop", stateName, null));
   }
 
   private static ByteString encodeSales(int keyCount) {
@@ -122,9 +131,9 @@ class UnknownMemberAllocationTest {
 
   private static long measureRead(ByteString json, Class<?> type) {
     ValueCodec<?> codec = ValueCodec.forState(type);
-    RecordSources.StateView sources = new RecordSources().createView(ByteString.EMPTY, type);
+    RecordSources.StateView sources = createView(RecordSources.forCommand(), "sales", type);
     long startBytes = THREADS.getCurrentThreadAllocatedBytes();
-    var _ = new StateAccessMeter().decodeState(codec, json, "sales", sources);
+    var _ = new StateAccessMeter().decodeState(codec, KEY, json, "sales", sources);
     return THREADS.getCurrentThreadAllocatedBytes() - startBytes;
   }
 }

@@ -1,12 +1,16 @@
 package io.cellfleet.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellfleet.api.Cell;
 import io.cellfleet.api.CellContext;
 import io.cellfleet.api.Command;
+import io.cellfleet.api.ElementKey;
 import io.cellfleet.api.StoredMap;
 import io.cellfleet.api.StoredValue;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +56,55 @@ class NarrowRecordTest {
       return value.get();
     }
 
+    /** Reads 2 MB between the read and the write of a header. */
+    @Command
+    public Order copyHeaderAfterManyReads() {
+      StoredMap<Long, Order> orders = context.openMap("orders", Long.class, Order.class);
+      StoredMap<Long, Header> headers = context.openMap("orders", Long.class, Header.class);
+      orders.put(1L, new Order(new Customer("alice", 100), "open"));
+      orders.put(2L, new Order(new Customer("bob", 7), "x".repeat(100_000)));
+      Header header = headers.get(1L).orElseThrow();
+      for (int count = 0; count < 20; count++) {
+        var _ = headers.get(2L);
+      }
+      headers.put(2L, header);
+      return orders.get(2L).orElseThrow();
+    }
+
+    @Command
+    public Order renameAllCustomers() {
+      StoredMap<Long, Order> orders = context.openMap("orders", Long.class, Order.class);
+      StoredMap<Long, Header> headers = context.openMap("orders", Long.class, Header.class);
+      orders.put(1L, new Order(new Customer("alice", 100), "open"));
+      orders.put(2L, new Order(new Customer("bob", 7), "open"));
+      for (StoredMap.Entry<Long, Header> entry : headers.scanFirst(2)) {
+        headers.put(entry.key(), new Header(new CustomerName("carol"), entry.value().status()));
+      }
+      return orders.get(2L).orElseThrow();
+    }
+
+    record Sale(@ElementKey String sku, long quantity, String buyer) {}
+
+    record Sales(List<Sale> items) {}
+
+    record Quantity(@ElementKey String sku, long quantity) {}
+
+    record Quantities(List<Quantity> items) {}
+
+    record Rewrite(List<Long> quantities) {}
+
+    @Command
+    public Sales rewriteQuantities(Rewrite rewrite) {
+      StoredValue<Sales> sales = context.openValue("sales", Sales.class, new Sales(List.of()));
+      sales.set(new Sales(List.of(new Sale("tea", 1, "alice"), new Sale("tea", 2, "bob"))));
+      context
+          .openValue("sales", Quantities.class, new Quantities(List.of()))
+          .set(
+              new Quantities(
+                  rewrite.quantities().stream().map(count -> new Quantity("tea", count)).toList()));
+      return sales.get();
+    }
+
     @Command
     public Order payOrder(Request request) {
       StoredMap<Long, Order> orders = context.openMap("orders", Long.class, Order.class);
@@ -63,6 +116,35 @@ class NarrowRecordTest {
         headers.put(1L, request.rebuildsHeader() ? new Header(header.customer(), "paid") : header);
       }
       return orders.get(1L).orElseThrow();
+    }
+  }
+
+  @Test
+  void narrowInstanceKeepsItsFieldsAfterManyReads() {
+    TestCell<OrderCell> cell = new TestFleet(OrderCell.class).getCell(OrderCell.class, "a");
+    assertThat(cell.callMethod(OrderCell::copyHeaderAfterManyReads))
+        .isEqualTo(new OrderCell.Order(new OrderCell.Customer("alice", 100), "open"));
+  }
+
+  @Test
+  void narrowUpdatesOfSeveralKeysKeepTheFieldsOfEachKey() {
+    TestCell<OrderCell> cell = new TestFleet(OrderCell.class).getCell(OrderCell.class, "a");
+    assertThat(cell.callMethod(OrderCell::renameAllCustomers))
+        .isEqualTo(new OrderCell.Order(new OrderCell.Customer("carol", 7), "open"));
+  }
+
+  @Test
+  void narrowElementsWithEqualKeysAreMatchedOnlyByIndex() {
+    TestCell<OrderCell> cell = new TestFleet(OrderCell.class).getCell(OrderCell.class, "a");
+    assertThat(
+            cell.callMethod(OrderCell::rewriteQuantities, new OrderCell.Rewrite(List.of(2L, 3L)))
+                .items())
+        .containsExactly(
+            new OrderCell.Sale("tea", 2, "alice"), new OrderCell.Sale("tea", 3, "bob"));
+    for (List<Long> quantities : List.of(List.of(2L, 1L), List.of(2L))) {
+      assertThatThrownBy(() ->
+              cell.callMethod(OrderCell::rewriteQuantities, new OrderCell.Rewrite(quantities)))
+          .hasMessageContainingAll("order.sales.items.buyer", "unique @ElementKey");
     }
   }
 

@@ -8,6 +8,7 @@ import io.cellfleet.api.Command;
 import io.cellfleet.api.ElementKey;
 import io.cellfleet.api.Query;
 import io.cellfleet.api.StoredMap;
+import io.cellfleet.executor.codec.NewerStateException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,7 +18,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An old version edits lines that all have one key. In the text of a list, a line is its quantity
@@ -25,6 +25,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 @SuppressWarnings("SameNameButDifferent") // Two versions of the same classes.
 class UnknownFieldTest {
+  /** The command is refused because of the newer field, and has no effect. */
+  private static final String REFUSED = "refused";
+
   enum Edit {
     SET_FIRST_TO_9,
     INCREMENT_ALL,
@@ -38,6 +41,7 @@ class UnknownFieldTest {
     COPY_SOURCE_AFTER_ITS_CHANGE,
     PREPEND_EQUAL,
     REVERSE,
+    REPLACE_FIRST_BY_LAST,
     REBUILD_REVERSED,
     REBUILD_WITHOUT_FIRST,
     COPY_FROM_SOURCE,
@@ -62,14 +66,15 @@ class UnknownFieldTest {
     @Command
     public void editLines(Request request) {
       StoredMap<String, Lines> lists = context.openMap("lists", String.class, Lines.class);
-      List<Line> lines = new ArrayList<>(lists.get("target").orElseThrow().lines());
+      Lines target = lists.get("target").orElseThrow();
+      List<Line> lines = new ArrayList<>(target.lines());
       switch (request.edit()) {
         case SET_FIRST_TO_9 -> lines.set(0, new Line("tea", 9));
         case INCREMENT_ALL -> lines.replaceAll(line -> new Line("tea", line.quantity() + 1));
         case REMOVE_FIRST, REBUILD_WITHOUT_FIRST -> lines.removeFirst();
         case REMOVE_FIRST_AND_STORE_TWICE -> {
           lines.removeFirst();
-          lists.put("target", new Lines(lines, List.of()));
+          lists.put("target", new Lines(lines, target.saved()));
         }
         case REMOVE_FIRST_AND_STORE_ELSEWHERE -> {
           lines.removeFirst();
@@ -82,11 +87,11 @@ class UnknownFieldTest {
         case SET_FIRST_TWO_TO_9 -> lines.subList(0, 2).replaceAll(_ -> new Line("tea", 9));
         case APPEND_EQUAL_AND_STORE_BEFORE_REMOVAL -> {
           lines.add(new Line("tea", lines.getFirst().quantity()));
-          lists.put("target", new Lines(lines, List.of()));
+          lists.put("target", new Lines(lines, target.saved()));
           lines.removeFirst();
         }
         case STORE_WITHOUT_FIRST_AND_RESTORE ->
-            lists.put("target", new Lines(lines.subList(1, lines.size()), List.of()));
+            lists.put("target", new Lines(lines.subList(1, lines.size()), target.saved()));
         case COPY_SOURCE_AFTER_ITS_CHANGE -> {
           Lines source = lists.get("source").orElseThrow();
           List<Line> remaining = source.lines().subList(1, source.lines().size());
@@ -95,6 +100,10 @@ class UnknownFieldTest {
           return;
         }
         case PREPEND_EQUAL -> lines.addFirst(new Line("tea", lines.getFirst().quantity()));
+        case REPLACE_FIRST_BY_LAST -> {
+          lines.removeFirst();
+          lines.add(new Line("tea", 9));
+        }
         case REVERSE, REBUILD_REVERSED -> Collections.reverse(lines);
         case COPY_FROM_SOURCE, REBUILD_FROM_SOURCE ->
             lines = new ArrayList<>(lists.get("source").orElseThrow().lines());
@@ -132,7 +141,7 @@ class UnknownFieldTest {
       if (request.edit().name().startsWith("REBUILD")) {
         lines.replaceAll(line -> new Line(line.sku(), line.quantity()));
       }
-      lists.put("target", new Lines(lines, List.of()));
+      lists.put("target", new Lines(lines, target.saved()));
     }
 
     private void storeOrder(List<Line> lines) {
@@ -169,16 +178,20 @@ class UnknownFieldTest {
   @ParameterizedTest
   @CsvSource({
     "2alice 2bob, SET_FIRST_TO_9, 9alice 2bob",
-    "1alice 2bob, INCREMENT_ALL, 2alice 3bob",
+    "1alice 2bob, INCREMENT_ALL, refused",
     "2alice 2bob, REMOVE_FIRST, 2bob",
     "2alice 2, REMOVE_FIRST, 2",
     "1alice, PREPEND_EQUAL, 1 1alice",
     "7alice 7bob 7carol 7dave, REMOVE_FIRST_AND_STORE_TWICE, 7bob 7carol 7dave",
     "2alice 2bob 2, REVERSE, 2 2bob 2alice",
-    "1alice 2bob, REBUILD_REVERSED, 2bob 1alice",
-    "1alice 2bob 2carol, REBUILD_WITHOUT_FIRST, 2bob 2carol"
+    "1alice 2bob, REBUILD_REVERSED, refused",
+    "1alice 2bob 2carol, REBUILD_WITHOUT_FIRST, refused",
+    "1alice 2bob, REPLACE_FIRST_BY_LAST, refused",
+    "1alice, INCREMENT_ALL, 2alice",
+    "1 2, INCREMENT_ALL, 2 3"
   })
-  void elementsWithEqualKeysKeepTheirOwnFields(String stored, Edit edit, String expected) {
+  void elementsWithEqualKeysKeepTheirOwnFieldsOrAreRefused(
+      String stored, Edit edit, String expected) {
     assertThat(editWithOldVersion("1", stored, edit)).isEqualTo(expected);
   }
 
@@ -192,20 +205,18 @@ class UnknownFieldTest {
     "1\"zoë\\😀, 1bob"
   })
   void copyUnderAnotherKeyHasTheFieldsOfItsSource(String source, String target) {
-    assertThat(editWithOldVersion(source, target, Edit.COPY_FROM_SOURCE)).isEqualTo(source);
     assertThat(editWithOldVersion(source, target, Edit.MOVE_SOURCE)).isEqualTo(source);
-    assertThat(editWithOldVersion(source, target, Edit.COPY_SCANNED_SOURCE)).isEqualTo(source);
+    // These put the source's lines into a new instance, which is safe only if they have no field.
+    String expected = source.matches("[0-9 ]+") ? source : REFUSED;
+    assertThat(editWithOldVersion(source, target, Edit.COPY_FROM_SOURCE)).isEqualTo(expected);
+    assertThat(editWithOldVersion(source, target, Edit.COPY_SCANNED_SOURCE)).isEqualTo(expected);
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "2alice, 1bob, 2alice 2bob",
-    "3, 1bob, 3 2bob",
-    "1alice, 1bob 2carol, 1alice 2bob 3carol"
-  })
-  void copiedElementLeavesTheFieldsOfRebuiltOnes(String source, String target, String expected) {
+  @CsvSource({"2alice, 1bob", "3, 1bob", "1alice, 1bob 2carol"})
+  void refusesRebuiltElementsBesideCopiedOnes(String source, String target) {
     assertThat(editWithOldVersion(source, target, Edit.INCREMENT_AND_PREPEND_SOURCE))
-        .isEqualTo(expected);
+        .isEqualTo(REFUSED);
   }
 
   @Test
@@ -218,15 +229,16 @@ class UnknownFieldTest {
   /** With 600,000 characters in one field, the value exceeds the tracking limit. */
   @ParameterizedTest
   @CsvSource({
-    "7%s 7bob 7carol 7dave, SET_FIRST_AND_STORE_OTHERS_ELSEWHERE, 9%s 7bob 7carol 7dave",
-    "7%s 7bob 7carol 7dave, REMOVE_FIRST_AND_STORE_ELSEWHERE, 7bob 7carol 7dave",
+    "7%s 7bob 7carol 7dave, SET_FIRST_AND_STORE_OTHERS_ELSEWHERE, refused",
+    "7%s 7bob 7carol 7dave, REMOVE_FIRST_AND_STORE_ELSEWHERE, refused",
     "7%s 7bob 7carol 7dave, STORE_WITHOUT_FIRST_AND_RESTORE, 7%s 7bob 7carol 7dave",
-    "7%s 7bob 7carol 7dave, COPY_SOURCE_AFTER_ITS_CHANGE, 7%s 7bob 7carol 7dave",
-    "7%s 7bob 7carol, APPEND_EQUAL_AND_STORE_BEFORE_REMOVAL, 7bob 7carol 7",
-    "7bob 7%s 7bob, SET_FIRST_TWO_TO_9, 9bob 9%s 7bob",
+    "7%s 7bob 7carol 7dave, COPY_SOURCE_AFTER_ITS_CHANGE, refused",
+    "7%s 7bob 7carol, APPEND_EQUAL_AND_STORE_BEFORE_REMOVAL, refused",
+    "7bob 7%s 7bob, SET_FIRST_TWO_TO_9, refused",
     "7%s 7, SET_FIRST_TO_9, 9%s 7"
   })
-  void equalElementsKeepTheirFieldsInEveryList(String stored, Edit edit, String expected) {
+  void equalElementsKeepTheirFieldsInEveryListOrAreRefused(
+      String stored, Edit edit, String expected) {
     for (String name : List.of("alice", "a".repeat(600_000))) {
       String lines = stored.replace("%s", name);
       assertThat(editWithOldVersion(lines, lines, edit).replace(name, "%s"))
@@ -244,33 +256,29 @@ class UnknownFieldTest {
 
   @ParameterizedTest
   @CsvSource({"1alice, 1bob", "1alice, 1", "1, 1bob"})
-  void copyFromAnotherSchemaPathKeepsTheFieldsOfItsTarget(String source, String target) {
-    assertThat(editWithOldVersion(source, target, Edit.COPY_FROM_OTHER_STATE)).isEqualTo(target);
+  void refusesCopyFromAnotherSchemaPath(String source, String target) {
+    assertThat(editWithOldVersion(source, target, Edit.COPY_FROM_OTHER_STATE)).isEqualTo(REFUSED);
     assertThat(editWithOldVersion(source, target, Edit.COPY_FROM_OTHER_COMPONENT))
-        .isEqualTo(target);
+        .isEqualTo(REFUSED);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A command retains the sources of only the last MiB that it has read",
-      withExceptions = AssertionError.class)
-  void copyAfterManyFurtherReadsHasTheFieldsOfItsSource() {
-    assertThat(editWithOldVersion("1alice", "5", Edit.COPY_AFTER_MANY_READS)).isEqualTo("1alice");
+  @ParameterizedTest
+  @CsvSource({"1alice, 5", "1, 5bob"})
+  void refusesCopyAfterManyFurtherReads(String source, String target) {
+    assertThat(editWithOldVersion(source, target, Edit.COPY_AFTER_MANY_READS)).isEqualTo(REFUSED);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Nothing relates a new instance to the record whose components it was given",
-      withExceptions = AssertionError.class)
-  void rebuiltCopyUnderAnotherKeyHasTheFieldsOfItsSource() {
-    assertThat(editWithOldVersion("1alice", "5", Edit.REBUILD_FROM_SOURCE)).isEqualTo("1alice");
+  @ParameterizedTest
+  @CsvSource({"1alice, 5", "1, 5bob", "1alice, 5bob"})
+  void refusesRebuiltCopyUnderAnotherKey(String source, String target) {
+    assertThat(editWithOldVersion(source, target, Edit.REBUILD_FROM_SOURCE)).isEqualTo(REFUSED);
   }
 
   /** The runtime gets the same reads and the same new line as from {@code REBUILD_FROM_SOURCE}. */
   @Test
-  void updateThatEqualsAnotherEntryKeepsTheFieldsOfItsTarget() {
+  void refusesUpdateAfterReadOfAnotherEntry() {
     assertThat(editWithOldVersion("2alice", "1bob", Edit.INCREMENT_IF_SOURCE_EXISTS))
-        .isEqualTo("2bob");
+        .isEqualTo(REFUSED);
   }
 
   private static String editWithOldVersion(String source, String target, Edit edit) {
@@ -280,9 +288,19 @@ class UnknownFieldTest {
     cart.callMethod(NewCart::setLines, new NewCart.Assignment("source", parseLines(source)));
     cart.callMethod(NewCart::setLines, new NewCart.Assignment("target", parseLines(target)));
     fleet.deployVersion(OldCart.class);
-    fleet.getCell(OldCart.class, "gifts").callMethod(OldCart::editLines, new Request(edit));
+    try {
+      fleet.getCell(OldCart.class, "gifts").callMethod(OldCart::editLines, new Request(edit));
+    } catch (NewerStateException e) {
+      assertThat(e).hasMessageContaining(".recipient");
+      assertThat(formatTarget(fleet)).isEqualTo(target);
+      return REFUSED;
+    }
+    return formatTarget(fleet);
+  }
+
+  private static String formatTarget(TestFleet fleet) {
     fleet.deployVersion(NewCart.class);
-    return cart.callMethod(NewCart::getTarget).lines().stream()
+    return fleet.getCell(NewCart.class, "gifts").callMethod(NewCart::getTarget).lines().stream()
         .map(line -> line.quantity() + line.recipient().orElse(""))
         .collect(Collectors.joining(" "));
   }

@@ -1,5 +1,7 @@
 package io.cellfleet.cli.node;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.cellfleet.cli.converter.ByteSizeConverter;
 import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.base.config.Tuning;
@@ -77,6 +79,15 @@ final class NodeOptions extends OptionGroup {
   @Nullable String uncheckedVersion;
 
   @Option(
+      names = "--replaces",
+      paramLabel = "PATH",
+      split = ",",
+      description =
+          "Abandons stored members that the application lacks, as @Replaces does. After a rollback, this ends the error newer_state, which prints each PATH.",
+      showDefaultValue = Visibility.NEVER)
+  List<String> replacedPaths = new ArrayList<>();
+
+  @Option(
       names = "--zone",
       paramLabel = "NAME",
       defaultValue = "default",
@@ -124,6 +135,7 @@ final class NodeOptions extends OptionGroup {
         version.equals(resolveAppVersion()),
         "--app %s changed while it was loaded; start the node again",
         applicationJars);
+    ApplicationSchema schema = describeSchema(application, version);
     return new FleetNodeFactory(
         application,
         loop -> new S3ObjectStore(loop, location, endpoint),
@@ -134,16 +146,30 @@ final class NodeOptions extends OptionGroup {
                 ports.peerPort(),
                 ports.formatCellUrl(cellHost),
                 version,
-                applicationJars.isEmpty()
-                    ? ApplicationSchema.getDefaultInstance()
-                    : application.describeSchema().toBuilder()
-                        .setUnchecked(version.equals(uncheckedVersion))
-                        .build(),
+                schema,
                 zone,
                 memoryLimit,
                 commitInterval,
                 tuning,
                 postponesFinalization));
+  }
+
+  private ApplicationSchema describeSchema(Application application, String version) {
+    if (applicationJars.isEmpty()) {
+      checkArgument(replacedPaths.isEmpty(), "--replaces requires --app");
+      return ApplicationSchema.getDefaultInstance();
+    }
+    ApplicationSchema schema = application.describeSchema();
+    for (String path : replacedPaths) {
+      checkArgument(
+          schema.getMembersList().stream().noneMatch(member -> member.getPath().equals(path)),
+          "--replaces %s names a member that this application version still has",
+          path);
+    }
+    return schema.toBuilder()
+        .addAllReplacedPaths(replacedPaths)
+        .setUnchecked(version.equals(uncheckedVersion))
+        .build();
   }
 
   /** Nodes with different JARs must differ in version, or a new method gets 404 during a deploy. */

@@ -27,7 +27,7 @@ public final class ArgumentCodec {
   private final boolean queryString;
 
   private ArgumentCodec(Class<?> recordType, Naming naming, boolean queryString) {
-    codec = new RecordCodec(recordType, naming, List.of());
+    codec = new RecordCodec(recordType, CodecScope.createRoot(naming));
     this.queryString = queryString;
     if (queryString) {
       codec.checkMembersAreScalar();
@@ -62,6 +62,19 @@ public final class ArgumentCodec {
   /** Encodes {@code argument} as a client would, without validating it. */
   public ByteString encodeArgument(Object argument) {
     return convertJson(Json.writeDocument(generator -> codec.writeValue(generator, argument)));
+  }
+
+  /** Encodes the {@code argument} of an alarm or message, without validating it. */
+  public ByteString encodeStoredArgument(Object argument, StateMembers members) {
+    return Json.writeDocument(
+        generator -> codec.writeValue(generator, argument),
+        _ -> {},
+        Json.WriteOptions.forStorage(members));
+  }
+
+  /** Returns whether the argument record has any component. */
+  public boolean hasMembers() {
+    return !codec.getMembers().isEmpty();
   }
 
   private Object decodeFromSource(ByteString argument, TypeCodec.Source source) {

@@ -1,49 +1,46 @@
 package io.cellfleet.executor.codec;
 
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import com.google.protobuf.ByteString;
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.RecordComponent;
-import java.lang.reflect.Type;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
 /**
- * Turns each {@link BigDecimal} of an encoded result into a JSON string, which no client rounds.
- * Immutable and thread-safe.
+ * Converts each {@link BigDecimal} of an encoded result between a JSON number and a JSON string,
+ * which no client rounds. Immutable and thread-safe.
+ *
+ * <p>The cell's owner writes the requested form. The entry node converts the result of an owner of
+ * 60a4fa4, and the replay of a command that first asked for the other form.
  *
  * <p>Invariant: all other bytes stay. The result may come from another version of the application,
  * so a member that the type lacks, or has with another shape, is not an error.
  */
 public final class DecimalQuoter {
-  /** The part of a type that leads to decimals. */
-  private sealed interface Shape {}
-
-  private record DecimalShape() implements Shape {}
-
-  private record RecordShape(Map<String, Shape> members) implements Shape {}
-
-  private record CollectionShape(Shape element) implements Shape {}
+  private static final Pattern JSON_NUMBER =
+      Pattern.compile("-?(0|[1-9][0-9]*+)(\\.[0-9]++)?([eE][+-]?[0-9]++)?");
 
   private static final ClassValue<Optional<DecimalQuoter>> QUOTERS =
       new ClassValue<>() {
         @Override
         protected Optional<DecimalQuoter> computeValue(Class<?> type) {
-          return findShape(type).map(DecimalQuoter::new);
+          TypeCodec codec = TypeCodecs.createCodec(type, CodecScope.createRoot(Naming.JAVA));
+          return Optional.of(codec).filter(DecimalQuoter::containsDecimal).map(DecimalQuoter::new);
         }
       };
 
-  private final Shape rootShape;
+  private final TypeCodec rootCodec;
 
-  private DecimalQuoter(Shape rootShape) {
-    this.rootShape = rootShape;
+  private DecimalQuoter(TypeCodec rootCodec) {
+    this.rootCodec = rootCodec;
   }
 
   /** Returns nothing if the supported {@code resultType} contains no decimal. */
@@ -51,52 +48,74 @@ public final class DecimalQuoter {
     return QUOTERS.get(resultType);
   }
 
-  private static Optional<Shape> findShape(Type type) {
-    if (type instanceof ParameterizedType generic) {
-      Optional<Shape> element = findShape(List.of(generic.getActualTypeArguments()).getLast());
-      return generic.getRawType() == Optional.class ? element : element.map(CollectionShape::new);
-    }
-    if (type instanceof Class<?> plain && plain.isRecord()) {
-      Map<String, Shape> members = new HashMap<>();
-      for (RecordComponent component : plain.getRecordComponents()) {
-        findShape(component.getGenericType())
-            .ifPresent(shape -> members.put(component.getName(), shape));
-      }
-      return members.isEmpty() ? Optional.empty() : Optional.of(new RecordShape(members));
-    }
-    return type == BigDecimal.class ? Optional.of(new DecimalShape()) : Optional.empty();
+  private static boolean containsDecimal(TypeCodec rootCodec) {
+    return Streams.stream(Traverser.forGraph(TypeCodec::listChildren).breadthFirst(rootCodec))
+        .anyMatch(DecimalQuoter::isDecimal);
+  }
+
+  private static boolean isDecimal(@Nullable TypeCodec codec) {
+    return codec instanceof ScalarCodec scalar
+        && scalar.syntax() == ScalarCodec.Syntax.NUMBER_OR_STRING;
   }
 
   public ByteString quoteDecimals(ByteString json) {
-    var output = new QuotedCopy(json);
+    return editDecimals(
+        json,
+        (parser, output) -> {
+          if (parser.currentToken().isNumeric()) {
+            int startOffset = Json.getTokenOffset(parser);
+            output.insertQuote(startOffset);
+            output.insertQuote(startOffset + parser.getStringLength());
+          }
+        });
+  }
+
+  public ByteString unquoteDecimals(ByteString json) {
+    return editDecimals(
+        json,
+        (parser, output) -> {
+          if (parser.hasToken(JsonToken.VALUE_STRING)
+              && JSON_NUMBER.matcher(parser.getString()).matches()) {
+            int startOffset = Json.getTokenOffset(parser);
+            output.removeQuote(startOffset);
+            output.removeQuote(startOffset + 1 + parser.getStringLength());
+          }
+        });
+  }
+
+  private ByteString editDecimals(ByteString json, BiConsumer<JsonParser, EditedCopy> editor) {
+    var output = new EditedCopy(json);
     try (JsonParser parser = Json.openStreamParser(json)) {
-      quoteValue(parser, rootShape, output);
+      visitDecimals(parser, rootCodec, () -> editor.accept(parser, output));
     }
     return output.finishCopy();
   }
 
-  private static void quoteValue(JsonParser parser, @Nullable Shape shape, QuotedCopy output) {
+  /** Runs {@code visitor} with the parser at each scalar that {@code codec} has as a decimal. */
+  private static void visitDecimals(
+      JsonParser parser, @Nullable TypeCodec codec, Runnable visitor) {
     JsonToken token = parser.currentToken();
-    switch (shape) {
-      case DecimalShape _ when token.isNumeric() -> {
-        int startOffset = Json.getTokenOffset(parser);
-        output.insertQuote(startOffset);
-        output.insertQuote(startOffset + parser.getStringLength());
-      }
-      case RecordShape(Map<String, Shape> members) when token == JsonToken.START_OBJECT ->
-          Json.forEachMember(parser, name -> quoteValue(parser, members.get(name), output));
-      case CollectionShape(Shape element) when token == JsonToken.START_OBJECT ->
-          Json.forEachMember(parser, _ -> quoteValue(parser, element, output));
-      case CollectionShape(Shape element) when token == JsonToken.START_ARRAY -> {
+    switch (codec) {
+      case ScalarCodec _ when isDecimal(codec) && token.isScalarValue() -> visitor.run();
+      case RecordCodec record when token == JsonToken.START_OBJECT ->
+          Json.forEachMember(
+              parser,
+              name -> {
+                RecordMember member = record.findMember(name);
+                visitDecimals(parser, member == null ? null : member.getCodec(), visitor);
+              });
+      case MapCodec map when token == JsonToken.START_OBJECT ->
+          Json.forEachMember(parser, _ -> visitDecimals(parser, map.valueCodec(), visitor));
+      case ListCodec list when token == JsonToken.START_ARRAY -> {
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          quoteValue(parser, element, output);
+          visitDecimals(parser, list.elementCodec(), visitor);
         }
       }
       case null, default -> parser.skipChildren();
     }
   }
 
-  private static final class QuotedCopy {
+  private static final class EditedCopy {
     /** The size of the parts of a large copy, which therefore needs no contiguous memory. */
     private static final int CHUNK_BYTES = 64 << 10;
 
@@ -106,18 +125,28 @@ public final class DecimalQuoter {
     private final ByteString json;
     private int copiedBytes;
 
-    QuotedCopy(ByteString json) {
+    EditedCopy(ByteString json) {
       this.json = json;
       buffer = ByteBuffer.allocate(Math.min(json.size(), CHUNK_BYTES));
       remaining = json.iterator();
     }
 
-    /** {@code offset} refers to the original, and must not decrease. */
     void insertQuote(int offset) {
+      copyUntil(offset);
+      writeByte((byte) '"');
+    }
+
+    void removeQuote(int offset) {
+      copyUntil(offset);
+      remaining.nextByte();
+      copiedBytes++;
+    }
+
+    /** {@code offset} refers to the original, and must not decrease. */
+    private void copyUntil(int offset) {
       for (; copiedBytes < offset; copiedBytes++) {
         writeByte(remaining.nextByte());
       }
-      writeByte((byte) '"');
     }
 
     private void writeByte(byte value) {

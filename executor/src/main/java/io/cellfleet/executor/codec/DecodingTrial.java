@@ -75,10 +75,14 @@ final class DecodingTrial {
       case RecordCodec record when parser.isExpectedStartObjectToken() ->
           Json.forEachMember(
               parser,
-              name ->
-                  record
-                      .findMemberCodec(name)
-                      .ifPresentOrElse(member -> visitValue(member, parser), parser::skipChildren));
+              name -> {
+                RecordMember member = record.findMember(name);
+                if (member == null) {
+                  parser.skipChildren();
+                } else {
+                  visitValue(member.getCodec(), parser);
+                }
+              });
       case ListCodec list when parser.isExpectedStartArrayToken() -> {
         while (parser.nextToken() != JsonToken.END_ARRAY) {
           decodeElement(list.elementCodec(), parser, LIST_ENTRY_BYTES);

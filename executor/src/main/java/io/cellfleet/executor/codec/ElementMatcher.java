@@ -2,165 +2,218 @@ package io.cellfleet.executor.codec;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
-import com.google.protobuf.ByteString;
+import io.cellfleet.executor.WorkerThread;
+import io.cellfleet.executor.codec.DecodedValue.RecordSource;
 import io.cellfleet.executor.codec.RecordSources.StateView;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the stored element that each element of a rewritten list replaces, among those with its
- * key. Each stored element is used at most once.
+ * Finds the stored element that each element of a rewritten list replaces. Each stored element is
+ * used at most once.
  *
- * <p>A decoded instance replaces the element that it was decoded from, or none if it is a copy from
- * another list. The others are matched in order. Only if their number has changed, or they are a
- * permutation of the stored ones, does each first take a stored element that it equals.
+ * <p>A decoded instance replaces a stored element with its own key and unknown data. A new instance
+ * replaces the stored element with its key. If several have that key, it must have the index of its
+ * predecessor. Everything else is ambiguous, and is reported instead of being guessed.
  */
 final class ElementMatcher {
-  record StoredElement(Object value, ByteString json) {}
+  /** The elements with one key. */
+  private static final class KeyGroup {
+    /** The indexes of the new instances, ascending. */
+    final List<Integer> newIndexes = new ArrayList<>(1);
 
-  /** The elements with one key, as indexes in list order. */
-  private record KeyGroup(List<Integer> indexes, List<Integer> storedIndexes) {}
+    final List<Integer> decodedIndexes = new ArrayList<>(0);
 
-  private final List<?> elements;
-  private final List<StoredElement> stored;
+    /** The indexes of the unmatched stored elements, ascending. */
+    final List<Integer> storedIndexes = new ArrayList<>(1);
+
+    /** Includes the matched ones. */
+    int storedCount;
+  }
+
   private final RecordCodec codec;
-  private final @Nullable StateView sources;
-  private final @Nullable ByteString[] previousJson;
-  private final boolean[] storedMatched;
+  private final List<Object> elements;
+  private final UnknownData.InList stored;
+  private final StateView state;
+  private final Consumer<UnknownMember> ambiguityListener;
 
+  /** By element index: the index of the stored element that it replaces, or -1. */
+  private final int[] predecessors;
+
+  private final boolean[] storedMatched;
+  private int matchCount;
+
+  /** {@code ambiguityListener} may throw. Otherwise the ambiguous elements have no predecessor. */
   ElementMatcher(
-      List<?> elements,
-      List<StoredElement> stored,
-      RecordCodec codec,
-      @Nullable StateView sources) {
+      ListCodec listCodec,
+      List<Object> elements,
+      UnknownData.InList stored,
+      StateView state,
+      Consumer<UnknownMember> ambiguityListener) {
+    codec = (RecordCodec) listCodec.elementCodec();
     this.elements = elements;
     this.stored = stored;
-    this.codec = codec;
-    this.sources = sources;
-    previousJson = new ByteString[elements.size()];
-    storedMatched = new boolean[stored.size()];
+    this.state = state;
+    this.ambiguityListener = ambiguityListener;
+    predecessors = new int[elements.size()];
+    Arrays.fill(predecessors, -1);
+    storedMatched = new boolean[stored.elements().size()];
+    if (stored.instances() != null) {
+      matchByIdentity(stored.instances());
+    }
+    // An append or a removal needs no keys.
+    if (matchCount < Math.min(elements.size(), storedMatched.length)) {
+      matchByKey(stored.decodeElements(codec));
+    }
+  }
+
+  boolean hasPredecessor(int index) {
+    return predecessors[index] >= 0;
+  }
+
+  @Nullable UnknownData findPredecessorData(int index) {
+    return hasPredecessor(index) ? stored.elements().get(predecessors[index]) : null;
+  }
+
+  /** Calls {@code action} with the unknown data of each stored element that has no successor. */
+  void forEachRemoved(Consumer<@Nullable UnknownData> action) {
+    for (int storedIndex = 0; storedIndex < storedMatched.length; storedIndex++) {
+      if (!storedMatched[storedIndex]) {
+        action.accept(stored.elements().get(storedIndex));
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal elements can have different unknown data.
+  private void matchByIdentity(List<Object> instances) {
+    for (int index = 0; index < elements.size(); index++) {
+      RecordSource source = findSource(index);
+      int storedIndex = source == null ? -1 : source.elementIndex();
+      if (storedIndex >= 0
+          && storedIndex < instances.size()
+          && !storedMatched[storedIndex]
+          && instances.get(storedIndex) == elements.get(index)) {
+        addMatch(index, storedIndex);
+      }
+    }
+  }
+
+  private void matchByKey(List<Object> storedValues) {
     Map<Object, KeyGroup> groups = new HashMap<>();
     for (int index = 0; index < elements.size(); index++) {
-      groups
-          .computeIfAbsent(
-              codec.getKey(elements.get(index)),
-              _ -> new KeyGroup(new ArrayList<>(1), new ArrayList<>(1)))
-          .indexes()
-          .add(index);
+      if (!hasPredecessor(index)) {
+        WorkerThread.checkCancellation();
+        KeyGroup group =
+            groups.computeIfAbsent(codec.getKey(elements.get(index)), _ -> new KeyGroup());
+        (findSource(index) == null ? group.newIndexes : group.decodedIndexes).add(index);
+      }
     }
-    for (int index = 0; index < stored.size(); index++) {
-      KeyGroup group = groups.get(codec.getKey(stored.get(index).value()));
+    for (int storedIndex = 0; storedIndex < storedValues.size(); storedIndex++) {
+      KeyGroup group = groups.get(codec.getKey(storedValues.get(storedIndex)));
       if (group != null) {
-        group.storedIndexes().add(index);
+        group.storedCount++;
+        if (!storedMatched[storedIndex]) {
+          group.storedIndexes.add(storedIndex);
+        }
       }
     }
-    groups.values().forEach(this::matchGroup);
-  }
-
-  @Nullable ByteString findPreviousJson(int index) {
-    return previousJson[index];
-  }
-
-  private void matchGroup(KeyGroup group) {
-    List<Integer> indexes = group.indexes();
-    List<Integer> storedIndexes = group.storedIndexes();
-    if (indexes.stream().allMatch(index -> findSource(index) != null)) {
-      return;
-    }
-    if (indexes.size() > 1 || storedIndexes.size() > 1) {
-      indexes.removeIf(this::tryMatchDecoded);
-      storedIndexes.removeIf(storedIndex -> storedMatched[storedIndex]);
-      removeElementsWithSource(indexes, storedIndexes);
-      if (indexes.size() != storedIndexes.size() || isPermutation(indexes, storedIndexes)) {
-        matchEqualElements(indexes, storedIndexes);
-        indexes.removeIf(index -> previousJson[index] != null);
+    for (KeyGroup group : groups.values()) {
+      WorkerThread.checkCancellation();
+      if (!group.decodedIndexes.isEmpty()) {
+        matchDecodedInstances(group);
       }
+      matchNewInstances(group, storedValues);
     }
-    for (int rank = 0; rank < Math.min(indexes.size(), storedIndexes.size()); rank++) {
-      previousJson[indexes.get(rank)] = stored.get(storedIndexes.get(rank)).json();
-    }
-  }
-
-  /** The position may be one in another list, so the stored JSON must also be the element's. */
-  private boolean tryMatchDecoded(int index) {
-    ElementIndexes.Position position =
-        sources == null ? null : sources.getElementIndexes().findPosition(elements.get(index));
-    if (position == null || position.index() >= stored.size() || storedMatched[position.index()]) {
-      return false;
-    }
-    StoredElement candidate = stored.get(position.index());
-    RecordSources.DecodedRecord source = findSource(index);
-    ByteString inheritedJson = source == null ? position.inheritedJson() : source.json();
-    if (!candidate.value().equals(elements.get(index))
-        || !(candidate.json().equals(inheritedJson)
-            || candidate.json().equals(encodeElement(index, inheritedJson)))) {
-      return false;
-    }
-    previousJson[index] = candidate.json();
-    storedMatched[position.index()] = true;
-    return true;
   }
 
   /**
-   * Such an element needs no match, but no other may replace the stored one that it is: its source,
-   * or what an earlier write of the transaction has made of that.
+   * Matches the instances of another decoding, for example one before the command's last write.
+   * Stored elements with equal unknown data are interchangeable, so the same index is preferred.
    */
-  private void removeElementsWithSource(List<Integer> indexes, List<Integer> storedIndexes) {
-    Multiset<ByteString> available =
-        HashMultiset.create(Lists.transform(storedIndexes, index -> stored.get(index).json()));
-    Multiset<ByteString> documents = HashMultiset.create();
-    indexes.removeIf(index -> {
-      RecordSources.DecodedRecord source = findSource(index);
-      if (source == null) {
-        return false;
+  private void matchDecodedInstances(KeyGroup group) {
+    for (int storedIndex : group.storedIndexes) {
+      if (Collections.binarySearch(group.decodedIndexes, storedIndex) >= 0
+          && UnknownData.hasEqualContent(
+              stored.elements().get(storedIndex), findSourceData(storedIndex))) {
+        addMatch(storedIndex, storedIndex);
       }
-      ByteString json = source.json();
-      documents.add(json != null && available.contains(json) ? json : encodeElement(index, json));
-      return true;
-    });
-    storedIndexes.removeIf(index -> documents.remove(stored.get(index).json()));
-  }
-
-  private RecordSources.@Nullable DecodedRecord findSource(int index) {
-    return sources == null ? null : sources.findSource(elements.get(index), codec);
-  }
-
-  private ByteString encodeElement(int index, @Nullable ByteString inheritedJson) {
-    return Json.writeDocument(
-        generator -> codec.replaceValue(generator, elements.get(index), inheritedJson),
-        _ -> {},
-        sources);
-  }
-
-  private boolean isPermutation(List<Integer> indexes, List<Integer> storedIndexes) {
-    return HashMultiset.<Object>create(Lists.transform(indexes, elements::get))
-        .equals(
-            HashMultiset.create(
-                Lists.transform(storedIndexes, index -> stored.get(index).value())));
-  }
-
-  /** Matches by value, and removes the used {@code storedIndexes}. */
-  private void matchEqualElements(List<Integer> indexes, List<Integer> storedIndexes) {
-    Map<Object, Queue<Integer>> candidates = new HashMap<>();
-    for (int storedIndex : storedIndexes) {
+    }
+    group.storedIndexes.removeIf(storedIndex -> storedMatched[storedIndex]);
+    Map<List<Object>, Queue<Integer>> candidates = new HashMap<>();
+    for (int storedIndex : group.storedIndexes) {
       candidates
-          .computeIfAbsent(stored.get(storedIndex).value(), _ -> new ArrayDeque<>(1))
+          .computeIfAbsent(
+              UnknownData.listContent(stored.elements().get(storedIndex)), _ -> new ArrayDeque<>(1))
           .add(storedIndex);
     }
-    for (int index : indexes) {
-      Queue<Integer> matches = candidates.get(elements.get(index));
+    for (int index : group.decodedIndexes) {
+      Queue<Integer> matches =
+          hasPredecessor(index)
+              ? null
+              : candidates.get(UnknownData.listContent(findSourceData(index)));
       if (matches != null && !matches.isEmpty()) {
-        int storedIndex = matches.remove();
-        previousJson[index] = stored.get(storedIndex).json();
-        storedMatched[storedIndex] = true;
+        addMatch(index, matches.remove());
       }
     }
-    storedIndexes.removeIf(storedIndex -> storedMatched[storedIndex]);
+    group.storedIndexes.removeIf(storedIndex -> storedMatched[storedIndex]);
+  }
+
+  private void matchNewInstances(KeyGroup group, List<Object> storedValues) {
+    List<Integer> indexes = group.newIndexes;
+    if (indexes.isEmpty() || group.storedIndexes.isEmpty()) {
+      return;
+    }
+    if (indexes.size() == 1 && group.storedCount == 1) {
+      addMatch(indexes.getFirst(), group.storedIndexes.getFirst());
+      return;
+    }
+    UnknownMember member = null;
+    for (int storedIndex : group.storedIndexes) {
+      member =
+          UnknownMember.selectStricter(
+              member, UnknownData.findStrictestMember(stored.elements().get(storedIndex)));
+    }
+    // Several new instances may have changed their order, which only a permutation reveals. That
+    // is not enough for a newer member.
+    if (indexes.equals(group.storedIndexes)
+        && (indexes.size() == 1
+            || member == null
+            || (!member.isNewer() && !isReordered(indexes, storedValues)))) {
+      indexes.forEach(index -> addMatch(index, index));
+    } else if (member != null) {
+      ambiguityListener.accept(member);
+    }
+  }
+
+  private boolean isReordered(List<Integer> indexes, List<Object> storedValues) {
+    List<Object> newValues = Lists.transform(indexes, elements::get);
+    List<Object> oldValues = Lists.transform(indexes, storedValues::get);
+    return !newValues.equals(oldValues)
+        && HashMultiset.create(newValues).equals(HashMultiset.create(oldValues));
+  }
+
+  private void addMatch(int index, int storedIndex) {
+    predecessors[index] = storedIndex;
+    storedMatched[storedIndex] = true;
+    matchCount++;
+  }
+
+  /** Returns null unless the element at {@code index} keeps its own unknown data. */
+  private @Nullable RecordSource findSource(int index) {
+    RecordSource source = state.findSource(elements.get(index));
+    return source != null && state.isApplicable(source, codec) ? source : null;
+  }
+
+  private @Nullable UnknownData findSourceData(int index) {
+    RecordSource source = findSource(index);
+    return source == null ? null : source.data();
   }
 }

@@ -2,7 +2,6 @@ package io.cellfleet.executor.codec;
 
 import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
-import io.cellfleet.executor.codec.RecordSources.StateView;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -17,6 +16,7 @@ import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.SerializableString;
 import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.base.ParserBase;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 
@@ -67,22 +67,44 @@ public final class Json {
     }
   }
 
-  /** Gives the codecs the document that a parser reads, and the sources of its state. */
+  /** Gives the codecs the document that a parser reads. */
   private static final class ReadContext extends ObjectReadContext.Base {
     private final ByteString document;
-    private final @Nullable StateView sources;
+    private final @Nullable DecodedValue decoding;
 
-    ReadContext(ByteString document, @Nullable StateView sources) {
+    ReadContext(ByteString document, @Nullable DecodedValue decoding) {
       this.document = document;
-      this.sources = sources;
+      this.decoding = decoding;
     }
   }
 
-  private static final class WriteContext extends ObjectWriteContext.Base {
-    private final @Nullable StateView sources;
+  /** How the codecs write one document. */
+  static final class WriteOptions extends ObjectWriteContext.Base {
+    private static final WriteOptions DEFAULT = forResult(ResultFormat.DEFAULT);
 
-    WriteContext(@Nullable StateView sources) {
-      this.sources = sources;
+    private final ResultFormat format;
+    private final @Nullable StateMembers members;
+
+    private WriteOptions(ResultFormat format, @Nullable StateMembers members) {
+      this.format = format;
+      this.members = members;
+    }
+
+    static WriteOptions forResult(ResultFormat format) {
+      return new WriteOptions(format, null);
+    }
+
+    static WriteOptions forStorage(StateMembers members) {
+      return new WriteOptions(ResultFormat.DEFAULT, members);
+    }
+
+    boolean quotesDecimals() {
+      return format.quotesDecimals();
+    }
+
+    /** Returns whether the {@code Optional} at {@code path} is written as null if it is empty. */
+    boolean writesNull(String path) {
+      return format.writesNulls() || (members != null && members.isWidened(path));
     }
   }
 
@@ -90,14 +112,14 @@ public final class Json {
 
   /** Returns the UTF-8 document that {@code writer} generates. */
   public static ByteString writeDocument(Consumer<JsonGenerator> writer) {
-    return writeDocument(writer, _ -> {}, null);
+    return writeDocument(writer, _ -> {}, WriteOptions.DEFAULT);
   }
 
   /** Passes the size of each part to {@code sizeListener}, which may throw, before it keeps it. */
   static ByteString writeDocument(
-      Consumer<JsonGenerator> writer, IntConsumer sizeListener, @Nullable StateView sources) {
+      Consumer<JsonGenerator> writer, IntConsumer sizeListener, WriteOptions options) {
     BoundedOutput output = new BoundedOutput(sizeListener);
-    try (JsonGenerator generator = FACTORY.createGenerator(new WriteContext(sources), output)) {
+    try (JsonGenerator generator = FACTORY.createGenerator(options, output)) {
       writer.accept(generator);
     }
     return output.content;
@@ -125,9 +147,9 @@ public final class Json {
     return openParser(json, null);
   }
 
-  /** The records that are decoded from this parser are added to {@code sources}. */
-  static JsonParser openParser(ByteString json, @Nullable StateView sources) {
-    JsonParser parser = FACTORY.createParser(new ReadContext(json, sources), json.toByteArray());
+  /** The records that are decoded from this parser are added to {@code decoding}. */
+  static JsonParser openParser(ByteString json, @Nullable DecodedValue decoding) {
+    JsonParser parser = FACTORY.createParser(new ReadContext(json, decoding), json.toByteArray());
     parser.nextToken();
     return parser;
   }
@@ -139,12 +161,12 @@ public final class Json {
     return parser;
   }
 
-  static @Nullable StateView findSources(JsonParser parser) {
-    return ((ReadContext) parser.objectReadContext()).sources;
+  static @Nullable DecodedValue findDecoding(JsonParser parser) {
+    return ((ReadContext) parser.objectReadContext()).decoding;
   }
 
-  static @Nullable StateView findSources(JsonGenerator generator) {
-    return ((WriteContext) generator.objectWriteContext()).sources;
+  static WriteOptions getOptions(JsonGenerator generator) {
+    return (WriteOptions) generator.objectWriteContext();
   }
 
   /** Consumes one value, and returns its bytes in the parser's document. */
@@ -154,8 +176,9 @@ public final class Json {
     return sliceFrom(parser, startOffset);
   }
 
+  /** Returns the offset of the current value. Unlike a token's location, it allocates nothing. */
   static int getTokenOffset(JsonParser parser) {
-    return Math.toIntExact(parser.currentTokenLocation().getByteOffset());
+    return Math.toIntExact(((ParserBase) parser).getTokenCharacterOffset() - 1);
   }
 
   /** Returns the parser's document from {@code startOffset} to the end of the current token. */
@@ -178,15 +201,7 @@ public final class Json {
     if (!parser.isExpectedStartObjectToken()) {
       throw DecodingException.forToken("an object", parser);
     }
-    for (int index = 0; ; index++) {
-      if (index < expectedNames.size()) {
-        parser.nextName(expectedNames.get(index));
-      } else {
-        parser.nextName();
-      }
-      if (parser.currentToken() != JsonToken.PROPERTY_NAME) {
-        return;
-      }
+    for (int index = 0; advanceToName(parser, expectedNames, index); index++) {
       String name = parser.currentName();
       parser.nextToken();
       try {
@@ -195,6 +210,17 @@ public final class Json {
         throw e.prependPath(name);
       }
     }
+  }
+
+  /** Moves to the name of an object's member at {@code index}, or returns false at its end. */
+  static boolean advanceToName(
+      JsonParser parser, List<SerializableString> expectedNames, int index) {
+    if (index < expectedNames.size()) {
+      parser.nextName(expectedNames.get(index));
+    } else {
+      parser.nextName();
+    }
+    return parser.currentToken() == JsonToken.PROPERTY_NAME;
   }
 
   /** Writes a member whose value is a slice of another document. */

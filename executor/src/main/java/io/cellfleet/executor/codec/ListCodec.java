@@ -3,7 +3,6 @@ package io.cellfleet.executor.codec;
 import static com.google.common.base.Preconditions.checkNotNull;
 
 import io.cellfleet.executor.WorkerThread;
-import io.cellfleet.executor.codec.RecordSources.StateView;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -22,9 +21,6 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
     if (!parser.isExpectedStartArrayToken()) {
       throw DecodingException.forToken("an array", parser);
     }
-    StateView sources = Json.findSources(parser);
-    long unknownMemberCount = sources == null ? 0 : sources.getUnknownMemberCount();
-    int startOffset = sources == null ? 0 : Json.getTokenOffset(parser);
     List<Object> elements = new ArrayList<>();
     while (parser.nextToken() != JsonToken.END_ARRAY) {
       // Scalars run no application code, whose checks would let the heap guard stop the call.
@@ -34,11 +30,6 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
       } catch (DecodingException e) {
         throw e.prependPath(Integer.toString(elements.size()));
       }
-    }
-    if (sources != null
-        && sources.getUnknownMemberCount() > unknownMemberCount
-        && elementCodec instanceof RecordCodec recordCodec) {
-      sources.addList(elements, recordCodec, Json.sliceFrom(parser, startOffset));
     }
     return Collections.unmodifiableList(elements);
   }
@@ -53,39 +44,14 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
     generator.writeEndArray();
   }
 
-  /** Each element is written as the successor of the one that {@link ElementMatcher} finds. */
   @Override
-  public void rewriteValue(JsonGenerator generator, Object value, JsonParser previous) {
-    List<?> elements = ((List<?>) value).stream().map(ListCodec::checkElement).toList();
-    // The elements of another stored list contain no record.
-    if (!(elementCodec instanceof RecordCodec recordCodec)
-        || elements.isEmpty()
-        || !previous.isExpectedStartArrayToken()) {
-      previous.skipChildren();
-      writeValue(generator, value);
-      return;
-    }
-    List<ElementMatcher.StoredElement> stored = new ArrayList<>();
-    while (previous.nextToken() != JsonToken.END_ARRAY) {
-      int startOffset = Json.getTokenOffset(previous);
-      Object element = recordCodec.readValue(previous, Source.STORAGE);
-      stored.add(new ElementMatcher.StoredElement(element, Json.sliceFrom(previous, startOffset)));
-    }
-    StateView sources = Json.findSources(generator);
-    var matcher = new ElementMatcher(elements, stored, recordCodec, sources);
-    generator.writeStartArray();
-    for (int index = 0; index < elements.size(); index++) {
-      recordCodec.replaceValue(generator, elements.get(index), matcher.findPreviousJson(index));
-    }
-    generator.writeEndArray();
-    if (sources != null && ElementIndexes.hasRepeatedKey(elements, recordCodec::getKey)) {
-      // A further write of the transaction replaces this list.
-      for (int index = 0; index < elements.size(); index++) {
-        sources
-            .getElementIndexes()
-            .setPosition(elements.get(index), index, matcher.findPreviousJson(index));
-      }
-    }
+  public List<TypeCodec> listChildren() {
+    return List.of(elementCodec);
+  }
+
+  @Override
+  public @Nullable Class<?> findRecordType() {
+    return elementCodec.findRecordType();
   }
 
   @Override
@@ -101,7 +67,7 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
     return false;
   }
 
-  private static Object checkElement(@Nullable Object element) {
+  static Object checkElement(@Nullable Object element) {
     return checkNotNull(element, "A list element is null");
   }
 

@@ -2,14 +2,14 @@ package io.cellfleet.executor.codec;
 
 import static com.google.common.base.Preconditions.checkNotNull;
 
-import com.google.protobuf.ByteString;
 import io.cellfleet.executor.WorkerThread;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 
@@ -31,18 +31,30 @@ record MapCodec(TypeCodec valueCodec) implements TypeCodec {
 
   @Override
   public void writeValue(JsonGenerator generator, Object value) {
-    writeEntries(generator, (Map<?, ?>) value, Map.of());
+    generator.writeStartObject();
+    for (Map.Entry<?, ?> entry : ((Map<?, ?>) value).entrySet()) {
+      valueCodec.writeValue(generator, startEntry(generator, entry));
+    }
+    generator.writeEndObject();
+  }
+
+  /** Writes the key of {@code entry}, and returns its value. */
+  static Object startEntry(JsonGenerator generator, Map.Entry<?, ?> entry) {
+    String key = (String) entry.getKey();
+    Object value = checkNotNull(entry.getValue(), "The value of map key '%s' is null", key);
+    Json.checkMemberName(key);
+    generator.writeName(key);
+    return value;
   }
 
   @Override
-  public void rewriteValue(JsonGenerator generator, Object value, JsonParser previous) {
-    Map<String, ByteString> previousJson = new HashMap<>();
-    if (valueCodec instanceof ScalarCodec || !previous.isExpectedStartObjectToken()) {
-      previous.skipChildren();
-    } else {
-      Json.forEachMember(previous, key -> previousJson.put(key, Json.sliceValue(previous)));
-    }
-    writeEntries(generator, (Map<?, ?>) value, previousJson);
+  public List<TypeCodec> listChildren() {
+    return List.of(valueCodec);
+  }
+
+  @Override
+  public @Nullable Class<?> findRecordType() {
+    return valueCodec.findRecordType();
   }
 
   @Override
@@ -57,19 +69,6 @@ record MapCodec(TypeCodec valueCodec) implements TypeCodec {
       }
     }
     return false;
-  }
-
-  private void writeEntries(
-      JsonGenerator generator, Map<?, ?> entries, Map<String, ByteString> previousJson) {
-    generator.writeStartObject();
-    for (Map.Entry<?, ?> entry : entries.entrySet()) {
-      String key = (String) entry.getKey();
-      Object value = checkNotNull(entry.getValue(), "The value of map key '%s' is null", key);
-      Json.checkMemberName(key);
-      generator.writeName(key);
-      valueCodec.replaceValue(generator, value, previousJson.get(key));
-    }
-    generator.writeEndObject();
   }
 
   @Override

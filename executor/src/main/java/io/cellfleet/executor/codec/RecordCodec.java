@@ -3,9 +3,7 @@ package io.cellfleet.executor.codec;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkNotNull;
 
-import com.google.protobuf.ByteString;
 import io.cellfleet.executor.WorkerThread;
-import io.cellfleet.executor.codec.RecordSources.StateView;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
@@ -25,23 +23,26 @@ import tools.jackson.core.io.SerializedString;
 /** A record, as a JSON object with one member per component. */
 final class RecordCodec implements TypeCodec {
   private final Class<?> type;
+  private final String path;
   private final Map<String, RecordMember> members = new LinkedHashMap<>();
-
+  private final List<RecordMember> memberList;
   private final List<SerializableString> memberNames;
   private final List<RecordMember> keyMembers;
 
   /** The canonical constructor, taking an array of the components. */
   private final MethodHandle constructor;
 
-  RecordCodec(Class<?> type, Naming naming, List<Class<?>> enclosingRecords) {
-    checkArgument(!enclosingRecords.contains(type), "record %s contains itself", type.getName());
+  RecordCodec(Class<?> type, CodecScope scope) {
+    checkArgument(
+        scope.enclosingCodecs().stream().noneMatch(codec -> codec.type.equals(type)),
+        "record %s contains itself",
+        type.getName());
     this.type = type;
-    List<Class<?>> records = new ArrayList<>(enclosingRecords);
-    records.add(type);
+    path = scope.path();
     RecordComponent[] components = type.getRecordComponents();
     Class<?>[] parameterTypes = new Class<?>[components.length];
     for (int index = 0; index < components.length; index++) {
-      var member = new RecordMember(index, components[index], naming, records);
+      var member = new RecordMember(index, components[index], this, scope);
       checkArgument(
           members.put(member.getName(), member) == null,
           "two components of record %s are stored as '%s'",
@@ -49,6 +50,7 @@ final class RecordCodec implements TypeCodec {
           member.getName());
       parameterTypes[index] = components[index].getType();
     }
+    memberList = List.copyOf(members.values());
     memberNames = members.keySet().stream().<SerializableString>map(SerializedString::new).toList();
     keyMembers = members.values().stream().filter(RecordMember::isKey).toList();
     try {
@@ -61,8 +63,31 @@ final class RecordCodec implements TypeCodec {
     }
   }
 
-  Optional<TypeCodec> findMemberCodec(String name) {
-    return Optional.ofNullable(members.get(name)).map(RecordMember::getCodec);
+  /** See {@link CodecScope#path}. */
+  String getPath() {
+    return path;
+  }
+
+  List<RecordMember> getMembers() {
+    return memberList;
+  }
+
+  List<SerializableString> getMemberNames() {
+    return memberNames;
+  }
+
+  @Nullable RecordMember findMember(String name) {
+    return members.get(name);
+  }
+
+  @Override
+  public List<TypeCodec> listChildren() {
+    return memberList.stream().map(RecordMember::getCodec).toList();
+  }
+
+  @Override
+  public Class<?> findRecordType() {
+    return type;
   }
 
   void checkMembersAreScalar() {
@@ -75,19 +100,7 @@ final class RecordCodec implements TypeCodec {
 
   @Override
   public Object readValue(JsonParser parser, Source source) {
-    StateView sources = Json.findSources(parser);
-    if (sources == null || !sources.tracksRecord(parser.streamReadContext().getNestingDepth())) {
-      return readMembers(parser, source, sources);
-    }
-    int startOffset = Json.getTokenOffset(parser);
-    long unknownMemberCount = sources.getUnknownMemberCount();
-    Object record = readMembers(parser, source, sources);
-    boolean hasUnknownMember = sources.getUnknownMemberCount() > unknownMemberCount;
-    sources.addSource(record, this, hasUnknownMember ? Json.sliceFrom(parser, startOffset) : null);
-    return record;
-  }
-
-  private Object readMembers(JsonParser parser, Source source, @Nullable StateView sources) {
+    DecodedValue decoding = Json.findDecoding(parser);
     Object[] values = new Object[members.size()];
     Json.forEachMember(
         parser,
@@ -98,13 +111,17 @@ final class RecordCodec implements TypeCodec {
             RecordMember member = getUnsetMember(name, values);
             values[member.getIndex()] = member.readValue(parser, source);
           } else {
-            parser.skipChildren();
-            if (sources != null) {
-              sources.countUnknownMember();
+            if (decoding != null) {
+              decoding.addUnknownMember(this, name, parser.currentToken());
             }
+            parser.skipChildren();
           }
         });
-    return createRecord(values, source);
+    Object record = createRecord(values, source);
+    if (decoding != null) {
+      decoding.addInstance(record);
+    }
+    return record;
   }
 
   /** Builds the record from the decoded names and values of a query string. */
@@ -150,74 +167,19 @@ final class RecordCodec implements TypeCodec {
 
   @Override
   public void writeValue(JsonGenerator generator, Object value) {
-    replaceValue(generator, value, null);
-  }
-
-  /** An instance with a source has the unknown members of that, whichever value it replaces. */
-  @Override
-  public void replaceValue(
-      JsonGenerator generator, Object value, @Nullable ByteString previousJson) {
-    RecordSources.DecodedRecord source = findSource(generator, value);
-    ByteString inheritedJson = source == null ? previousJson : source.json();
-    if (inheritedJson == null) {
-      writeMembers(generator, value);
-      return;
-    }
-    try (JsonParser previous = Json.openParser(inheritedJson)) {
-      rewriteMembers(generator, value, previous);
-    }
-  }
-
-  @Override
-  public void rewriteValue(JsonGenerator generator, Object value, JsonParser previous) {
-    if (findSource(generator, value) == null) {
-      rewriteMembers(generator, value, previous);
-    } else {
-      previous.skipChildren();
-      writeValue(generator, value);
-    }
-  }
-
-  private RecordSources.@Nullable DecodedRecord findSource(JsonGenerator generator, Object value) {
-    StateView sources = Json.findSources(generator);
-    return sources == null ? null : sources.findSource(value, this);
-  }
-
-  private void writeMembers(JsonGenerator generator, Object value) {
-    generator.writeStartObject();
-    for (RecordMember member : members.values()) {
-      member.writeMember(generator, value, null);
-    }
-    generator.writeEndObject();
-  }
-
-  private void rewriteMembers(JsonGenerator generator, Object value, JsonParser previous) {
-    if (!previous.isExpectedStartObjectToken()) {
-      previous.skipChildren();
-      writeMembers(generator, value);
-      return;
-    }
-    boolean[] written = new boolean[members.size()];
-    Map<String, ByteString> previousMembers = new LinkedHashMap<>();
-    generator.writeStartObject();
-    Json.forEachMember(
-        previous,
-        name -> {
-          RecordMember member = members.get(name);
-          if (member == null) {
-            previousMembers.put(name, Json.sliceValue(previous));
-          } else {
-            member.writeMember(generator, value, previous);
-            written[member.getIndex()] = true;
-          }
-        });
-    for (RecordMember member : members.values()) {
-      if (!written[member.getIndex()]) {
-        member.writeMember(generator, value, null);
+    writeStart(generator);
+    for (RecordMember member : memberList) {
+      Object memberValue = member.startMember(generator, value);
+      if (memberValue != null) {
+        member.getCodec().writeValue(generator, memberValue);
       }
     }
-    previousMembers.forEach((name, json) -> Json.writeRawMember(generator, name, json));
     generator.writeEndObject();
+  }
+
+  /** Writes what precedes the members. */
+  void writeStart(JsonGenerator generator) {
+    generator.writeStartObject();
   }
 
   @Override

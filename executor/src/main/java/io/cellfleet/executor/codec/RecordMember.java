@@ -9,7 +9,6 @@ import java.lang.invoke.MethodHandle;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -22,11 +21,15 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.io.SerializedString;
 
 /**
- * One record component as a JSON member. An empty {@code Optional} is an omitted member. Immutable.
+ * One record component as a JSON member. Immutable.
+ *
+ * <p>An empty {@code Optional} is an omitted member. It is stored as null if another application
+ * version has the component as a plain type, since that version would read an omitted one as zero.
  */
 final class RecordMember {
   private final int index;
   private final SerializedString name;
+  private final String path;
   private final String qualifiedName;
   private final boolean optional;
   private final boolean key;
@@ -36,10 +39,11 @@ final class RecordMember {
   private final boolean bounded;
   private final MethodHandle accessor;
 
-  RecordMember(
-      int index, RecordComponent component, Naming naming, List<Class<?>> enclosingRecords) {
+  RecordMember(int index, RecordComponent component, RecordCodec parent, CodecScope parentScope) {
     this.index = index;
-    name = new SerializedString(naming.getName(component, component.getName()));
+    name = new SerializedString(parentScope.naming().getName(component, component.getName()));
+    CodecScope scope = parentScope.enterMember(parent, name.getValue());
+    path = scope.path();
     qualifiedName = component.getDeclaringRecord().getSimpleName() + "." + component.getName();
     optional = component.getType() == Optional.class;
     key = component.isAnnotationPresent(ElementKey.class);
@@ -48,7 +52,7 @@ final class RecordMember {
             ? generic.getActualTypeArguments()[0]
             : component.getGenericType();
     try {
-      codec = TypeCodecs.createCodec(type, naming, enclosingRecords);
+      codec = TypeCodecs.createCodec(type, scope);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(qualifiedName + ": " + e.getMessage(), e);
     }
@@ -146,20 +150,18 @@ final class RecordMember {
   }
 
   /**
-   * Writes this member of {@code record}, and consumes its {@code previous} value if there is one.
+   * Writes the name of this member, and returns the value that must follow. For an empty {@code
+   * Optional} it completes or omits the member, and returns null.
    */
-  void writeMember(JsonGenerator generator, Object record, @Nullable JsonParser previous) {
+  @Nullable Object startMember(JsonGenerator generator, Object record) {
     Object component = getComponent(record);
     Object value = optional ? ((Optional<?>) component).orElse(null) : component;
-    if (value == null) {
-      if (previous != null) {
-        previous.skipChildren();
-      }
-    } else if (previous == null) {
-      codec.writeValue(generator.writeName(name), value);
-    } else {
-      codec.rewriteValue(generator.writeName(name), value, previous);
+    if (value != null) {
+      generator.writeName(name);
+    } else if (Json.getOptions(generator).writesNull(path)) {
+      generator.writeName(name).writeNull();
     }
+    return value;
   }
 
   void writeSample(JsonGenerator generator, RandomGenerator random) {

@@ -2,47 +2,31 @@ package io.cellfleet.executor.codec;
 
 import com.google.common.collect.MapMaker;
 import com.google.protobuf.ByteString;
-import io.cellfleet.executor.WorkerThread;
+import io.cellfleet.executor.codec.DecodedValue.RecordSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 
 /**
- * The stored JSON from which one transaction has decoded each record, so that an instance keeps its
- * own unknown members under any key.
+ * The stored value from which one command has decoded each record instance, so that the instance
+ * keeps its own unknown members under any key.
  *
  * <p>Invariant: a source applies only at the schema path from which it was decoded, since a member
  * can have another meaning in another state or component. It applies only until the state is
- * written with another class, which may declare and change its unknown members. Only the records of
- * the last {@link #MAX_TRACKED_BYTES} of decoded values are retained, or else the last value. List
- * elements that their keys do not identify keep their sources while they are reachable.
+ * written with another class, which may declare and change its unknown members.
+ *
+ * <p>Only the last {@link #MAX_TRACKED_BYTES} of decoded values are retained. An older record
+ * counts as a new instance, for which {@link AmbiguityCheck} has the stricter rules. That check
+ * does not cover the members of a state's other classes, so the records of a state with several
+ * classes keep their sources while they are reachable.
  *
  * <p>Owned by the transaction's thread.
  */
 public final class RecordSources {
   private static final int MAX_TRACKED_BYTES = 1 << 20;
-
-  /**
-   * One decoded record.
-   *
-   * @param instance null in a map with weak keys
-   * @param codec identifies the component path, since no two components share a codec
-   * @param json may be null if the record has no unknown member at any depth
-   * @param offset the number of bytes that were decoded before the value that contains the record
-   */
-  record DecodedRecord(
-      @Nullable Object instance,
-      ByteString stateKey,
-      RecordCodec codec,
-      @Nullable ByteString json,
-      long offset) {}
 
   /**
    * The last write of a state. Each offset is a number of decoded bytes.
@@ -51,86 +35,74 @@ public final class RecordSources {
    */
   private record LastWrite(Class<?> type, long offset, long otherTypeOffset) {}
 
-  /**
-   * A decoded list with unknown members. The other components are as in {@link DecodedRecord}.
-   *
-   * @param retentionLimit the {@link UnindexedLists#decodedBytes} above which it is indexed
-   */
-  private record DecodedList(
-      List<Object> elements,
-      ByteString stateKey,
-      RecordCodec codec,
-      ByteString json,
-      long offset,
-      long retentionLimit) {}
-
-  /**
-   * The lists of one state. The sources of a list's elements take several times its memory, so they
-   * are created only for a write of that state, or once further reads of that state exceed both the
-   * size of the list's value and {@link #MAX_TRACKED_BYTES}.
-   */
-  private static final class UnindexedLists {
-    /** Oldest first. */
-    final Deque<DecodedList> lists = new ArrayDeque<>();
-
-    /** The size of the values that were decoded from this state after that of the first list. */
-    long decodedBytes;
-  }
-
-  private final Map<ByteString, UnindexedLists> unindexedListsByState = new HashMap<>();
-  private final ElementIndexes elementIndexes = new ElementIndexes();
+  private final AmbiguityCheck ambiguityCheck = new AmbiguityCheck();
   private final Map<ByteString, LastWrite> lastWrites = new HashMap<>();
 
-  /** Has weak identity keys. Null until a list with repeated keys has unknown members. */
-  private @Nullable Map<Object, DecodedRecord> elementSources;
-
   /** Oldest first. */
-  private final Deque<DecodedRecord> sources = new ArrayDeque<>(2);
+  private final Deque<DecodedValue> values = new ArrayDeque<>(2);
 
-  /** Has all but the last {@link #unindexedCount} sources. Only a lookup adds to it. */
-  private final IdentityHashMap<Object, DecodedRecord> index = new IdentityHashMap<>(2);
+  /** By state, oldest first: the {@link #values} that are not in {@link #index}. */
+  private final Map<ByteString, Deque<DecodedValue>> unindexedValues = new HashMap<>();
 
-  private int unindexedCount;
+  private final IdentityHashMap<Object, RecordSource> index = new IdentityHashMap<>(2);
+
+  /** The sources that have left {@link #values}, with weak identity keys. Usually null. */
+  private @Nullable Map<Object, RecordSource> weakIndex;
+
+  private final boolean tracksReads;
   private long decodedBytes;
-  private long valueOffset;
   private long cellDeletionOffset;
-  private long unknownMemberCount;
+  private boolean hasUnknownMember;
+
+  private RecordSources(boolean tracksReads) {
+    this.tracksReads = tracksReads;
+  }
+
+  public static RecordSources forCommand() {
+    return new RecordSources(/* tracksReads= */ true);
+  }
+
+  /** A query stores nothing, so it needs no source. */
+  public static RecordSources forQuery() {
+    return new RecordSources(/* tracksReads= */ false);
+  }
 
   /** Returns the view of the value or map that {@code stateKey} identifies, as {@code type}. */
-  public StateView createView(ByteString stateKey, Class<?> type) {
-    return new StateView(stateKey, type);
+  public StateView createView(ByteString stateKey, Class<?> type, StateMembers members) {
+    return new StateView(stateKey, type, members);
+  }
+
+  public AmbiguityCheck getAmbiguityCheck() {
+    return ambiguityCheck;
   }
 
   /** Invalidates every source, since the cell's later writes start from empty state. */
   public void recordCellDeletion() {
     cellDeletionOffset = decodedBytes;
+    ambiguityCheck.recordDeletion();
   }
 
-  private void removeOldestSource() {
-    if (unindexedCount == sources.size()) {
-      unindexedCount--;
-      sources.removeFirst();
-    } else {
-      index.remove(sources.removeFirst().instance());
-    }
-  }
-
-  /** Adds sources that are not subject to {@link #MAX_TRACKED_BYTES}, if a key is repeated. */
-  private void indexList(DecodedList list) {
-    if (!ElementIndexes.hasRepeatedKey(list.elements(), list.codec()::getKey)) {
-      return;
-    }
-    if (elementSources == null) {
-      elementSources = new MapMaker().concurrencyLevel(1).weakKeys().makeMap();
-    }
-    try (JsonParser parser = Json.openParser(list.json())) {
-      for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
-        WorkerThread.checkCancellation();
-        Object element = list.elements().get(index);
-        ByteString json = Json.sliceValue(parser);
-        elementSources.put(
-            element, new DecodedRecord(null, list.stateKey(), list.codec(), json, list.offset()));
-        elementIndexes.setInitialPosition(element, index, json);
+  /** A large value with unknown members stays while the command reads twice its size again. */
+  private void evictValues(int nextByteCount) {
+    while (!values.isEmpty()) {
+      DecodedValue oldest = values.getFirst();
+      long laterBytes = decodedBytes + nextByteCount - oldest.getEndOffset();
+      long ownBytes = oldest.getByteCount();
+      if (oldest.findStrictestMember() == null
+          ? laterBytes + ownBytes <= MAX_TRACKED_BYTES
+          : laterBytes <= Math.max(MAX_TRACKED_BYTES, 2 * ownBytes)) {
+        return;
+      }
+      values.removeFirst().removeFromIndex(index);
+      StateView state = oldest.getState();
+      if (!oldest.isIndexed()) {
+        state.getUnindexedValues().removeFirst();
+      }
+      if (state.members.hasOtherClass(state.type)) {
+        if (weakIndex == null) {
+          weakIndex = new MapMaker().concurrencyLevel(1).weakKeys().makeMap();
+        }
+        oldest.addToIndex(weakIndex);
       }
     }
   }
@@ -139,15 +111,24 @@ public final class RecordSources {
   public final class StateView {
     private final ByteString stateKey;
     private final Class<?> type;
+    private final StateMembers members;
+    private @Nullable Deque<DecodedValue> unindexed;
 
-    private StateView(ByteString stateKey, Class<?> type) {
+    private StateView(ByteString stateKey, Class<?> type, StateMembers members) {
       this.stateKey = stateKey;
       this.type = type;
+      this.members = members;
     }
 
-    /** Invalidates the sources that other classes have decoded from this state. Deletions count. */
-    public void recordWrite() {
-      if (unknownMemberCount > 0 || !sources.isEmpty()) {
+    /** Records the deletion of a key of this state. */
+    public void recordDeletion() {
+      recordWrite();
+      ambiguityCheck.recordDeletion();
+    }
+
+    /** Invalidates the sources that other classes have decoded from this state. */
+    void recordWrite() {
+      if (decodedBytes > 0) {
         lastWrites.put(stateKey, new LastWrite(type, decodedBytes, getMinValidOffset()));
       }
     }
@@ -160,88 +141,93 @@ public final class RecordSources {
       return write.type().equals(type) ? write.otherTypeOffset() : write.offset();
     }
 
-    ElementIndexes getElementIndexes() {
-      indexLists();
-      return elementIndexes;
+    boolean tracksReads() {
+      return tracksReads;
     }
 
-    private void indexLists() {
-      UnindexedLists unindexed = unindexedListsByState.remove(stateKey);
-      while (unindexed != null && !unindexed.lists.isEmpty()) {
-        indexList(unindexed.lists.removeFirst());
-      }
+    ByteString getStateKey() {
+      return stateKey;
     }
 
-    void countUnknownMember() {
-      unknownMemberCount++;
+    StateMembers getMembers() {
+      return members;
     }
 
-    /** Returns the number of unknown members that the transaction has decoded in any state. */
-    long getUnknownMemberCount() {
-      return unknownMemberCount;
+    AmbiguityCheck getAmbiguityCheck() {
+      return ambiguityCheck;
+    }
+
+    /** Returns whether the command has decoded an unknown member in any state. */
+    boolean hasDecodedUnknownMember() {
+      return hasUnknownMember;
     }
 
     /** Called before a stored value of {@code byteCount} bytes is decoded. */
-    void startValue(int byteCount) {
-      valueOffset = decodedBytes;
-      decodedBytes += byteCount;
-      while (!sources.isEmpty() && !isTracked(sources.getFirst().offset())) {
-        removeOldestSource();
+    void prepareDecoding(int byteCount) {
+      evictValues(byteCount);
+    }
+
+    DecodedValue startDecoding(TypeCodec codec, ByteString json) {
+      return new DecodedValue(this, codec, json, decodedBytes);
+    }
+
+    /** Adds {@code value}, which was stored under {@code key}, after its successful decoding. */
+    void finishDecoding(ByteString key, DecodedValue value) {
+      values.addLast(value);
+      getUnindexedValues().addLast(value);
+      decodedBytes = value.getEndOffset();
+      hasUnknownMember |= value.findStrictestMember() != null;
+      ambiguityCheck.recordRead(key, value.findStrictestMember());
+    }
+
+    /** Returns the unknown data of the stored {@code json}, which a write is about to replace. */
+    @Nullable UnknownData findUnknownData(TypeCodec codec, ByteString json) {
+      DecodedValue last = values.peekLast();
+      if (last == null || !last.isDecodingOf(codec, json)) {
+        return Json.readDocument(json, codec::containsUnknownMember)
+            ? UnknownDataParser.parseValue(codec, json, members)
+            : null;
       }
-      UnindexedLists unindexed = unindexedListsByState.get(stateKey);
-      if (unindexed != null) {
-        unindexed.decodedBytes += byteCount;
-        while (!unindexed.lists.isEmpty()
-            && unindexed.decodedBytes > unindexed.lists.getFirst().retentionLimit()) {
-          indexList(unindexed.lists.removeFirst());
-        }
+      if (last.findStrictestMember() == null) {
+        return null;
+      }
+      if (!last.getState().stateKey.equals(stateKey)) {
+        return UnknownDataParser.parseValue(codec, json, members);
+      }
+      indexValues();
+      return last.findData();
+    }
+
+    private Deque<DecodedValue> getUnindexedValues() {
+      if (unindexed == null) {
+        unindexed = unindexedValues.computeIfAbsent(stateKey, _ -> new ArrayDeque<>(2));
+      }
+      return unindexed;
+    }
+
+    /** The index takes more memory than the values, so a write builds it for its own state only. */
+    private void indexValues() {
+      while (!getUnindexedValues().isEmpty()) {
+        getUnindexedValues().removeFirst().addToIndex(index);
       }
     }
 
-    /** Of a value that exceeds the limit, only the outermost record is tracked. */
-    boolean tracksRecord(int nestingDepth) {
-      return nestingDepth == 1 || isTracked(valueOffset);
+    /** Returns null for a new instance, and may do so for one from another state. */
+    @Nullable RecordSource findSource(Object record) {
+      indexValues();
+      RecordSource source = index.get(record);
+      return source == null && weakIndex != null ? weakIndex.get(record) : source;
     }
 
-    private boolean isTracked(long offset) {
-      return decodedBytes - offset <= MAX_TRACKED_BYTES;
+    /** Returns whether {@code source} was decoded at the path of {@code codec} in this state. */
+    boolean hasSamePath(RecordSource source, RecordCodec codec) {
+      return source.codec().equals(codec) && source.stateKey().equals(stateKey);
     }
 
-    void addSource(Object record, RecordCodec codec, @Nullable ByteString json) {
-      sources.addLast(new DecodedRecord(record, stateKey, codec, json, valueOffset));
-      unindexedCount++;
-    }
-
-    /** Adds a decoded list that has unknown members. */
-    void addList(List<Object> elements, RecordCodec elementCodec, ByteString json) {
-      UnindexedLists unindexed =
-          unindexedListsByState.computeIfAbsent(stateKey, _ -> new UnindexedLists());
-      long retentionLimit =
-          unindexed.decodedBytes + Math.max(MAX_TRACKED_BYTES, decodedBytes - valueOffset);
-      unindexed.lists.addLast(
-          new DecodedList(elements, stateKey, elementCodec, json, valueOffset, retentionLimit));
-    }
-
-    /** Returns null unless {@code codec} has decoded {@code record} from this state. */
-    @Nullable DecodedRecord findSource(Object record, RecordCodec codec) {
-      indexLists();
-      if (unindexedCount > 0) {
-        Iterator<DecodedRecord> newest = sources.descendingIterator();
-        for (; unindexedCount > 0; unindexedCount--) {
-          DecodedRecord source = newest.next();
-          index.put(source.instance(), source);
-        }
-      }
-      DecodedRecord source = elementSources == null ? null : elementSources.get(record);
-      if (source == null) {
-        source = index.get(record);
-      }
-      return source != null
-              && source.codec().equals(codec)
-              && source.stateKey().equals(stateKey)
-              && source.offset() >= Math.max(cellDeletionOffset, getMinValidOffset())
-          ? source
-          : null;
+    /** Returns whether a write with {@code codec} stores the unknown data of {@code source}. */
+    boolean isApplicable(RecordSource source, RecordCodec codec) {
+      return hasSamePath(source, codec)
+          && source.offset() >= Math.max(cellDeletionOffset, getMinValidOffset());
     }
   }
 }

@@ -184,17 +184,12 @@ record ScalarCodec(
   /** Refuses text that could not be read back, such as NaN. */
   private void writeText(JsonGenerator generator, String text) {
     var _ = parseText(text);
-    if (syntax == Syntax.STRING) {
+    if (syntax == Syntax.STRING
+        || (syntax == Syntax.NUMBER_OR_STRING && Json.getOptions(generator).quotesDecimals())) {
       generator.writeString(text);
     } else {
       generator.writeNumber(text);
     }
-  }
-
-  @Override
-  public void rewriteValue(JsonGenerator generator, Object value, JsonParser previous) {
-    previous.skipChildren();
-    writeValue(generator, value);
   }
 
   @Override

@@ -13,12 +13,12 @@ public final class SchemaRegistry {
 
   /** Returns the schema of {@code type}, which for a record is a reference. */
   public Map<String, Object> describeType(Class<?> type) {
-    return TypeCodecs.createCodec(type, Naming.JAVA, List.of()).describeSchema(this);
+    return TypeCodecs.createCodec(type, CodecScope.createRoot(Naming.JAVA)).describeSchema(this);
   }
 
   /** Returns one query parameter per component of {@code recordType}. */
   public List<Map<String, Object>> describeParameters(Class<?> recordType) {
-    return new RecordCodec(recordType, Naming.JAVA, List.of()).describeParameters(this);
+    return new RecordCodec(recordType, CodecScope.createRoot(Naming.JAVA)).describeParameters(this);
   }
 
   /** Returns the value of {@code components.schemas}. */

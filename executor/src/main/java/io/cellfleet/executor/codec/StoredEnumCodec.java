@@ -57,12 +57,6 @@ record StoredEnumCodec(ImmutableBiMap<String, Enum<?>> constants) implements Typ
   }
 
   @Override
-  public void rewriteValue(JsonGenerator generator, Object value, JsonParser previous) {
-    previous.skipChildren();
-    writeValue(generator, value);
-  }
-
-  @Override
   public Optional<Object> findZeroValue() {
     return Optional.empty();
   }

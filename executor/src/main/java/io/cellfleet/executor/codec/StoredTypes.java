@@ -54,8 +54,9 @@ public final class StoredTypes {
                 .build());
       }
     } else if (plain.isRecord()) {
-      for (RecordComponent component : plain.getRecordComponents()) {
-        var member = new RecordMember(0, component, Naming.STORED, List.of(plain));
+      var codec = new RecordCodec(plain, CodecScope.createRoot(Naming.STORED));
+      for (RecordMember member : codec.getMembers()) {
+        RecordComponent component = plain.getRecordComponents()[member.getIndex()];
         String memberPath = path + "." + member.getName();
         members.add(
             SchemaMember.newBuilder()

@@ -1,6 +1,6 @@
 package io.cellfleet.executor.codec;
 
-import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
@@ -31,21 +31,14 @@ sealed interface TypeCodec permits ScalarCodec, StoredEnumCodec, RecordCodec, Li
 
   void writeValue(JsonGenerator generator, Object value);
 
-  /** Writes {@code value} with the members of {@code previous} that its type does not declare. */
-  void rewriteValue(JsonGenerator generator, Object value, JsonParser previous);
+  /** Returns the codecs of the values directly within this type. */
+  default List<TypeCodec> listChildren() {
+    return List.of();
+  }
 
-  /**
-   * Writes {@code value} as the successor of the document {@code previousJson}, if there is one.
-   */
-  default void replaceValue(
-      JsonGenerator generator, Object value, @Nullable ByteString previousJson) {
-    if (previousJson == null || this instanceof ScalarCodec) {
-      writeValue(generator, value);
-      return;
-    }
-    try (JsonParser previous = Json.openParser(previousJson)) {
-      rewriteValue(generator, value, previous);
-    }
+  /** Returns the outermost record type within this type, or null if it contains no record. */
+  default @Nullable Class<?> findRecordType() {
+    return null;
   }
 
   /**
@@ -58,7 +51,7 @@ sealed interface TypeCodec permits ScalarCodec, StoredEnumCodec, RecordCodec, Li
   }
 
   /**
-   * Throws if {@link #rewriteValue} could not find the predecessor of a record within this type.
+   * Throws if {@link StateRewriter} could not find the predecessor of a record within this type.
    *
    * @param listDistance 0 outside a list, 1 for a list's element, and more within an element that
    *     is a list or map. It restarts at 0 for the components of a record.

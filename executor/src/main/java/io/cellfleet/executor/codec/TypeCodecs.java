@@ -10,29 +10,29 @@ final class TypeCodecs {
   private TypeCodecs() {}
 
   /**
-   * Returns a codec for {@code type}, which occurs within {@code enclosingRecords}.
+   * Returns a codec for {@code type} at the position {@code scope}.
    *
    * @throws IllegalArgumentException if the type is not supported
    */
-  static TypeCodec createCodec(Type type, Naming naming, List<Class<?>> enclosingRecords) {
+  static TypeCodec createCodec(Type type, CodecScope scope) {
     if (type instanceof Class<?> plain) {
-      if (plain.isEnum() && naming == Naming.STORED) {
+      if (plain.isEnum() && scope.naming() == Naming.STORED) {
         StoredEnumCodec codec = StoredEnumCodec.forType(plain);
         if (codec.hasRenamedConstant()) {
           return codec;
         }
       }
       return plain.isRecord()
-          ? new RecordCodec(plain, naming, enclosingRecords)
+          ? new RecordCodec(plain, scope)
           : ScalarCodec.findCodec(plain).orElseThrow(() -> createUnsupportedTypeError(type));
     }
     if (type instanceof ParameterizedType generic) {
       Type[] arguments = generic.getActualTypeArguments();
       if (generic.getRawType().equals(List.class)) {
-        return new ListCodec(createCodec(arguments[0], naming, enclosingRecords));
+        return new ListCodec(createCodec(arguments[0], scope));
       }
       if (generic.getRawType().equals(Map.class) && arguments[0].equals(String.class)) {
-        return new MapCodec(createCodec(arguments[1], naming, enclosingRecords));
+        return new MapCodec(createCodec(arguments[1], scope));
       }
     }
     throw createUnsupportedTypeError(type);

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkNotNull;
 import com.google.common.primitives.Primitives;
 import com.google.protobuf.ByteString;
 import io.cellfleet.executor.codec.RecordSources.StateView;
-import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -22,7 +21,7 @@ public final class ValueCodec<T> {
       new ClassValue<>() {
         @Override
         protected TypeCodec computeValue(Class<?> type) {
-          return TypeCodecs.createCodec(type, Naming.JAVA, List.of());
+          return TypeCodecs.createCodec(type, CodecScope.createRoot(Naming.JAVA));
         }
       };
 
@@ -30,7 +29,7 @@ public final class ValueCodec<T> {
       new ClassValue<>() {
         @Override
         protected TypeCodec computeValue(Class<?> type) {
-          TypeCodec codec = TypeCodecs.createCodec(type, Naming.STORED, List.of());
+          TypeCodec codec = TypeCodecs.createCodec(type, CodecScope.createRoot(Naming.STORED));
           codec.checkStorable(0);
           return codec;
         }
@@ -60,36 +59,43 @@ public final class ValueCodec<T> {
 
   /** Encodes {@code value}, which replaces the stored {@code previousJson} unless that is null. */
   public ByteString encodeValue(Object value, @Nullable ByteString previousJson) {
-    return encodeState(value, previousJson, null);
+    StateMembers members = StoredMembers.NONE.forState("cell", "state", null);
+    StateView state = RecordSources.forCommand().createView(ByteString.EMPTY, type, members);
+    return encodeState(ByteString.EMPTY, value, previousJson, state);
   }
 
   /** Passes the size of each part of the document to {@code sizeListener}, which may throw. */
-  public ByteString encodeResult(Object value, IntConsumer sizeListener) {
+  public ByteString encodeResult(Object value, ResultFormat format, IntConsumer sizeListener) {
     checkNotNull(value, "Expected a value of %s, got null", type);
     return Json.writeDocument(
-        generator -> codec.writeValue(generator, type.cast(value)), sizeListener, null);
+        generator -> codec.writeValue(generator, type.cast(value)),
+        sizeListener,
+        Json.WriteOptions.forResult(format));
   }
 
-  /** Like {@link #encodeValue}, but a record in {@code sources} keeps its own members. */
+  /**
+   * Encodes {@code value} for the {@code key} of {@code state}, which holds {@code previousJson}.
+   *
+   * @throws NewerStateException if the write could lose or misplace a member of a newer version
+   */
   public ByteString encodeState(
-      Object value, @Nullable ByteString previousJson, @Nullable StateView sources) {
-    checkNotNull(value, "Expected a value of %s, got null", type);
-    if (sources != null) {
-      sources.recordWrite();
-    }
-    ByteString inheritedJson =
-        previousJson != null
-                && !(codec instanceof ScalarCodec)
-                && Json.readDocument(previousJson, codec::containsUnknownMember)
-            ? previousJson
-            : null;
-    // Without any unknown member, no record needs a lookup.
-    boolean needsSources =
-        inheritedJson != null || (sources != null && sources.getUnknownMemberCount() > 0);
+      ByteString key, Object value, @Nullable ByteString previousJson, StateView state) {
+    T typedValue = type.cast(checkNotNull(value, "Expected a value of %s, got null", type));
+    state.recordWrite();
+    boolean hasRecord = codec.findRecordType() != null;
+    UnknownData previous =
+        hasRecord && previousJson != null ? state.findUnknownData(codec, previousJson) : null;
     return Json.writeDocument(
-        generator -> codec.replaceValue(generator, type.cast(value), inheritedJson),
+        generator -> {
+          if (previous != null || (hasRecord && state.hasDecodedUnknownMember())) {
+            new StateRewriter(generator, state)
+                .writeRoot(key, codec, typedValue, previous, previousJson != null);
+          } else {
+            codec.writeValue(generator, typedValue);
+          }
+        },
         _ -> {},
-        needsSources ? sources : null);
+        Json.WriteOptions.forStorage(state.getMembers()));
   }
 
   /**
@@ -111,21 +117,35 @@ public final class ValueCodec<T> {
 
   /** Decodes a value that any application version stored in the state {@code stateName}. */
   public T decodeValue(ByteString json, String stateName) {
-    return decodeState(json, stateName, null);
+    return readValue(json, stateName, null);
   }
 
   /**
    * Must precede {@link #decodeState}. It can allocate much for the values that were read before.
    */
-  public void prepareDecoding(ByteString json, @Nullable StateView sources) {
-    if (sources != null && !(codec instanceof ScalarCodec)) {
-      sources.startValue(json.size());
+  public void prepareDecoding(ByteString json, StateView state) {
+    if (isTracked(state)) {
+      state.prepareDecoding(json.size());
     }
   }
 
-  /** Like {@link #decodeValue}, and adds the value's records to {@code sources}. */
-  public T decodeState(ByteString json, String stateName, @Nullable StateView sources) {
-    try (JsonParser parser = Json.openParser(json, sources)) {
+  /** Decodes the value of {@code key}, and adds its records to the sources of {@code state}. */
+  public T decodeState(ByteString key, ByteString json, String stateName, StateView state) {
+    if (!isTracked(state)) {
+      return decodeValue(json, stateName);
+    }
+    DecodedValue decoding = state.startDecoding(codec, json);
+    T value = readValue(json, stateName, decoding);
+    state.finishDecoding(key, decoding);
+    return value;
+  }
+
+  private boolean isTracked(StateView state) {
+    return state.tracksReads() && codec.findRecordType() != null;
+  }
+
+  private T readValue(ByteString json, String stateName, @Nullable DecodedValue decoding) {
+    try (JsonParser parser = Json.openParser(json, decoding)) {
       return type.cast(codec.readValue(parser, TypeCodec.Source.STORAGE));
     } catch (DecodingException | JacksonException e) {
       throw createReadFailure(stateName, e);

@@ -33,17 +33,18 @@ class DecimalQuoterTest {
         "{'lines':[{'name':'é😀\\':1','count':2,'weight':0.5,'price':`-1E+3`},{'count':1}],'total':`0`}",
         "{'taxes':{'total':[`1.0`,`-2E-7`],'thé':[]}}",
         "{'other':{'total':1.5},'total':`7`}",
-        "{'total':{'total':1},'lines':3,'taxes':{'a':'b'}}"
+        "{'total':{'total':1},'lines':3,'taxes':{'a':'b','c':['n/a']}}"
       })
-  void quotesOnlyDecimals(String template) {
+  void convertsOnlyDecimals(String template) {
     String json = template.replace('\'', '"');
 
-    ByteString quoted =
-        DecimalQuoter.findQuoter(Invoice.class)
-            .orElseThrow()
-            .quoteDecimals(ByteString.copyFromUtf8(json.replace("`", "")));
+    var numbers = ByteString.copyFromUtf8(json.replace("`", ""));
+    var strings = ByteString.copyFromUtf8(json.replace('`', '"'));
+    DecimalQuoter quoter = DecimalQuoter.findQuoter(Invoice.class).orElseThrow();
 
-    assertThat(quoted.toStringUtf8()).isEqualTo(json.replace('`', '"'));
+    assertThat(quoter.quoteDecimals(numbers).toStringUtf8()).isEqualTo(strings.toStringUtf8());
+    assertThat(quoter.quoteDecimals(strings)).isEqualTo(strings);
+    assertThat(quoter.unquoteDecimals(strings).toStringUtf8()).isEqualTo(numbers.toStringUtf8());
   }
 
   @Test

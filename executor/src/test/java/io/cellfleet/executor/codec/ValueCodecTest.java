@@ -118,10 +118,15 @@ class ValueCodecTest {
             "{'first':{'quantity':1,'x':1},'lines':[{'quantity':1,'x':2},{'quantity':2,'x':3}],"
                 + "'linesBySku':{'a':{'quantity':1,'x':4},'b':{'quantity':1,'x':5}}}");
     OldLine line = new OldLine(2, Optional.empty());
-    assertThat(encodeValue(new OldOrder(line, List.of(line, line), Map.of("b", line)), previous))
+    OldLine added = new OldLine(3, Optional.empty());
+    assertThat(encodeValue(new OldOrder(line, List.of(line, added), Map.of("b", line)), previous))
         .isEqualTo(
-            "{'first':{'quantity':2,'x':1},'lines':[{'quantity':2,'x':3},{'quantity':2}],"
+            "{'first':{'quantity':2,'x':1},'lines':[{'quantity':2,'x':3},{'quantity':3}],"
                 + "'linesBySku':{'b':{'quantity':2,'x':5}}}");
+    assertThatThrownBy(
+            () -> encodeValue(new OldOrder(line, List.of(line, line), Map.of()), previous))
+        .isInstanceOf(NewerStateException.class)
+        .hasMessageContaining(".lines.x");
   }
 
   @Test
@@ -252,6 +257,18 @@ class ValueCodecTest {
         .doesNotContainKey("format");
   }
 
+  @Test
+  void encodesResultInTheRequestedFormat() {
+    record Offer(BigDecimal price, double weight, Optional<String> note) {}
+    var codec = new ValueCodec<>(Offer.class);
+    var offer = new Offer(new BigDecimal("1.10"), 0.5, Optional.empty());
+
+    assertThat(codec.encodeResult(offer, new ResultFormat(true, false), _ -> {}))
+        .isEqualTo(toJson("{'price':'1.10','weight':0.5}"));
+    assertThat(codec.encodeResult(offer, new ResultFormat(false, true), _ -> {}))
+        .isEqualTo(toJson("{'price':1.10,'weight':0.5,'note':null}"));
+  }
+
   record LargeFlags(List<Boolean> flags) {}
 
   /** The result budget cannot refuse what is allocated before the first part of the result. */
@@ -261,13 +278,15 @@ class ValueCodecTest {
     var result = new LargeFlags(Collections.nCopies(flagCount, true));
     var codec = new ValueCodec<>(LargeFlags.class);
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    var _ = codec.encodeResult(result, _ -> {});
+    var _ = codec.encodeResult(result, ResultFormat.DEFAULT, _ -> {});
     List<Long> allocatedBytes = new ArrayList<>();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
 
     var _ =
         codec.encodeResult(
-            result, _ -> allocatedBytes.add(threads.getCurrentThreadAllocatedBytes()));
+            result,
+            ResultFormat.DEFAULT,
+            _ -> allocatedBytes.add(threads.getCurrentThreadAllocatedBytes()));
 
     assertThat(allocatedBytes.getFirst() - startBytes).isLessThan(flagCount);
   }

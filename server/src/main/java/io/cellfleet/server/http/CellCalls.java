@@ -43,20 +43,26 @@ final class CellCalls {
                       () ->
                           encodeTracedResponse(
                               request.request(),
-                              quoteDecimals(response.toCellResponse(), quoter),
+                              convertDecimals(request.request(), response.toCellResponse(), quoter),
                               startNanos)));
         });
   }
 
-  /** The owner and its idempotency records have only the form with numbers. */
-  private static CellResponse quoteDecimals(CellResponse response, @Nullable DecimalQuoter quoter) {
+  /** An owner of 60a4fa4 quotes no decimal, and a replay has the form of the first attempt. */
+  private static CellResponse convertDecimals(
+      CellRequest request, CellResponse response, @Nullable DecimalQuoter quoter) {
     CellReply reply = response.getReply();
-    if (quoter == null || !response.hasReply() || reply.getRejected()) {
+    if (quoter == null
+        || !response.hasReply()
+        || reply.getRejected()
+        || !(request.getQuoteDecimals() || reply.getReplayed())) {
       return response;
     }
-    return response.toBuilder()
-        .setReply(reply.toBuilder().setBody(quoter.quoteDecimals(reply.getBody())))
-        .build();
+    ByteString body =
+        request.getQuoteDecimals()
+            ? quoter.quoteDecimals(reply.getBody())
+            : quoter.unquoteDecimals(reply.getBody());
+    return response.toBuilder().setReply(reply.toBuilder().setBody(body)).build();
   }
 
   private FullHttpResponse encodeTracedResponse(

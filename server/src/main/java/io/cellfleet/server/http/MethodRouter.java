@@ -128,10 +128,9 @@ final class MethodRouter {
     if (decimalFormat != null && !decimalFormat.equals("string")) {
       return INVALID_DECIMAL_FORMAT;
     }
+    cellRequest.setQuoteDecimals(decimalFormat != null);
     DecimalQuoter quoter =
-        decimalFormat == null
-            ? null
-            : DecimalQuoter.findQuoter(target.orElseThrow().getResultType()).orElse(null);
+        DecimalQuoter.findQuoter(target.orElseThrow().getResultType()).orElse(null);
     if (isCommand) {
       return query.isEmpty()
           ? routeCommand(request, cellRequest, quoter)

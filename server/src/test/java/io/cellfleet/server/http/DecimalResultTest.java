@@ -9,8 +9,11 @@ import io.cellfleet.api.CellContext;
 import io.cellfleet.api.Command;
 import io.cellfleet.api.Query;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.JvmMonitor;
+import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.executor.Application;
+import io.cellfleet.executor.TransactionRunner;
 import io.cellfleet.server.testing.FakeNode;
 import io.cellfleet.server.trace.RequestTracer;
 import java.io.IOException;
@@ -45,6 +48,16 @@ final class DecimalResultTest extends HttpServerFixture {
     public void setBalance(Balance balance) {}
   }
 
+  @Cell("account")
+  record NewAccount(CellContext context) {
+    record Receipt(BigDecimal amount, BigDecimal fee) {}
+
+    @Command
+    public Receipt deposit() {
+      return new Receipt(BigDecimal.ONE, BigDecimal.TEN);
+    }
+  }
+
   private final CellResponse result = FakeNode.createReply(ByteString.copyFromUtf8(RESULT));
 
   @BeforeEach
@@ -66,6 +79,35 @@ final class DecimalResultTest extends HttpServerFixture {
     assertThat(fetchResponse(request, "", HEADER).body())
         .isEqualTo("{\"amount\":\"12345678901234567.89\",\"count\":2}");
     assertThat(fetchResponse(request, "").body()).isEqualTo(RESULT);
+  }
+
+  @Test
+  void ownerQuotesDecimalThatOnlyItsVersionDeclares() throws IOException {
+    var runner =
+        new TransactionRunner(Application.fromClasses(List.of(NewAccount.class)), (_, _) -> {});
+    node.clientHandler =
+        request ->
+            completedFuture(
+                FakeNode.createReply(
+                    ((ExecutionResult.Returned)
+                            runner.runTransaction(request, CellState.EMPTY.data()))
+                        .body()));
+
+    assertThat(fetchResponse(DEPOSIT, "", HEADER).body())
+        .isEqualTo("{\"amount\":\"1\",\"fee\":\"10\"}");
+    assertThat(fetchResponse(DEPOSIT, "").body()).isEqualTo("{\"amount\":1,\"fee\":10}");
+  }
+
+  @Test
+  void replayWithoutTheHeaderHasNumbers() throws IOException {
+    CellResponse.Builder replay = result.toBuilder();
+    replay
+        .getReplyBuilder()
+        .setBody(ByteString.copyFromUtf8("{\"amount\":\"12345678901234567.89\",\"count\":2}"))
+        .setReplayed(true);
+    node.clientHandler = _ -> completedFuture(replay.build());
+
+    assertThat(fetchResponse(DEPOSIT, "").body()).isEqualTo(RESULT);
   }
 
   @Test

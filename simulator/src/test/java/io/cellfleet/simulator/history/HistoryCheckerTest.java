@@ -200,10 +200,10 @@ class HistoryCheckerTest {
       return entries.get(key);
     }
 
-  @Override
-  public Iterator<Map.Entry<ByteString, ByteString>> scanBefore(ByteString toKey) {
-    return entries.headMap(toKey, false).descendingMap().entrySet().iterator();
-  }
+    @Override
+    public Iterator<Map.Entry<ByteString, ByteString>> scanBefore(ByteString toKey) {
+      return entries.headMap(toKey, false).descendingMap().entrySet().iterator();
+    }
 
     @Override
     public Iterator<Map.Entry<ByteString, ByteString>> scanFrom(ByteString fromKey) {

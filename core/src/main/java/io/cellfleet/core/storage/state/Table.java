@@ -180,7 +180,9 @@ public final class Table implements StateSnapshot {
     if (children.length == 0) {
       List<Map.Entry<ByteString, ByteString>> entries = new ArrayList<>();
       int endOffset = seek(bound).getOffset();
-      for (var cursor = new SortedRun.Cursor(page); cursor.getOffset() < endOffset; cursor.advance()) {
+      for (var cursor = new SortedRun.Cursor(page);
+          cursor.getOffset() < endOffset;
+          cursor.advance()) {
         entries.add(cursor.getEntry());
       }
       return entries;

@@ -145,7 +145,9 @@ public final class Transaction {
       return snapshot.scanFrom(fromKey);
     }
     Iterator<Map.Entry<ByteString, ByteString>> unchanged =
-        isDeletedWithCell(fromKey) ? Collections.emptyIterator() : new UnchangedEntries(snapshot.scanFrom(fromKey), /* descending= */ false);
+        isDeletedWithCell(fromKey)
+            ? Collections.emptyIterator()
+            : new UnchangedEntries(snapshot.scanFrom(fromKey), /* descending= */ false);
     return Iterators.mergeSorted(
         List.of(unchanged, getWrittenEntries().tailMap(fromKey).entrySet().iterator()),
         Map.Entry.comparingByKey(KEY_ORDER));

@@ -52,7 +52,8 @@ class TransactionTest {
 
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true", "true, true"})
-  void loopThatRemovesTheFirstEntryReadsEachEntryAFewTimes(boolean overwritesFirst, boolean descending) {
+  void loopThatRemovesTheFirstEntryReadsEachEntryAFewTimes(
+      boolean overwritesFirst, boolean descending) {
     int entryCount = 2_000;
     Map<ByteString, Optional<ByteString>> entries = new HashMap<>();
     IntStream.range(0, entryCount)

@@ -1,0 +1,122 @@
+package io.cellfleet.executor.codec;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses the writes of one command that could lose or misplace a newer member.
+ *
+ * <p>A new record instance gets the unknown members of the record that it replaces. That is right
+ * for an update in place, and wrong if cell code has rebuilt the instance from another record. The
+ * two cannot be told apart, so a new instance is refused if the command has seen another possible
+ * origin and either record has a newer member. Possible origins are the values that the command has
+ * read under other keys, and the records that it has read and removed.
+ *
+ * <p>Owned by the transaction's thread.
+ */
+public final class AmbiguityCheck {
+  /** The first key whose record-valued content was decoded. */
+  private @Nullable ByteString firstKey;
+
+  private boolean hasSeveralKeys;
+
+  /** The first newer member that was decoded, and its key. */
+  private @Nullable UnknownMember firstNewerMember;
+
+  private @Nullable ByteString firstNewerKey;
+
+  /** A newer member that was decoded under a key other than {@link #firstNewerKey}. */
+  private @Nullable UnknownMember secondNewerMember;
+
+  /** A newer member of a record that the command may have removed after reading it. */
+  private @Nullable UnknownMember removedMember;
+
+  /** The types of the removed records, each with one of their newer members if they have any. */
+  private final Map<Class<?>, @Nullable UnknownMember> removedTypes = new HashMap<>();
+
+  private @Nullable NewerStateException refusal;
+
+  /** Returns the first refusal, which ends the command even if cell code has caught it. */
+  public @Nullable NewerStateException findRefusal() {
+    return refusal;
+  }
+
+  /** Throws if the argument of an alarm or message could be a copy that lacks a newer member. */
+  public void checkStoredArgument() {
+    refuseIfNewer(firstNewerMember, "passes an argument to an alarm or message after reading it");
+  }
+
+  void recordRead(ByteString key, @Nullable UnknownMember strictestMember) {
+    if (firstKey == null) {
+      firstKey = key;
+    } else if (!hasSeveralKeys) {
+      hasSeveralKeys = !firstKey.equals(key);
+    }
+    if (!isNewer(strictestMember)) {
+      return;
+    }
+    if (firstNewerKey == null) {
+      firstNewerKey = key;
+      firstNewerMember = strictestMember;
+    } else if (secondNewerMember == null && !firstNewerKey.equals(key)) {
+      secondNewerMember = strictestMember;
+    }
+  }
+
+  /** Records the deletion of a key or of the cell. */
+  void recordDeletion() {
+    removedMember = UnknownMember.selectStricter(removedMember, firstNewerMember);
+  }
+
+  /** Records that a write omits a stored record of {@code type}. */
+  void recordRemoval(Class<?> type, @Nullable UnknownMember strictestMember) {
+    // A command that has read no record cannot have copied this one.
+    if (firstKey != null) {
+      UnknownMember newer = isNewer(strictestMember) ? strictestMember : null;
+      removedMember = UnknownMember.selectStricter(removedMember, newer);
+      removedTypes.put(type, UnknownMember.selectStricter(removedTypes.get(type), newer));
+    }
+  }
+
+  /**
+   * Throws if the write of {@code key} is ambiguous. Its removals must have been recorded.
+   *
+   * @param newTypes the types of its new instances, each with a member that one of them inherits
+   * @param addsRecord whether a new instance may replace no stored record
+   */
+  void checkWrite(
+      ByteString key, Map<Class<?>, @Nullable UnknownMember> newTypes, boolean addsRecord) {
+    boolean hasReadOtherKey = hasSeveralKeys || (firstKey != null && !firstKey.equals(key));
+    newTypes.forEach((type, inheritedMember) -> {
+      if (hasReadOtherKey) {
+        String cause = "stores a new record instance after reading a record under another key";
+        refuseIfNewer(key.equals(firstNewerKey) ? secondNewerMember : firstNewerMember, cause);
+        refuseIfNewer(inheritedMember, cause);
+      }
+      String cause = "removes a record and stores a new record instance";
+      if (addsRecord) {
+        refuseIfNewer(removedMember, cause);
+      }
+      if (removedTypes.containsKey(type)) {
+        refuseIfNewer(removedTypes.get(type), cause);
+        refuseIfNewer(inheritedMember, cause);
+      }
+    });
+  }
+
+  /** Throws {@link NewerStateException} if {@code member} is a newer one. */
+  void refuseIfNewer(@Nullable UnknownMember member, String cause) {
+    if (member != null && member.isNewer()) {
+      if (refusal == null) {
+        refusal = new NewerStateException(member, cause);
+      }
+      throw refusal;
+    }
+  }
+
+  private static boolean isNewer(@Nullable UnknownMember member) {
+    return member != null && member.isNewer();
+  }
+}
