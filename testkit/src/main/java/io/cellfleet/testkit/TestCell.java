@@ -44,7 +44,8 @@ public final class TestCell<C> {
   /**
    * Returns a handle whose commands have {@code key}. For 2 minutes of the fleet's time, a repeat
    * gets the first result or rejection and does not run, and another command throws {@link
-   * IllegalArgumentException}.
+   * IllegalArgumentException}. A later repeat within 24 hours throws {@link IllegalStateException},
+   * where a fleet answers 410.
    */
   public TestCell<C> withIdempotencyKey(String key) {
     return new TestCell<>(fleet, cellId, key);

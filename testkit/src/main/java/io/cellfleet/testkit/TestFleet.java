@@ -69,6 +69,7 @@ public final class TestFleet {
 
   private final Map<CellId, CellState> states = new TreeMap<>();
   private final Map<ByteString, RejectionException> rejectionsByBody = new HashMap<>();
+  private final RememberedKeys rememberedKeys = new RememberedKeys();
   private Application application;
   private SchemaGuard schemaGuard;
   private RecordedSchema recordedSchema;
@@ -269,6 +270,9 @@ public final class TestFleet {
     if (hasClientKey && earlierReply.isPresent()) {
       return replayReply(request, earlierReply.get());
     }
+    if (hasClientKey) {
+      rememberedKeys.checkKeyIsNew(cell, request);
+    }
     List<Throwable> thrown = new ArrayList<>(1);
     var runner =
         new TransactionRunner(application, schemaGuard, (_, exception) -> thrown.add(exception));
@@ -289,6 +293,10 @@ public final class TestFleet {
             throw new IllegalStateException(error.getDetail());
           });
       states.put(cell, newState);
+      if (hasClientKey) {
+        rememberedKeys.addKey(
+            cell, request, /* applied= */ result instanceof ExecutionResult.Returned);
+      }
     }
     if (result instanceof ExecutionResult.Answered answered
         && !(result instanceof ExecutionResult.Rejected)) {

@@ -74,6 +74,13 @@ class ExamplesTest {
         .hasMessageContaining("already used");
 
     fleet.advanceTime(Duration.ofMinutes(1));
+    assertThatThrownBy(() -> retrying.callMethod(Cart::startCheckout, ORDER_ID))
+        .hasMessageContaining("outcome_expired")
+        .hasMessageContaining("applied=false");
+    assertThatThrownBy(() -> retrying.callMethod(Cart::deleteCart))
+        .hasMessageContaining("already used");
+
+    fleet.advanceTime(Duration.ofHours(24));
     assertThat(retrying.callMethod(Cart::startCheckout, ORDER_ID).status())
         .isEqualTo(Order.Status.PENDING);
   }
