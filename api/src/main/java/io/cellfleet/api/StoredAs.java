@@ -12,6 +12,9 @@ import java.lang.annotation.Target;
  *
  * <p>Stored values, alarms and messages are read and written under the stored name, so versions
  * from before and after the rename can share a fleet. Clients see the Java name.
+ *
+ * <p>With its own name, it declares that a component or constant has only moved past another of its
+ * type, and that the two have not swapped names.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

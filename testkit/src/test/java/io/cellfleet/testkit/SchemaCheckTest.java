@@ -136,6 +136,7 @@ class SchemaCheckTest {
           @Handler public void x() {} => @Handler public void y() {} // @Replaces("c.x()") |
           @Command public void x(U u) {} record U(long a, long b) {} => @Command public void x(U u) {} record U(long b, long a) {} |
           @Handler public void x(U u) {} record U(long a, long b) {} => @Handler public void x(U u) {} record U(long b, long a) {} | c.x().b now precedes a
+          @Command public void x(U u) {} record U(long a, long b) {} => @Handler public void x(U u) {} record U(long b, long a) {} |
           @Handler public void x() {} => | c.x() was removed
           @Handler public void x() {} => @Handler public void x(U u) {} record U(UUID u) {} | Stored values lack c.x().u
           @Handler public void x(U u) {} record U(UUID u) {} => @Handler public void x() {} // @Replaces("c.x().u") | it is Optional

@@ -52,11 +52,20 @@ final class ClassComparison {
     return declaredByPath.values().stream()
         .filter(declared ->
             recordedByPath.get(declared.getPath()).stream()
-                .noneMatch(recorded ->
-                    recorded.getName().equals(declared.getName())
-                        && recorded.getOrigin() == declared.getOrigin()
-                        && hasEqualLayout(recorded, declared)))
+                .noneMatch(recorded -> isRecordOf(recorded, declared)))
         .toList();
+  }
+
+  /** Returns whether the version has a class with the name, origin and layout of {@code recorded}. */
+  boolean isDeclared(StoredClass recorded) {
+    return declaredByPath.get(recorded.getPath()).stream()
+        .anyMatch(declared -> isRecordOf(recorded, declared));
+  }
+
+  private static boolean isRecordOf(StoredClass recorded, StoredClass declared) {
+    return recorded.getName().equals(declared.getName())
+        && recorded.getOrigin() == declared.getOrigin()
+        && hasEqualLayout(recorded, declared);
   }
 
   /** Describes each conflict between {@code declared} and a class that it may succeed. */

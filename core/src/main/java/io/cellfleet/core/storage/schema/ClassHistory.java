@@ -1,5 +1,6 @@
 package io.cellfleet.core.storage.schema;
 
+import java.util.Comparator;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
@@ -16,8 +17,7 @@ import java.util.function.Predicate;
  * Checks and records the layout of each class with which a state or argument is read, as pure
  * functions. {@link SchemaHistory} does that for the stored data, which is the union of them.
  *
- * <p>Invariant: the recorded classes have at most {@link #MAX_CLASS_BYTES}; beyond that, the oldest
- * layouts are dropped.
+ * <p>Invariant: the recorded classes have at most {@link #MAX_CLASS_BYTES}; beyond that, the layouts that have been unused the longest are dropped.
  */
 public final class ClassHistory {
   static final int MAX_CLASS_BYTES = 3 << 19;
@@ -109,21 +109,23 @@ public final class ClassHistory {
     boolean ranOnEarlierRelease =
         hasRun && !recorded.getFingerprintsWithClassesList().contains(fingerprint);
     var comparison = new ClassComparison(recorded.getClassesList(), schema);
-    List<StoredClass> added = comparison.listUnrecordedClasses();
+    List<StoredClass> added =
+        comparison.listUnrecordedClasses().stream()
+            .filter(entry -> isStored.test(entry.getPath()))
+            .toList();
     if (!ranOnEarlierRelease && !schema.getUnchecked()) {
       checkClasses(
-          comparison,
-          added.stream()
-              .filter(entry -> (newClasses || isUnscanned(entry)) && isStored.test(entry.getPath()))
-              .toList());
+          comparison, added.stream().filter(entry -> newClasses || isUnscanned(entry)).toList());
     }
     if (!newClasses && added.isEmpty()) {
       return recorded;
     }
     // A version that has run before may only be restarting during the deploy of a later one.
-    Iterable<StoredClass> retained =
-        Iterables.filter(
-            recorded.getClassesList(), entry -> !(newClasses && comparison.isSuperseded(entry)));
+    List<StoredClass> retained =
+        recorded.getClassesList().stream()
+            .filter(entry -> !(newClasses && comparison.isSuperseded(entry)))
+            .sorted(Comparator.comparing(entry -> !comparison.isDeclared(entry)))
+            .toList();
     return setClasses(recorded, Iterables.concat(added, retained)).toBuilder()
         .clearClassFingerprints()
         .addAllClassFingerprints(

@@ -231,6 +231,23 @@ class SchemaStoreTest {
     assertThat(updated.getMembers(1)).isEqualTo(full.getMembers(0));
   }
 
+  @Test
+  void keepsLayoutsInUseAtTheSizeLimitOfClasses() {
+    StoredClass used = createUnscannedClass("cents");
+    RecordedSchema.Builder full = RecordedSchema.newBuilder();
+    for (int index = 0; index < ClassHistory.MAX_CLASS_BYTES / 1000; index++) {
+      full.addClasses(used.toBuilder().setPath(index + "." + "x".repeat(1000)));
+    }
+
+    RecordedSchema updated =
+        SchemaHistory.addVersion(
+            full.addClasses(used).build(),
+            createSchema("account").toBuilder().addClasses(used).build());
+
+    assertThat(updated.getClassesCount()).isLessThan(full.getClassesCount());
+    assertThat(updated.getClassesList()).startsWith(used, full.getClasses(0));
+  }
+
   private CompletableFuture<Void> recordSchema(String... cellTypes) {
     var versionCheck = new RunningVersionCheck("v1", () -> completedFuture(List.of()));
     return new SchemaStore(
