@@ -42,6 +42,8 @@ failures follow, as they were written at the time; a note at the top says what a
 - [The cell API and its stored format](cell-api.md)
 - [Isolating cell code](cell-isolation.md)
 - [Stored schema](stored-schema.md)
+- [Enforcing the schema when state is opened](schema-enforcement.md)
+- [Loading JARs as build tools produce them](application-jars.md)
 - [The time that cell code sees](cell-time.md)
 - [Alarms and messages in the cell API](alarms-and-messages-api.md)
 - [Exactly-once messages without unbounded receipts](messages.md)

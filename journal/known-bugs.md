@@ -11,7 +11,7 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 | K3 | A suspension stops both clocks of an entry node | **Fixed**: `NodeServerTest.runsNoRequestFromConnectionThatPredatesJumpOfStoreDate`. [No duplicate was reproduced](bugs/idempotency/suspended-entry-node.md) before the fix |
 | K4 | A command delayed for 2 minutes applies twice | **Fixed** with `Cell-Deadline`: `CallDeadlineTest`. **Impossible** without it, since a delayed copy [equals a new use of the key](bugs/client/client-delayed-request.md): `DelayedRequestTest` |
 | K5 | Witness reads are stale | **Fixed** by [removing them](bugs/ownership/suspended-witness.md): `ReadRevocationTest.neverConfirmsReadsAsWitness` |
-| K6 | The schema check misses renames | **Fixed** for a rename over two deploys: `SchemaCheckTest`. **Impossible** for swapped names, reflection and a missing `schema`, where the node has [the input of a valid deploy](bugs/schema/undeclared-removals.md). For one of a state's several classes, it is fixed within one deploy, and **open** [over two, to another class's name, or beside an added or removed class](bugs/schema/rename-in-one-class.md) |
+| K6 | The schema check misses renames | **Fixed** for a rename over two deploys, swapped names, reflection, several classes and a deleted `schema`, by [recording each class](schema-enforcement.md): `SchemaCheckTest`, `UnscannedStateTest`, `SchemaStoreTest` |
 | K7 | A node of 9fe86a9 keeps its bugs | **Impossible**: a released binary cannot change, and it cannot replay a recorded rejection. It ends with the upgrade. `KnownFleetIssuesTest.appliesNoCommandAfterItsRejectionBesideNodeOfFirstRelease` gives a current node that release's lease |
 | K8 | Objects that are put back, and other undetected damage | **Fixed** for a [lease or ownership record](bugs/damage/earlier-version.md): `VersionMarksTest`. **Impossible** for an object with its mark, or a whole bucket, which then equals an earlier valid state: `KnownIssuesTest.detectsEarlierVersionOfOwnershipRecordWithoutItsMark`. The seal, checksum and memory cases have no test |
 | K9 | A wrong `Date` fires alarms early | **Impossible** without trusting another clock: a store that stays ahead gives the nodes the same input as clocks of theirs that are behind. `KnownIssuesTest.firesNoAlarmEarlyIfStoreDateStaysAhead` |

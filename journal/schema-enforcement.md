@@ -72,7 +72,10 @@ rename guess that used it are deleted, as is the fingerprint that was written on
 A fingerprint that was recorded without classes is accepted once, unchecked. Of two versions that ran only on 60a4fa4, have equal unions
 and have incompatible layouts, the second to start is therefore refused: its input is that of the swap. `--record-schema` starts it.
 
-MEASURED
+On real processes and a store of 20-150 ms, three versions of an application with a two-class state and a reflectively opened one went through
+these steps: an upgrade from 60a4fa4, a rollback to a version that only 60a4fa4 had run, mixed fleets, the return to 60a4fa4, a deploy
+there, and a second upgrade. Every read and write of 12 cells after each step was correct. A swap and a reflective rename were refused after both upgrades.
+The slowest read was 336 ms with a first open, and 221 ms on 60a4fa4 (one run). `schema` grew from 279 to 671 bytes with the first upgrade.
 
 ## Not detected
 

@@ -4,7 +4,8 @@
 before it creates a lease. A rename is declared with `@StoredAs`, which keeps the old name in storage for good. State is found in
 the bytecode.
 
-**Since replaced in part.** [Every removal](bugs/schema/undeclared-removals.md) must now be declared.
+**Since replaced in part.** [Every removal](bugs/schema/undeclared-removals.md) must now be declared, and
+[each class is recorded](schema-enforcement.md), also if the scan misses it.
 
 ## Problem
 

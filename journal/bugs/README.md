@@ -228,7 +228,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`inspect` exited with 0 after a failed write of its output](backup/incomplete-output.md)
 - [Without a UTF-8 locale, non-ASCII arguments changed silently](backup/posix-locale.md)
 - [`restore --ca-certificate` could not read a bucket with a public certificate](backup/restore-bucket-authorities.md)
-- [A new fleet refuses a backup from before two deploys (open)](backup/restore-class-counts.md)
+- [A new fleet refuses a backup from before two deploys](backup/restore-class-counts.md)
 - [A restore of cells that had grown ended their owner](backup/restore-grown-cells.md)
 - [A delayed request of an interrupted restore erased later writes](backup/restore-late-request.md)
 - [A restore bypassed the schema check](backup/restore-schema.md)

@@ -1,4 +1,6 @@
-# A new fleet refuses a backup from before two deploys (open)
+# A new fleet refuses a backup from before two deploys
+
+**Since fixed** by [recording each class](../../schema-enforcement.md), which replaced the class counts.
 
 **Found by** an independent model tester of the schema check and cell code. It is a regression within this release.
 

@@ -1,5 +1,7 @@
 # The schema check missed a rename in one of the classes that open a state
 
+**Since fixed** by [recording each class](../../schema-enforcement.md), which replaced the class counts.
+
 **Found by** reading the [scan of enums](uncalled-enum-code.md). 83c3b02 has it too.
 
 **Symptom.** A cart read a constant of an enum whose lambda opens the booking cell's state. Both states had one name, and both records a field `cents`. A version that renamed the

@@ -56,7 +56,9 @@ final class ClassComparison {
         .toList();
   }
 
-  /** Returns whether the version has a class with the name, origin and layout of {@code recorded}. */
+  /**
+   * Returns whether the version has a class with the name, origin and layout of {@code recorded}.
+   */
   boolean isDeclared(StoredClass recorded) {
     return declaredByPath.get(recorded.getPath()).stream()
         .anyMatch(declared -> isRecordOf(recorded, declared));

@@ -1,6 +1,5 @@
 package io.cellfleet.core.storage.schema;
 
-import java.util.Comparator;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
@@ -9,6 +8,7 @@ import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.StoredClass;
 import io.cellfleet.core.spi.AcceptedSchema;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -17,7 +17,8 @@ import java.util.function.Predicate;
  * Checks and records the layout of each class with which a state or argument is read, as pure
  * functions. {@link SchemaHistory} does that for the stored data, which is the union of them.
  *
- * <p>Invariant: the recorded classes have at most {@link #MAX_CLASS_BYTES}; beyond that, the layouts that have been unused the longest are dropped.
+ * <p>Invariant: the recorded classes have at most {@link #MAX_CLASS_BYTES}; beyond that, the
+ * layouts that have been unused the longest are dropped.
  */
 public final class ClassHistory {
   static final int MAX_CLASS_BYTES = 3 << 19;
