@@ -50,7 +50,7 @@ public final class LogSubsystem {
             scope,
             storage.layers,
             lease,
-            storage.deletions,
+            new RecordObjects(scope, bucket, storage.deletions, context.incarnation()),
             membership,
             firstUncheckpointedSequence);
     var election =

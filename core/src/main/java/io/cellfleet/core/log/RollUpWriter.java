@@ -9,12 +9,10 @@ import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.RollUp;
-import io.cellfleet.core.storage.bucket.DeletionQueue;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.layer.LogRecords;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
-import io.cellfleet.core.storage.segment.LogKeys;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,7 +43,7 @@ public final class RollUpWriter {
   private final LayerStore layers;
   private final LeaseKeeper lease;
   private final Membership membership;
-  private final DeletionQueue deletions;
+  private final RecordObjects objects;
   private final LongSupplier firstUncheckpointedSequence;
   private final List<LogRecord> newRecords = new ArrayList<>();
 
@@ -60,24 +58,25 @@ public final class RollUpWriter {
   /** The size of the published roll-ups and of the one that is being written. */
   private long rollUpBytes;
 
-  public RollUpWriter(
+  RollUpWriter(
       TaskScope scope,
       LayerStore layers,
       LeaseKeeper lease,
-      DeletionQueue deletions,
+      RecordObjects objects,
       Membership membership,
       LongSupplier firstUncheckpointedSequence) {
     this.scope = scope;
     this.layers = layers;
     this.lease = lease;
     this.membership = membership;
-    this.deletions = deletions;
+    this.objects = objects;
     this.firstUncheckpointedSequence = firstUncheckpointedSequence;
   }
 
   public void startTimers() {
     scope.repeatSequentially(
         () -> Comparators.min(membership.scaleInterval(INTERVAL), MAX_INTERVAL), this::writeRollUp);
+    objects.startTimers(membership);
   }
 
   /** Returns the bytes of committed records that a recovery would read, large changes aside. */
@@ -94,7 +93,7 @@ public final class RollUpWriter {
 
   /** Deletes a result of {@link #writeLargeChange} that no record references. */
   public void discardLargeChange(Layer reference) {
-    deletions.enqueueLayer(reference.getKey());
+    objects.deleteObject(reference.getKey());
   }
 
   void addCommittedRecord(LogRecord record) {
@@ -141,7 +140,7 @@ public final class RollUpWriter {
               Stream.concat(retained.stream(), added.stream())
                   .mapToLong(rollUp -> LayerStore.countBytes(rollUp.getLayer()))
                   .sum();
-          obsolete.forEach(rollUp -> deletions.enqueueLayer(rollUp.getLayer().getKey()));
+          obsolete.forEach(rollUp -> objects.deleteObject(rollUp.getLayer().getKey()));
           while (!referenceRecords.isEmpty()
               && referenceRecords.element().getSequence() <= baseSequence) {
             discardLargeChange(referenceRecords.remove().getReference());
@@ -150,7 +149,6 @@ public final class RollUpWriter {
   }
 
   private CompletableFuture<Layer> writeRecords(List<LogRecord> records, Priority priority) {
-    return layers.writeUnindexed(
-        LogKeys.getRecordPrefix(lease.getIncarnation()) + scope.generateId(), records, priority);
+    return layers.writeUnindexed(objects.allocateKey(), records, priority);
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cellfleet.core.base.async.Counters;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.LogBatch;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogRecord;
@@ -17,6 +18,7 @@ import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.segment.LogContent;
+import io.cellfleet.core.storage.segment.LogGarbage;
 import io.cellfleet.core.storage.segment.LogKeys;
 import io.cellfleet.core.storage.segment.LogSealer;
 import io.cellfleet.core.testing.TestEnvironment;
@@ -141,7 +143,8 @@ class LogSealerTest {
 
     Lease lease =
         environment.loop.awaitResult(leases.readLease(WRITER, Priority.OWNERSHIP)).value();
-    assertThat(LogKeys.isAtOrBelowFloor(delayedKey, lease.getWrittenLogs(0))).isTrue();
+    Lease retired = lease.toBuilder().setState(LeaseState.RETIRED).build();
+    assertThat(LogGarbage.isGarbage(delayedKey, retired, /* cleanupEnded= */ true)).isTrue();
   }
 
   private static void assertSealed(LiveLog log, List<Recovery> recoveries) {

@@ -1,6 +1,7 @@
 package io.cellfleet.core.shard.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
@@ -153,13 +154,30 @@ public final class IncarnationSweeper {
         // The routes add any owner whose marker has been lost.
         .thenApply(listed ->
             Stream.concat(listed.stream(), routes.getOwners().stream()).distinct().toList())
-        .thenCompose(
-            owners -> Futures.mapAll(owners, owner -> leases.readMarkedLease(owner, PRIORITY)))
-        .thenApply(ownerLeases ->
-            ownerLeases.stream()
-                .allMatch(lease ->
-                    LeaseStore.hasFinalRecords(lease)
-                        || Collections.disjoint(lease.getLogsList(), sharedLogs)));
+        .thenCompose(owners -> Futures.mapAll(owners, owner -> checkUnusedBy(owner, sharedLogs)))
+        .thenApply(unused -> !unused.contains(false));
+  }
+
+  /**
+   * If the lease of {@code owner} is damaged, the sealed logs themselves show whether a recovery
+   * after its repair would find a record in them. Fails with that damage if it would.
+   */
+  private CompletableFuture<Boolean> checkUnusedBy(String owner, List<LogDescriptor> sealedLogs) {
+    return CorruptObjectException.recoverWith(
+        leases
+            .readMarkedLease(owner, PRIORITY)
+            .thenApply(lease ->
+                LeaseStore.hasFinalRecords(lease)
+                    || Collections.disjoint(lease.getLogsList(), sealedLogs)),
+        corruption ->
+            Futures.flatMapAll(
+                    sealedLogs,
+                    log ->
+                        new LogSealer(bucket, leases, log, PRIORITY)
+                            .sealAndRead()
+                            .thenApply(content -> content.listRecords(owner)))
+                .thenCompose(records ->
+                    records.isEmpty() ? completedFuture(true) : failedFuture(corruption)));
   }
 
   /** The marker goes last, so an interrupted cleanup is repeated. */

@@ -16,6 +16,7 @@ import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.lease.LeaseStore;
+import io.cellfleet.core.storage.segment.LogGarbage;
 import io.cellfleet.core.storage.segment.LogKeys;
 import io.cellfleet.core.storage.segment.LogSealer;
 import java.time.Duration;
@@ -24,18 +25,21 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
- * Deletes the segments and roll-ups that a delayed write has created after the cleanup of their
- * incarnation, since they may hold a deleted cell's bytes. One node of the fleet does this.
+ * Deletes the segments, marks and roll-ups that a delayed write has created after the cleanup of
+ * their incarnation, since they may hold a deleted cell's bytes. One node of the fleet does this.
  *
  * <p>An empty marker under {@code sweeps/} names each incarnation whose writes may still arrive. A
  * sweep lists only the ends of those incarnations' logs, so its cost does not grow with the
- * bucket's age.
+ * bucket's age. {@link GarbageScanner} finds the writes that arrive after the last such sweep, and
+ * the segments of live logs that arrive again.
  */
 public final class LateObjectSweeper {
   private static final String MARKER_PREFIX = "sweeps/";
-  private static final Duration SWEEP_INTERVAL = Duration.ofMinutes(3);
+  private static final Duration SWEEP_INTERVAL = Duration.ofMinutes(1);
+  private static final Duration SCAN_INTERVAL = Duration.ofMinutes(5);
 
   private final TaskScope scope;
   private final StoreClock clock;
@@ -59,12 +63,21 @@ public final class LateObjectSweeper {
   }
 
   public void startTimers(Membership membership) {
+    repeatOnOneNode(membership, SWEEP_INTERVAL, this::sweepBucket);
+    for (String prefix : List.of("logs/", "marks/", "records/")) {
+      repeatOnOneNode(
+          membership, SCAN_INTERVAL, new GarbageScanner(bucket, leases, prefix)::runRound);
+    }
+  }
+
+  private void repeatOnOneNode(
+      Membership membership, Duration interval, Supplier<CompletableFuture<Void>> task) {
     scope.repeatSequentially(
-        SWEEP_INTERVAL,
+        interval,
         () ->
             membership.computeRank(0, Member::isAcceptingShards) > 0
                 ? completedFuture(null)
-                : sweepBucket());
+                : task.get());
   }
 
   CompletableFuture<Void> sweepBucket() {
@@ -97,15 +110,22 @@ public final class LateObjectSweeper {
   }
 
   private CompletableFuture<Void> deleteObjects(Lease lease) {
+    List<String> prefixes =
+        List.of(
+            LogKeys.getRecordPrefix(lease.getIncarnation()),
+            LogKeys.getMarkPrefix(lease.getIncarnation()));
     return Futures.flatMapAll(
-            lease.getWrittenLogsList(),
-            log ->
-                LogSealer.listUnerasedKeys(bucket, log)
-                    .thenApply(keys ->
-                        keys.stream().filter(key -> LogKeys.isAtOrBelowFloor(key, log)).toList()))
-        .thenCompose(bucket::deleteKeys)
+            lease.getWrittenLogsList(), log -> LogSealer.listUnerasedKeys(bucket, log))
+        .thenCompose(keys -> deleteGarbage(keys, lease))
         .thenCompose(_ ->
-            bucket.listKeys(LogKeys.getRecordPrefix(lease.getIncarnation()), "", Priority.SWEEP))
-        .thenCompose(bucket::deleteKeys);
+            Futures.flatMapAll(prefixes, prefix -> bucket.listKeys(prefix, "", Priority.SWEEP)))
+        .thenCompose(keys -> deleteGarbage(keys, lease));
+  }
+
+  private CompletableFuture<Void> deleteGarbage(List<String> keys, Lease lease) {
+    return bucket.deleteKeys(
+        keys.stream()
+            .filter(key -> LogGarbage.isGarbage(key, lease, /* cleanupEnded= */ true))
+            .toList());
   }
 }

@@ -1,7 +1,6 @@
 package io.cellfleet.core.storage.segment;
 
 import io.cellfleet.core.proto.LogDescriptor;
-import io.cellfleet.core.proto.WrittenLog;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -17,10 +16,6 @@ public final class LogKeys {
     return "records/" + incarnation + "/";
   }
 
-  public static boolean isAtOrBelowFloor(String key, WrittenLog log) {
-    return key.startsWith(getLogPrefix(log.getLog())) && parseSlot(key) <= log.getFloorSlot();
-  }
-
   public static String getLogPrefix(LogDescriptor log) {
     return "logs/" + log.getWriter() + "-" + log.getNumber() + "/";
   }
@@ -29,8 +24,13 @@ public final class LogKeys {
     return getLogPrefix(log) + HexFormat.of().toHexDigits(slot, SLOT_DIGITS);
   }
 
+  /** Returns the prefix of the marks of all logs that {@code incarnation} writes. */
+  public static String getMarkPrefix(String incarnation) {
+    return "marks/" + incarnation + "-";
+  }
+
   static String getMarkPrefix(LogDescriptor log) {
-    return "marks/" + log.getWriter() + "-" + log.getNumber() + "/";
+    return getMarkPrefix(log.getWriter()) + log.getNumber() + "/";
   }
 
   public static List<String> listMarkKeys(LogDescriptor log, long firstIndex, long endIndex) {
