@@ -22,6 +22,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found a damaged object. Run cellfleet doctor."
 
+      - alert: CellfleetDateDisputed
+        expr: cellfleet_date_disputed > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The store's Date on {{ $labels.instance }} contradicts most wall clocks. Check NTP."
+
       - alert: CellfleetErrorRateHigh
         expr: |
           sum by (job) (rate(cellfleet_request_duration_seconds_count{status=~"429|5.."}[5m]))

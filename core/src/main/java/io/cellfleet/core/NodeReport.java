@@ -8,7 +8,7 @@ import java.util.Map;
  * A snapshot of one node, for the admin API and metrics.
  *
  * @param state {@code starting}, {@code ready}, {@code lease_lapsed}, {@code isolated}, {@code
- *     draining}, {@code drained} or {@code stopped}
+ *     wrong_date}, {@code draining}, {@code drained} or {@code stopped}
  * @param incarnation empty while the node has none
  * @param ownedShards shard names: {@code s} and then the bits of the hash prefix, such as {@code
  *     s0110}

@@ -12,7 +12,6 @@ import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
-import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.state.Alarms;
 import io.cellfleet.core.storage.state.Transaction;
 import io.cellfleet.core.testing.TestEnvironment;
@@ -32,8 +31,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * and nothing else: a failed precondition is an {@link IllegalStateException}.
  */
 class KnownIssuesTest {
-  private static final ByteString SECRET = ByteString.copyFromUtf8("secret");
-
   private final TestFleet fleet = new TestFleet();
   private final TestEnvironment environment = fleet.environment;
   private final NavigableMap<String, ByteString> objects = environment.store.objects;
@@ -88,42 +85,6 @@ class KnownIssuesTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void erasesDeletedCellWhileWholeFleetRestartsEveryTwoMinutes() {
-    TestNode owner = startNodeWithShards();
-    writeAndDeleteSecret(owner);
-    for (int index = 0; index < 6; index++) {
-      owner.stop();
-      owner = fleet.startNode("node");
-      fleet.runSeconds(115);
-    }
-
-    assertSecretErased();
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void erasesSegmentThatArrivesAgainAfterItsDeletion() {
-    TestNode owner = startNodeWithShards();
-    environment.store.handler =
-        request -> {
-          if (request instanceof StoreRequest.Create create
-              && create.key().startsWith("logs/")
-              && create.body().toStringUtf8().contains("secret")) {
-            environment.scope.schedule(
-                Duration.ofMinutes(15), () -> environment.store.applyRequest(request));
-          }
-          return environment.store.applyRequest(request);
-        };
-    writeAndDeleteSecret(owner);
-    fleet.runSeconds(12 * 60);
-    checkState(!isSecretStored());
-    fleet.runSeconds(20 * 60);
-
-    assertSecretErased();
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void loadsLargeCellWhileLayerOfAnotherIsUnreadable() {
     fleet.cellMethod = TestFleet::writeZeros;
     TestNode writer = startNodeWithShards();
@@ -162,23 +123,7 @@ class KnownIssuesTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void deletesLogsOfRetiredWriterWhileAnotherLeaseIsDamaged() {
-    TestNode writer = startNodeWithShards();
-    TestNode failed = fleet.startNode("failed");
-    String damagedKey = LeaseStore.getKey(failed.getIncarnation());
-    failed.kill();
-    environment.store.putObject(damagedKey, ByteString.copyFromUtf8("CLF"));
-    fleet.startNode("successor");
-    String markerKey = LeaseStore.getMarkerKey(writer.getIncarnation());
-    writer.stop();
-    fleet.runSeconds(12 * 60);
-
-    assertThat(objects.keySet()).doesNotContain(markerKey);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void firesNoAlarmEarlyIfStoreDateStaysAhead() {
+  void firesNoAlarmEarlyIfStoreDateOfSingleNodeStaysAhead() {
     TestNode node = startNodeWithShards();
     long dueSeconds = environment.store.getDateSeconds() + 3_600;
     fleet.cellMethod =
@@ -213,26 +158,5 @@ class KnownIssuesTest {
       checkState(response.hasReply(), response);
       assertThat(response.getReply().getVersion()).isEqualTo(version);
     }
-  }
-
-  private void writeAndDeleteSecret(TestNode owner) {
-    owner.sendRequest(buildCommand("id").setArgument(SECRET));
-    fleet.runSeconds(45);
-    fleet.cellMethod =
-        (_, state) -> {
-          var transaction = new Transaction(state);
-          transaction.allowWrites();
-          transaction.deleteCell();
-          return new ExecutionResult.Returned(ByteString.EMPTY, transaction.takeMutations());
-        };
-    checkState(isSecretStored() && owner.sendRequest(buildCommand("id")).hasReply());
-  }
-
-  private boolean isSecretStored() {
-    return objects.values().stream().anyMatch(object -> object.toStringUtf8().contains("secret"));
-  }
-
-  private void assertSecretErased() {
-    assertThat(isSecretStored()).isFalse();
   }
 }

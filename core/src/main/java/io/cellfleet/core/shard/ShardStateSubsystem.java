@@ -48,7 +48,7 @@ public final class ShardStateSubsystem {
     Counters counters = context.counters();
     LayerStore layers = storage.layers;
     OwnedShards shards = ownership.shards;
-    horizon = new ExpirySubsystem(context, cluster, shards).horizon;
+    horizon = new ExpirySubsystem(context, storage, cluster, shards).horizon;
     memory =
         new MemoryBudget(
             scope, config.memoryLimitBytes(), context.environment().heap().getMaxBytes(), shards);

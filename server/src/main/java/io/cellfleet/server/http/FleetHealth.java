@@ -36,6 +36,13 @@ final class FleetHealth {
           "The store is unavailable to %d of %d nodes, which cannot renew their leases: %s"
               .formatted(lapsed.size(), nodes.size(), formatNodeIds(lapsed)));
     }
+    List<String> disputed =
+        listNodeIds(nodes, node -> node.getGaugesOrDefault("date_disputed", 0) > 0);
+    if (!disputed.isEmpty()) {
+      problems.add(
+          "The store's Date contradicts most wall clocks on %d of %d nodes, which give cells no time: %s"
+              .formatted(disputed.size(), nodes.size(), formatNodeIds(disputed)));
+    }
     addDamage(problems, nodes, "damaged_shards", "Damaged shards");
     addDamage(problems, nodes, "failed_recoveries", "Recoveries blocked by damaged objects");
     return problems;

@@ -172,10 +172,12 @@ public final class Lifecycle {
     return leavePhase == LeavePhase.RETIRING;
   }
 
-  /** Returns whether the node has to give up its shards, because it drains or is isolated. */
+  /** Returns whether the node has to give up its shards, which its peers can serve better. */
   public boolean isReleasingShards() {
     NodeState state = getState();
-    return state == NodeState.DRAINING || state == NodeState.ISOLATED;
+    return state == NodeState.DRAINING
+        || state == NodeState.ISOLATED
+        || state == NodeState.WRONG_DATE;
   }
 
   /** A retiring incarnation forwards requests until it is drained, and then accepts no more. */

@@ -8,6 +8,7 @@ public enum NodeState {
   READY,
   LEASE_LAPSED,
   ISOLATED,
+  WRONG_DATE,
   DRAINING,
   DRAINED,
   STOPPED;

@@ -30,7 +30,7 @@ public final class ExpiryHorizon {
   /** The promised two minutes, plus the time that a repeat may spend in sockets and queues. */
   public static final Duration RETENTION = Duration.ofSeconds(170);
 
-  private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(5);
+  public static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(5);
 
   /** A deadline further ahead than this was computed from a wrong date. */
   private static final long MAX_DEADLINE_LEAD_SECONDS = 30;
@@ -120,8 +120,9 @@ public final class ExpiryHorizon {
   }
 
   /**
-   * Continues the window of a peer, unless this node has begun its own. Otherwise no record would
-   * expire, and no deleted cell be erased, while the owners of a shard keep being replaced.
+   * Continues the window of a peer or an ended incarnation, unless this node has begun its own.
+   * Otherwise no record would expire, and no deleted cell be erased, while the owners of a shard
+   * keep being replaced.
    */
   public void importSamples(ExpirySamples imported) {
     if (samples.isEmpty()) {
@@ -195,7 +196,7 @@ public final class ExpiryHorizon {
   }
 
   private long computeHorizonSeconds() {
-    long limitSeconds = clock.getEarliestSeconds() - RETENTION.toSeconds();
+    long limitSeconds = clock.getEarliestStoreSeconds() - RETENTION.toSeconds();
     return Math.max(
         0, samples.stream().mapToLong(Sample::earliestSeconds).reduce(limitSeconds, Math::min));
   }

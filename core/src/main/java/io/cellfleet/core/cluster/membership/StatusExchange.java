@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,7 @@ public final class StatusExchange {
   private final WeightedSemaphore broadcastCalls = new WeightedSemaphore(MAX_BROADCAST_CALLS);
   private final LeaseKeeper lease;
   private final SlownessDetector slowness;
+  private final List<Function<Member, Consumer<NodeStatus>>> exchangeObservers = new ArrayList<>();
   private long sequence;
 
   public StatusExchange(
@@ -79,6 +81,11 @@ public final class StatusExchange {
   public CompletableFuture<Void> startExchanging() {
     scope.repeat(HEARTBEAT_INTERVAL, this::sendHeartbeat);
     return exchangeWithAll();
+  }
+
+  /** Calls {@code observer} before each status request, and its result with the response. */
+  void addExchangeObserver(Function<Member, Consumer<NodeStatus>> observer) {
+    exchangeObservers.add(observer);
   }
 
   public boolean isSlow() {
@@ -143,9 +150,12 @@ public final class StatusExchange {
           .setSenderLease(Member.summarizeLease(lease.getPublishedLease()))
           .setIntroductionKey(member.introductionKey);
     }
+    List<Consumer<NodeStatus>> responseHandlers =
+        exchangeObservers.stream().map(observer -> observer.apply(member)).toList();
     return peers
         .sendControl(member, request)
         .thenAccept(response -> {
+          responseHandlers.forEach(handler -> handler.accept(response.getStatus()));
           membership.recordStatus(member, response.getStatus());
           response.getStatus().getShardsList().forEach(routeListener);
         });

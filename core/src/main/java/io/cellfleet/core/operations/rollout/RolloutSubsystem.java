@@ -53,7 +53,8 @@ public final class RolloutSubsystem {
     NodeState state = lifecycle.getState();
     return switch (state) {
       case READY -> backlogCheck.listViolations();
-      case STARTING, LEASE_LAPSED, ISOLATED, DRAINING -> List.of("is in state " + state);
+      case STARTING, LEASE_LAPSED, ISOLATED, WRONG_DATE, DRAINING ->
+          List.of("is in state " + state);
       case DRAINED, STOPPED -> List.of();
     };
   }

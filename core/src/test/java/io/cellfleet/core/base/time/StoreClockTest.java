@@ -1,5 +1,6 @@
 package io.cellfleet.core.base.time;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellfleet.core.proto.CellRequest;
@@ -215,6 +216,59 @@ class StoreClockTest {
     observeHeaders(1, 0);
 
     assertTimeIsCurrent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600, 3_600})
+  void outlierExpiresNothingAndPassesNoWrongDateOn(long errorSeconds) {
+    environment.loop.wallOffsetMillis = trueOffsetMillis;
+    observeHeaders(300, errorSeconds);
+    checkState(horizon.getDateSeconds() > 0);
+
+    observeWallClocks(0, 0);
+
+    assertThat(clock.isOutlier()).isTrue();
+    assertThat(stampRequest().getDateUnconfirmed()).isTrue();
+    assertThat(getTrueSeconds()).isBetween(clock.getEarliestSeconds(), clock.getLatestSeconds());
+    assertThat(horizon.getDateSeconds()).isZero();
+    assertThat(horizon.getStampSeconds()).isGreaterThanOrEqualTo(getTrueSeconds());
+    assertThat(clock.getDateSecondsForPeers()).isLessThanOrEqualTo(getTrueSeconds());
+  }
+
+  @Test
+  void eitherMiddleValueOfFourWallClocksConfirmsDate() {
+    environment.loop.wallOffsetMillis = trueOffsetMillis;
+    observeHeaders(20, 0);
+
+    observeWallClocks(0, 3_600, 3_600);
+    assertTimeIsCurrent();
+
+    observeWallClocks(3_600, 3_600, 3_600);
+    assertThat(clock.isDisputed()).isTrue();
+  }
+
+  @Test
+  void ignoresWallClockFromRoundTripThatIncludesPause() {
+    environment.loop.wallOffsetMillis = trueOffsetMillis + 600_000;
+    observeHeaders(20, 600);
+    observeWallClocks(0, 0);
+    ClockReading requestReading = clock.readLocalClocks();
+    environment.loop.runFor(Duration.ofHours(1));
+    observeHeaders(1, 600);
+
+    clock.observeWallClock("peer0", getTrueMillis(), /* dateDisputed= */ false, requestReading);
+
+    assertThat(clock.isDisputed()).isTrue();
+  }
+
+  private void observeWallClocks(long... errorsSeconds) {
+    for (int index = 0; index < errorsSeconds.length; index++) {
+      clock.observeWallClock(
+          "peer" + index,
+          getTrueMillis() + errorsSeconds[index] * 1_000,
+          /* dateDisputed= */ false,
+          clock.readLocalClocks());
+    }
   }
 
   private void assertTimeIsCurrent() {

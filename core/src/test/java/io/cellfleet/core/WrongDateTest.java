@@ -1,0 +1,195 @@
+package io.cellfleet.core;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.cellfleet.core.testing.TestFleet.buildCommand;
+import static io.cellfleet.core.testing.TestFleet.buildQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.Alarm;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.spi.StateSnapshot;
+import io.cellfleet.core.storage.state.Alarms;
+import io.cellfleet.core.storage.state.Transaction;
+import io.cellfleet.core.testing.TestEnvironment;
+import io.cellfleet.core.testing.TestFleet;
+import io.cellfleet.core.testing.TestFleet.TestNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The members' wall clocks outvote a wrong {@code Date}, and one wrong wall clock changes nothing.
+ */
+class WrongDateTest {
+  private static final List<String> CELL_IDS =
+      IntStream.range(0, 40).mapToObj(index -> "cart" + index).toList();
+  private static final long ALARM_DELAY_SECONDS = 300;
+
+  private final TestFleet fleet = new TestFleet();
+  private final TestEnvironment environment = fleet.environment;
+
+  /** The true times at which alarms have fired. */
+  private final List<Long> alarmTimesSeconds = new ArrayList<>();
+
+  WrongDateTest() {
+    fleet.cellMethod = this::runMethod;
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {600, -600})
+  void nodeThatStartsWithWrongDateTakesNoShardUntilItIsCorrected(long offsetSeconds) {
+    TestNode entry = startNodes(2).getFirst();
+    long dueSeconds = setAlarms(entry);
+    TestNode joining = createNode("joining", offsetSeconds, /* wallOffsetSeconds= */ 0).start();
+
+    for (int second = 0; second < 120; second++) {
+      assertThat(joining.node.getReport().state()).isEqualTo("wrong_date");
+      assertThat(joining.node.getReport().ownedShards()).isEmpty();
+      fleet.runSeconds(1);
+    }
+    joining.dateOffsetSeconds = 0;
+
+    assertAlarmsFireAt(dueSeconds);
+    assertThat(joining.node.isReady()).isTrue();
+    assertThat(joining.node.getReport().ownedShards()).isNotEmpty();
+  }
+
+  /** A gateway on the node's own machine has the same error as its wall clock. */
+  @ParameterizedTest
+  @CsvSource({"600, 0", "600, 600", "-600, 0", "-600, -600"})
+  void ownerWhoseDateBecomesWrongGivesItsShardsAway(long offsetSeconds, long wallOffsetSeconds) {
+    List<TestNode> nodes = startNodes(3);
+    TestNode entry = nodes.getFirst();
+    TestNode owner = nodes.getLast();
+    long dueSeconds = setAlarms(entry);
+    checkState(!owner.node.getReport().ownedShards().isEmpty());
+
+    owner.dateOffsetSeconds = offsetSeconds;
+    owner.wallOffsetSeconds = wallOffsetSeconds;
+    fleet.runSeconds(6);
+    while (!owner.node.getReport().ownedShards().isEmpty()) {
+      assertThat(getTrueSeconds()).isLessThan(dueSeconds - 240);
+      fleet.runSeconds(1);
+    }
+
+    assertThat(CELL_IDS).allMatch(id -> readTime(entry, id).hasReply());
+    assertAlarmsFireAt(dueSeconds);
+  }
+
+  @Test
+  void wrongDateStaysDisputedWhilePeerRestarts() {
+    List<TestNode> nodes = startNodes(2);
+    long dueSeconds = setAlarms(nodes.getFirst());
+    TestNode wrong = createNode("wrong", 600, 600).start();
+
+    nodes.getLast().stop();
+
+    assertAlarmsFireAt(dueSeconds);
+    assertThat(wrong.node.isReady()).isFalse();
+  }
+
+  @Test
+  void firesAlarmsOnTimeAndServesOtherMethodsIfStoreDateStaysAheadForAllNodes() {
+    List<TestNode> nodes = startNodes(3);
+    TestNode entry = nodes.getFirst();
+    long dueSeconds = setAlarms(entry);
+
+    environment.store.dateOffsetSeconds = 7_200;
+    for (int second = 0; second < 120; second++) {
+      assertThat(nodes).allMatch(node -> node.node.isReady());
+      fleet.runSeconds(1);
+    }
+
+    assertThat(CELL_IDS).allMatch(id -> entry.sendRequest(buildCommand(id)).hasReply());
+    assertThat(readTime(entry, "cart0").getError().getCode()).isEqualTo("time_unavailable");
+    assertAlarmsFireAt(dueSeconds);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3600", "2, 3600", "2, -3600", "3, 3600", "3, -3600", "4, 3600", "4, -3600"})
+  void servesBesideOneWrongWallClock(int nodeCount, long wallOffsetSeconds) {
+    List<TestNode> nodes = startNodes(nodeCount);
+
+    nodes.getLast().wallOffsetSeconds = wallOffsetSeconds;
+    fleet.runSeconds(2);
+
+    assertAlarmsFireAt(setAlarms(nodes.getFirst()));
+    assertThat(nodes).allMatch(node -> node.node.isReady());
+  }
+
+  @Test
+  void servesBesideWrongWallClockWhileStatusesOfOtherPeerAreMissing() {
+    List<TestNode> nodes = startNodes(3);
+    TestNode entry = nodes.getFirst();
+    nodes.get(1).wallOffsetSeconds = -3_600;
+    String silentIncarnation = nodes.getLast().getIncarnation();
+    entry.transport =
+        (target, request) ->
+            request.hasStatus() && target.incarnation().equals(silentIncarnation)
+                ? new CompletableFuture<>()
+                : fleet.deliverCall(target, request);
+    fleet.runSeconds(60);
+
+    assertThat(entry.node.getReport().gauges()).containsEntry("date_disputed", 0L);
+  }
+
+  private TestNode createNode(String nodeId, long dateOffsetSeconds, long wallOffsetSeconds) {
+    TestNode node = fleet.createNode(nodeId, 1L << 30);
+    node.dateOffsetSeconds = dateOffsetSeconds;
+    node.wallOffsetSeconds = wallOffsetSeconds;
+    return node;
+  }
+
+  private List<TestNode> startNodes(int count) {
+    List<TestNode> nodes =
+        IntStream.range(0, count).mapToObj(index -> fleet.startNode("node" + index)).toList();
+    fleet.runSeconds(120);
+    return nodes;
+  }
+
+  /** Returns the true time before which no alarm is due. */
+  private long setAlarms(TestNode entry) {
+    long dueSeconds = getTrueSeconds() + ALARM_DELAY_SECONDS;
+    assertThat(CELL_IDS)
+        .allMatch(id -> entry.sendRequest(buildCommand(id).setMethod("setAlarm")).hasReply());
+    return dueSeconds;
+  }
+
+  private void assertAlarmsFireAt(long dueSeconds) {
+    fleet.runSeconds(dueSeconds + 30 - getTrueSeconds());
+    assertThat(alarmTimesSeconds)
+        .hasSameSizeAs(CELL_IDS)
+        .allMatch(seconds -> seconds >= dueSeconds);
+  }
+
+  private static CellResponse readTime(TestNode entry, String id) {
+    return entry.sendRequest(buildQuery(id).setMethod("readTime"));
+  }
+
+  private long getTrueSeconds() {
+    return environment.store.getDateSeconds() - environment.store.dateOffsetSeconds;
+  }
+
+  private ExecutionResult runMethod(CellRequest request, StateSnapshot state) {
+    var transaction = new Transaction(state);
+    transaction.allowWrites();
+    if (request.hasAlarmName()) {
+      alarmTimesSeconds.add(getTrueSeconds());
+    } else if (request.getDateUnconfirmed() && !request.getMethod().equals("method")) {
+      return TestEnvironment.TIME_UNAVAILABLE;
+    } else if (request.getMethod().equals("setAlarm")) {
+      long dueSeconds = request.getDateSeconds() + ALARM_DELAY_SECONDS;
+      Alarms.setAlarm(
+          transaction, Alarm.newBuilder().setName("expiry").setDateSeconds(dueSeconds).build());
+    }
+    return new ExecutionResult.Returned(ByteString.EMPTY, transaction.takeMutations());
+  }
+}
