@@ -19,7 +19,7 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 | K11 | A handoff notice's date is ignored | **Fixed**: `ForwardedRepeatTest.adoptsDateOfHandoffNoticeThatArrivesAfterShardWasReadFromBucket` |
 | K12 | External effects of cell code repeat | **No broken promise**: every promise assumes that cell code has none |
 | K13 | `restore` fires alarms again; `export` is no consistent cut | **No broken promise**, by reasoning. Alarms are part of the restored state, senders have dropped the delivered messages, and only `backup` promises a cut |
-| K14 | An old version drops fields in a copy; the time steps back | **Fixed** for a record that was read, within one state and component: `UnknownFieldTest`. **Open** for the README's other copies, and **impossible** for one that is built with `new`, which [nothing relates to its source](bugs/stored-values/equal-element-keys.md). No monotonic time is promised |
+| K14 | An old version drops fields in a copy; the time steps back | **Fixed**: a copy keeps its fields, or is [refused](newer-members.md). No monotonic time is promised |
 | K15 | A pause is shown as a store outage | **Fixed**: `FleetDescriptionTest.attributesLapsedLeaseToPause` |
 | K16 | The bucket holds state and peer secrets unencrypted | **No broken promise**: the security model trusts the bucket's readers |
 | K17 | Cell code has no sandbox | **No broken promise**: the security model trusts the application |

@@ -1,5 +1,7 @@
 # Generated clients rounded decimals and could not decode rejections
 
+> The [owner now quotes](../../decimal-quoting.md) the decimals.
+
 **Found by** an independent model tester of clients.
 
 **Symptom.** A Go client from openapi-generator 7.14 stored 131072.01 as 131072.02, and failed on each 409 with `unknown field "type"`.

@@ -1,5 +1,7 @@
 # An old version swapped or dropped the fields of a newer one
 
+> [Refusals](../../newer-members.md) have replaced the matching by value, and closed what remained.
+
 **Found by** an independent model tester of deploys. The loss in a copy was a documented limit.
 
 **Symptom.** Version 2 stored `[tea 2 alice, tea 2 bob]`. Version 1, which lacks the third field, set the first quantity to 9, and

@@ -1,5 +1,7 @@
 # After a field's removal, an append to a very large list times out
 
+> Fixed by [the new write path](../../newer-members.md).
+
 **Found by** an independent model tester of cell code and memory. It is open. It is no regression: 83c3b02 fails from 100,000 elements.
 
 **Symptom.** A version removed a field from the elements of a stored list. On a heap of 1 GiB, an append to 440,000 elements (18 MB) then got 429 after 3 s, or on busier cores

@@ -1,5 +1,7 @@
 # Elements that were stored in a second list got each other's newer fields
 
+> [Refusals](../../newer-members.md) have replaced this fix.
+
 **Found by** an independent model tester of the fixes to [unknown fields](equal-element-keys.md).
 
 **Symptom.** An old version rebuilt the first of four equal sales, stored the other three in another state, and then stored the list. The new version read the
