@@ -2,6 +2,8 @@ package io.cellfleet.cli;
 
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import io.cellfleet.bench.fleet.LocalBucket;
 import io.cellfleet.cli.dev.DevPorts;
 import io.cellfleet.store.LocalStore;
@@ -11,9 +13,11 @@ import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -21,7 +25,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Node processes that run {@link NotebookCell} on a store in the test's JVM. Thread-safe. */
+/**
+ * Node processes that run {@link NotebookCell}, or another class, on a store in the test's JVM.
+ * Thread-safe.
+ */
 final class NotebookFleet implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -32,11 +39,18 @@ final class NotebookFleet implements AutoCloseable {
   private final Path directory;
   private final Path applicationJar;
   private final DevPorts ports;
+  private final List<String> nodeFlags;
   private volatile String bucketUrl = "s3://cellfleet";
 
   NotebookFleet(Path directory, int nodeCount) throws IOException {
+    this(directory, nodeCount, NotebookCell.class, List.of());
+  }
+
+  NotebookFleet(Path directory, int nodeCount, Class<?> cellClass, List<String> nodeFlags)
+      throws IOException {
     this.directory = directory;
-    applicationJar = TestProcesses.writeApplicationJar(directory, NotebookCell.class);
+    this.nodeFlags = nodeFlags;
+    applicationJar = TestProcesses.writeApplicationJar(directory, cellClass);
     ports = TestProcesses.findFreePorts(nodeCount);
   }
 
@@ -70,6 +84,7 @@ final class NotebookFleet implements AutoCloseable {
             "--listen=" + ports.getCellUrl(index).getPort(),
             "--warm-up=0",
             "--shutdown-delay=0");
+    builder.command(ImmutableList.copyOf(Iterables.concat(builder.command(), nodeFlags)));
     builder.environment().putAll(getEnvironment());
     builder.environment().putAll(Map.of("JAVA_OPTS", "-Xmx256m", "CELLFLEET_APP_VERSION", version));
     builder
@@ -118,19 +133,35 @@ final class NotebookFleet implements AutoCloseable {
 
   /** Retries until the outcome is definite, and returns the HTTP status. */
   int addNote(String encodedId, String text) {
-    HttpRequest request =
-        HttpRequest.newBuilder(
-                ports.getCellUrl(0).resolve("/v1/cells/notebook/" + encodedId + "/addNote"))
-            .header("Idempotency-Key", UUID.randomUUID().toString())
-            .POST(BodyPublishers.ofString("{\"text\": \"" + text + "\"}"))
-            .build();
+    return retryRequest("notebook/" + encodedId + "/addNote", "{\"text\": \"" + text + "\"}")
+        .statusCode();
+  }
+
+  /** Like {@link #sendRequest}, and retries until the outcome is definite. */
+  HttpResponse<String> retryRequest(String path, String body) {
+    HttpRequest request = buildRequest(path, body);
     return await()
         .atMost(TIMEOUT)
         .pollDelay(Duration.ZERO)
         .ignoreExceptionsInstanceOf(IOException.class)
         .until(
-            () -> http.send(request, BodyHandlers.discarding()).statusCode(),
-            status -> !Set.of(429, 503, 504).contains(status));
+            () -> http.send(request, BodyHandlers.ofString()),
+            response -> !Set.of(429, 503, 504).contains(response.statusCode()));
+  }
+
+  /** Sends a query if {@code body} is empty, and otherwise a command. */
+  HttpResponse<String> sendRequest(String path, String body) {
+    return http.sendAsync(buildRequest(path, body), BodyHandlers.ofString()).join();
+  }
+
+  private HttpRequest buildRequest(String path, String body) {
+    var request = HttpRequest.newBuilder(ports.getCellUrl(0).resolve("/v1/cells/" + path));
+    if (!body.isEmpty()) {
+      request
+          .header("Idempotency-Key", UUID.randomUUID().toString())
+          .POST(BodyPublishers.ofString(body));
+    }
+    return request.build();
   }
 
   String scrapeMetrics() throws IOException, InterruptedException {

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
-import com.sun.net.httpserver.HttpExchange;
 import io.cellfleet.cli.main.Main;
+import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.SchemaMember;
 import io.cellfleet.core.storage.bucket.Frames;
@@ -17,12 +17,6 @@ import io.cellfleet.core.storage.state.CellId;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -39,7 +33,10 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
-/** Runs {@code restore} where it must not change a cell. */
+/**
+ * Runs {@code restore} where it must not change a cell. The fleet is not finalized, so no lock
+ * rejects a delayed or repeated request.
+ */
 @Timeout(300)
 class RestoreCommandIT {
   private static final String COPY_URL = "s3://cellfleet/copy";
@@ -48,11 +45,10 @@ class RestoreCommandIT {
   private Path directory;
 
   @AutoClose private NotebookFleet fleet;
-  @AutoClose private final HttpClient http = HttpClient.newHttpClient();
 
   @BeforeEach
   void backUpAndChangeCell() throws IOException {
-    fleet = new NotebookFleet(directory, 1);
+    fleet = new NotebookFleet(directory, 1, NotebookCell.class, List.of("--postpone-finalization"));
     fleet.setBucketUrl("s3://cellfleet/live");
     fleet.startNodes();
     assertThat(fleet.addNote("a", "original")).isEqualTo(200);
@@ -62,51 +58,48 @@ class RestoreCommandIT {
 
   @Test
   void delayedRequestOfFailedRunDoesNotUndoWriteAfterNextRun() throws IOException {
-    var delayedRequest = new CompletableFuture<HttpRequest>();
-    try (var proxy = new StubServer()) {
-      proxy.addRoute(
-          "/",
-          exchange -> {
-            HttpRequest request = copyRequest(exchange);
-            if (request.method().equals("POST")) {
-              delayedRequest.complete(request);
-              return new StubServer.Response(502, "");
-            }
-            return sendRequest(request);
-          });
-      assertThat(runRestore("--admin=" + proxy.getAddress()).stderr()).contains("returned 502");
+    var delayedRequest = new CompletableFuture<AdminProxy.Request>();
+    try (var proxy =
+        new AdminProxy(
+            fleet,
+            request -> {
+              if (request.isBatch()) {
+                delayedRequest.complete(request);
+                return new StubServer.Response(502, "");
+              }
+              return request.forwardRequest();
+            })) {
+      assertThat(runRestore(proxy.getAdminFlag()).stderr()).contains("returned 502");
     }
     assertThat(runRestore().exitCode()).isZero();
     assertThat(readLatestNote()).isEqualTo("original");
     assertThat(fleet.addNote("a", "later")).isEqualTo(200);
 
-    StubServer.Response response = sendRequest(delayedRequest.resultNow());
+    CellResponse response = delayedRequest.resultNow().forwardBatch();
 
     assertThat(readLatestNote()).isEqualTo("later");
-    assertThat(response.body()).contains("request_expired");
+    assertThat(response.getError().getCode()).isEqualTo("request_expired");
   }
 
   @Test
   void repeatsUploadsThatSlowLinkHasEndedAndAppliesThemOnce() throws IOException {
     var attemptCount = new AtomicInteger();
-    try (var proxy = new StubServer()) {
-      proxy.addRoute(
-          "/",
-          exchange -> {
-            HttpRequest request = copyRequest(exchange);
-            int attempt = request.method().equals("POST") ? attemptCount.incrementAndGet() : 0;
-            if (attempt == 1) {
-              return new StubServer.Response(408, "");
-            }
-            StubServer.Response response = sendRequest(request);
-            if (attempt == 2) {
-              fleet.addNote("a", "later");
-              throw new IOException("The connection closes without a response");
-            }
-            return response;
-          });
-
-      CommandResult result = runRestore("--admin=" + proxy.getAddress());
+    try (var proxy =
+        new AdminProxy(
+            fleet,
+            request -> {
+              int attempt = request.isBatch() ? attemptCount.incrementAndGet() : 0;
+              if (attempt == 1) {
+                return new StubServer.Response(408, "");
+              }
+              StubServer.Response response = request.forwardRequest();
+              if (attempt == 2) {
+                fleet.addNote("a", "later");
+                throw new IOException("The connection closes without a response");
+              }
+              return response;
+            })) {
+      CommandResult result = runRestore(proxy.getAdminFlag());
 
       assertThat(result.exitCode()).as(result.stderr()).isZero();
       assertThat(result.stdout()).contains("Restored 1 cells");
@@ -135,34 +128,32 @@ class RestoreCommandIT {
     var slowUploads = new CountDownLatch(2);
     var activeRepeatCount = new AtomicInteger();
     List<Integer> concurrentRepeatCounts = new CopyOnWriteArrayList<>();
-    try (var proxy = new StubServer()) {
-      proxy.addRoute(
-          "/",
-          exchange -> {
-            HttpRequest request = copyRequest(exchange);
-            if (!request.method().equals("POST")) {
-              return sendRequest(request);
-            }
-            int attempt = attemptCount.incrementAndGet();
-            if (attempt == 2 || attempt == 3) {
-              slowUploads.countDown();
-              checkState(
-                  Uninterruptibles.awaitUninterruptibly(slowUploads, Duration.ofSeconds(30)));
-              return new StubServer.Response(408, "");
-            }
-            if (attempt > 3) {
-              concurrentRepeatCounts.add(activeRepeatCount.incrementAndGet());
-              Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
-              activeRepeatCount.decrementAndGet();
-            }
-            return new StubServer.Response(200, "{\"changedKeyCount\": 1}");
-          });
-
+    try (var proxy =
+        new AdminProxy(
+            fleet,
+            request -> {
+              if (!request.isBatch()) {
+                return request.forwardRequest();
+              }
+              int attempt = attemptCount.incrementAndGet();
+              if (attempt == 2 || attempt == 3) {
+                slowUploads.countDown();
+                checkState(
+                    Uninterruptibles.awaitUninterruptibly(slowUploads, Duration.ofSeconds(30)));
+                return new StubServer.Response(408, "");
+              }
+              if (attempt > 3) {
+                concurrentRepeatCounts.add(activeRepeatCount.incrementAndGet());
+                Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+                activeRepeatCount.decrementAndGet();
+              }
+              return request.forwardRequest();
+            })) {
       CommandResult result =
           fleet.runCommand(
               "restore",
               "--from=" + backupUrl,
-              "--admin=" + proxy.getAddress(),
+              proxy.getAdminFlag(),
               "--dry-run",
               "notebook/b",
               "notebook/c",
@@ -227,16 +218,16 @@ class RestoreCommandIT {
   @Test
   void importsSchemaOnlyAfterCellIsFoundAndBeforeItsWrite() throws IOException {
     List<String> writePaths = new CopyOnWriteArrayList<>();
-    try (var proxy = new StubServer()) {
-      proxy.addRoute(
-          "/",
-          exchange -> {
-            if (exchange.getRequestURI().toString().contains("dryRun=false")) {
-              writePaths.add(exchange.getRequestURI().getPath());
-            }
-            return sendRequest(copyRequest(exchange));
-          });
-      String adminFlag = "--admin=" + proxy.getAddress();
+    try (var proxy =
+        new AdminProxy(
+            fleet,
+            request -> {
+              if (request.url().toString().contains("dryRun=false") || request.hasCommand()) {
+                writePaths.add(request.url().getPath());
+              }
+              return request.forwardRequest();
+            })) {
+      String adminFlag = proxy.getAdminFlag();
 
       CommandResult result =
           fleet.runCommand("restore", "--from", COPY_URL, adminFlag, "notebook/absent");
@@ -278,23 +269,5 @@ class RestoreCommandIT {
 
   private String readLatestNote() {
     return fleet.runCommand("export").parseJson().requiredAt("/values/latest/text").asString();
-  }
-
-  private HttpRequest copyRequest(HttpExchange exchange) throws IOException {
-    var request =
-        HttpRequest.newBuilder(
-                URI.create(
-                    fleet.getEnvironment().get("CELLFLEET_ADMIN") + exchange.getRequestURI()))
-            .version(HttpClient.Version.HTTP_1_1)
-            .method(
-                exchange.getRequestMethod(),
-                BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes()));
-    String key = exchange.getRequestHeaders().getFirst("Idempotency-Key");
-    return (key == null ? request : request.header("Idempotency-Key", key)).build();
-  }
-
-  private StubServer.Response sendRequest(HttpRequest request) {
-    HttpResponse<String> response = http.sendAsync(request, BodyHandlers.ofString()).join();
-    return new StubServer.Response(response.statusCode(), response.body());
   }
 }

@@ -34,6 +34,7 @@ import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.BucketProbe;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
+import io.cellfleet.core.storage.restore.RestoreRecordStore;
 import io.cellfleet.core.storage.schema.RunningVersionCheck;
 import io.cellfleet.core.storage.schema.SchemaHistory;
 import io.cellfleet.core.storage.schema.SchemaImport;
@@ -243,6 +244,11 @@ public final class FleetNode implements Node {
             new SchemaStore(scope, bucket, config.schema(), environment.executor()),
             this::hasMixedAppVersions)
         .importSchema(backupSchema, dryRun);
+  }
+
+  @Override
+  public RestoreRecordStore getRestoreRecords() {
+    return new RestoreRecordStore(new Bucket(scope, environment.store(), clock, counters));
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.cellfleet.core.proto.ClusterVersionStatus;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.spi.PeerAddress;
+import io.cellfleet.core.storage.restore.RestoreRecordStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -108,6 +109,9 @@ public interface Node {
    * Fails with {@link IllegalArgumentException} if the cells must not be restored.
    */
   CompletableFuture<Void> importSchema(RecordedSchema backupSchema, boolean dryRun);
+
+  /** Returns the access to the bucket's record of restores. */
+  RestoreRecordStore getRestoreRecords();
 
   NodeReport getReport();
 

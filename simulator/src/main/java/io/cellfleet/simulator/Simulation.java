@@ -35,6 +35,8 @@ import io.cellfleet.simulator.invariant.NoFailureWithoutFault;
 import io.cellfleet.simulator.invariant.ReadyOnlyWithLiveLease;
 import io.cellfleet.simulator.invariant.ResponseDeadline;
 import io.cellfleet.simulator.messaging.ScriptCell;
+import io.cellfleet.simulator.restore.RestoreWorkload;
+import io.cellfleet.simulator.restore.StockCell;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -84,9 +86,11 @@ public final class Simulation {
     scriptCell = new ScriptCell(world::getTrueTime, line -> trace.printLine("script", line));
     CellCode cellCode =
         (request, state) ->
-            request.getType().equals(ScriptCell.TYPE)
-                ? scriptCell.execute(request, state)
-                : testCell.execute(request, state);
+            switch (request.getType()) {
+              case ScriptCell.TYPE -> scriptCell.execute(request, state);
+              case StockCell.TYPE -> StockCell.execute(request, state);
+              default -> testCell.execute(request, state);
+            };
     fleet = new Fleet(world, scenario, nodeFactory, cellCode, invariants);
     clients = new Clients(world, scenario, fleet, testCell, invariants);
     operator = new Operator(world, scenario, fleet, invariants);
@@ -145,6 +149,8 @@ public final class Simulation {
     clients.startTraffic();
     if (mode == Scenario.Mode.MESSAGING) {
       runMessagingPhases();
+    } else if (mode == Scenario.Mode.RESTORE) {
+      runRestorePhases();
     } else {
       runActions();
       checkConvergence();
@@ -184,6 +190,18 @@ public final class Simulation {
     if (random.drawChoice(Choice.PURGE_CHECK, 0.3)) {
       workload.checkPurge();
     }
+  }
+
+  private void runRestorePhases() {
+    convergence.waitUntilNodesAreReady();
+    var workload =
+        new RestoreWorkload(
+            world, fleet, () -> StoredCells.readCells(world.bucket(), StockCell.TYPE));
+    workload.startCycles();
+    runActions();
+    checkConvergence();
+    clients.stopTraffic();
+    workload.finishRestores();
   }
 
   private void stopEveryNode() {

@@ -10,6 +10,7 @@ import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.reader.BucketReader;
+import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.simulator.environment.Bucket;
 import io.cellfleet.simulator.environment.EventLoop;
@@ -28,12 +29,19 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads every {@link ScriptCell} with {@link BucketReader}, which no node can notice. */
+/** Reads cells with {@link BucketReader}, which no node can notice. */
 final class StoredCells {
   private StoredCells() {}
 
-  /** Reads {@code bucket} on an event queue of its own, so the fleet's time does not advance. */
+  /** Returns every {@link ScriptCell} by id. */
   static Map<String, CellState> readCells(Bucket bucket) {
+    Map<String, CellState> cells = new TreeMap<>();
+    readCells(bucket, ScriptCell.TYPE).forEach((cell, state) -> cells.put(cell.id(), state));
+    return cells;
+  }
+
+  /** Reads {@code bucket} on an event queue of its own, so the fleet's time does not advance. */
+  static Map<CellId, CellState> readCells(Bucket bucket, String type) {
     var queue = new EventQueue(0);
     var world =
         new World(
@@ -44,14 +52,13 @@ final class StoredCells {
             new FaultScope(queue, null),
             Nanos.MILLISECOND);
     BucketReader reader = createReader(world);
-    Map<String, CellState> cells = new TreeMap<>();
+    Map<CellId, CellState> cells = new TreeMap<>();
     long endHash = ShardId.ROOT.getEndHash();
     long hash = 0;
     while (hash < endHash) {
       BucketReader.StoredShard shard =
           queue.runUntilDone(reader.readShard(ShardId.ROOT, Range.closedOpen(hash, endHash)));
-      Maps.filterKeys(shard.cells(), cell -> cell.type().equals(ScriptCell.TYPE))
-          .forEach((cell, state) -> cells.put(cell.id(), state));
+      cells.putAll(Maps.filterKeys(shard.cells(), cell -> cell.type().equals(type)));
       hash = ShardId.of(shard.record()).getEndHash();
     }
     return cells;

@@ -14,6 +14,7 @@ import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerAddress;
+import io.cellfleet.core.storage.restore.RestoreRecordStore;
 import io.cellfleet.simulator.fleet.NodeFactory;
 import java.util.List;
 import java.util.Optional;
@@ -106,6 +107,11 @@ class ForwardingNode implements Node {
   @Override
   public CompletableFuture<Void> importSchema(RecordedSchema backupSchema, boolean dryRun) {
     return delegate.importSchema(backupSchema, dryRun);
+  }
+
+  @Override
+  public RestoreRecordStore getRestoreRecords() {
+    return delegate.getRestoreRecords();
   }
 
   @Override

@@ -26,7 +26,8 @@ class SimulationTest {
     "OWNERSHIP, 10",
     "FAULT_FREE, 15",
     "CORRUPTION, 60",
-    "MESSAGING, 20"
+    "MESSAGING, 20",
+    "RESTORE, 12"
   })
   void keepsEveryInvariant(Mode mode, int seedCount) {
     List<String> failures =

@@ -1,66 +1,82 @@
 package io.cellfleet.cli.backup;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.operator.AdminClient;
 import io.cellfleet.core.cell.execution.RequestDeadline;
+import io.cellfleet.core.operations.restore.RestoreTarget;
 import io.cellfleet.core.proto.RecordedSchema;
+import io.cellfleet.core.proto.RestoreRecord;
+import io.cellfleet.core.proto.RestoreRecordUpdate;
 import io.cellfleet.core.storage.state.CellId;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.net.URLEncoder;
-import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
-import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import tools.jackson.databind.JsonNode;
 
 /**
- * The requests of one run of {@code restore}. Thread-safe.
- *
- * <p>Invariant: no request of a run that ended before this one began takes effect after a request
- * of this one. Each request has a deadline by the store's date, and a run first waits for as long
- * as a deadline can be ahead.
+ * The requests of one run of {@code restore} to a node's admin API. Every method blocks, so each
+ * future is complete when it is returned. Thread-safe.
  */
-final class RestoreClient {
+final class RestoreClient implements RestoreTarget {
   /** Below the time for which a cell remembers an idempotency key. */
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
+  static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
   /** The margin allows for the servers of a store, and for nodes, whose dates differ. */
   static final Duration START_DELAY = RequestDeadline.STORE_DATE_TIMEOUT.plusSeconds(5);
-
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-
-  /** Each one shrinks the window, so a cell that fails more often is too large for the link. */
-  private static final int MAX_SLOW_UPLOADS = 3;
 
   /** An outdated date only makes a deadline earlier. */
   private static final Duration MAX_DATE_AGE = Duration.ofMillis(500);
 
   private final AdminClient admin;
-  private final RecordedSchema backupSchema;
-  private final boolean dryRun;
-  private final long startDateSeconds;
   private final Supplier<Long> recentDateSeconds;
 
-  /** Fails unless the fleet's application can read cells that have {@code backupSchema}. */
-  RestoreClient(AdminClient admin, RecordedSchema backupSchema, boolean dryRun) {
+  RestoreClient(AdminClient admin) {
     this.admin = admin;
-    this.backupSchema = backupSchema;
-    this.dryRun = dryRun;
-    this.startDateSeconds = sendSchema(/* checkOnly= */ true);
     this.recentDateSeconds =
         Suppliers.memoizeWithExpiration(
             () -> requestDate("GET", "/v1/restore/date", new byte[0]), MAX_DATE_AGE);
   }
 
-  /** Must precede the first {@link #restoreCell} that is no dry run. */
-  void awaitEarlierDeadlines() {
+  boolean isFleetFinalized() {
+    return requestJson("GET", AdminClient.RESTORE_STATUS_PATH, new byte[0], "finalized")
+        .path("finalized")
+        .asBoolean();
+  }
+
+  /**
+   * Fails unless the fleet's application can read cells that have {@code backupSchema}. Returns a
+   * date that the store has reported during this call.
+   */
+  long checkSchema(RecordedSchema backupSchema) {
+    return requestDate("PUT", "/v1/restore/schema?dryRun=true", backupSchema.toByteArray());
+  }
+
+  /**
+   * Adds the backup's members to the fleet's schema, which binds later versions. Must directly
+   * precede the first replacement.
+   */
+  void importSchema(RecordedSchema backupSchema) {
+    requestDate("PUT", "/v1/restore/schema?dryRun=false", backupSchema.toByteArray());
+  }
+
+  /**
+   * Waits until every request without a lock that was sent before {@code startDateSeconds} has
+   * passed its deadline, and so cannot take effect after one of this run.
+   */
+  void awaitEarlierDeadlines(long startDateSeconds) {
     Stopwatch stopwatch = Stopwatch.createStarted();
     while (recentDateSeconds.get() < startDateSeconds + START_DELAY.toSeconds()) {
       if (stopwatch.elapsed().compareTo(START_DELAY.plus(TIMEOUT)) > 0) {
@@ -75,111 +91,65 @@ final class RestoreClient {
     }
   }
 
-  /**
-   * Adds the backup's members to the fleet's schema, which binds later versions. Must directly
-   * precede the first {@link #restoreCell} that is no dry run.
-   */
-  void importSchema() {
-    sendSchema(/* checkOnly= */ false);
+  @Override
+  public CompletableFuture<RestoreRecord> readRecord() {
+    return requestRecord("GET", AdminClient.RESTORE_STATUS_PATH, new byte[0]);
   }
 
-  private long sendSchema(boolean checkOnly) {
-    return requestDate("PUT", "/v1/restore/schema?dryRun=" + checkOnly, backupSchema.toByteArray());
+  @Override
+  public CompletableFuture<RestoreRecord> updateRecord(RestoreRecordUpdate update) {
+    return requestRecord("PUT", "/v1/restore/record", update.toByteArray());
   }
 
-  /**
-   * Replaces the application state of {@code cell}, and returns the number of keys that differed.
-   * It repeats a retryable error until the timeout, and the restore takes effect at most once.
-   *
-   * @param slowUploadHandler blocks until an attempt that the link was too slow for may be repeated
-   */
-  int restoreCell(CellId cell, byte[] state, Runnable slowUploadHandler) {
-    String path =
-        "/v1/restore?type=%s&id=%s&dryRun=%b&deadline="
-            .formatted(
-                URLEncoder.encode(cell.type(), StandardCharsets.UTF_8),
-                URLEncoder.encode(cell.id(), StandardCharsets.UTF_8),
-                dryRun);
-    Map<String, String> headers = Map.of("Idempotency-Key", UUID.randomUUID().toString());
-    // If this process is paused between two attempts, the later one must not outlive the key.
-    long maxDateSeconds = recentDateSeconds.get() + TIMEOUT.toSeconds();
-    Stopwatch stopwatch = Stopwatch.createStarted();
-    boolean mayHaveApplied = false;
-    int slowUploadCount = 0;
-    while (true) {
-      long deadlineDateSeconds =
-          Math.min(recentDateSeconds.get(), maxDateSeconds)
-              + RequestDeadline.STORE_DATE_TIMEOUT.toSeconds();
-      var body = new ByteArrayInputStream(state);
-      HttpResponse<String> response = null;
-      try {
-        response =
-            admin.sendRequest("POST", path + deadlineDateSeconds, headers, publishBody(body));
-        mayHaveApplied |= response.statusCode() == 504;
-      } catch (CommandException failure) {
-        // A node closes the connection of a body that is too slow.
-        mayHaveApplied |= body.available() == 0;
-        if (!(failure.getCause() instanceof IOException)
-            || slowUploadCount == MAX_SLOW_UPLOADS
-            || (mayHaveApplied && hasTimedOut(stopwatch))) {
-          throw failure;
-        }
-      }
-      if (response == null || (isTooSlow(response) && slowUploadCount < MAX_SLOW_UPLOADS)) {
-        slowUploadCount++;
-        slowUploadHandler.run();
-        if (!mayHaveApplied) {
-          maxDateSeconds = recentDateSeconds.get() + TIMEOUT.toSeconds();
-          stopwatch.reset().start();
-        }
-      } else if (isRetryable(response) && !hasTimedOut(stopwatch)) {
-        Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
-      } else {
-        return AdminClient.parseResult(response, "changedKeyCount").path("changedKeyCount").asInt();
-      }
+  @Override
+  public CompletableFuture<Void> sendRequests(
+      RequestSource source, BiConsumer<CellId, ByteString> replyHandler) {
+    return captureResult(() -> {
+      new BatchUploader(admin, recentDateSeconds, replyHandler).uploadRequests(source);
+      return null;
+    });
+  }
+
+  private CompletableFuture<RestoreRecord> requestRecord(String method, String path, byte[] body) {
+    return captureResult(() ->
+        AdminClient.parseMessage(
+            requestJson(method, path, body, "record").path("record"), RestoreRecord.parser()));
+  }
+
+  private static <T> CompletableFuture<T> captureResult(Supplier<T> call) {
+    try {
+      return completedFuture(call.get());
+    } catch (RuntimeException failure) {
+      return failedFuture(failure);
     }
-  }
-
-  /** The client reads {@code body} only as fast as the connection accepts it. */
-  private static BodyPublisher publishBody(ByteArrayInputStream body) {
-    return body.available() == 0
-        ? BodyPublishers.noBody()
-        : BodyPublishers.fromPublisher(BodyPublishers.ofInputStream(() -> body), body.available());
-  }
-
-  private static boolean isTooSlow(HttpResponse<String> response) {
-    return response.statusCode() == 408
-        || AdminClient.parseBody(response).path("code").asString("").equals("request_expired");
-  }
-
-  private static boolean isRetryable(HttpResponse<String> response) {
-    return AdminClient.parseBody(response).path("retryable").asBoolean(false);
-  }
-
-  private static boolean hasTimedOut(Stopwatch stopwatch) {
-    return stopwatch.elapsed().compareTo(TIMEOUT) > 0;
   }
 
   private long requestDate(String method, String path, byte[] body) {
-    HttpResponse<String> response =
-        sendWithRetries(
-            () -> admin.sendRequest(method, path, Map.of(), BodyPublishers.ofByteArray(body)));
-    if (response.statusCode() == 404) {
-      throw new CommandException(
-          "%s %s returned 404: --admin must be the --admin-listen address of a node of this release"
-              .formatted(method, response.uri()));
-    }
-    return AdminClient.parseResult(response, "dateSeconds").path("dateSeconds").asLong();
+    return requestJson(method, path, body, "dateSeconds").path("dateSeconds").asLong();
   }
 
-  private static HttpResponse<String> sendWithRetries(Supplier<HttpResponse<String>> attempt) {
+  private JsonNode requestJson(String method, String path, byte[] body, String requiredMember) {
     Stopwatch stopwatch = Stopwatch.createStarted();
     while (true) {
-      HttpResponse<String> response = attempt.get();
+      HttpResponse<String> response =
+          admin.sendRequest(method, path, Map.of(), BodyPublishers.ofByteArray(body));
+      if (response.statusCode() == 404) {
+        throw new CommandException(
+            "%s %s returned 404: --admin must be the --admin-listen address of a node of this release"
+                .formatted(method, response.uri()));
+      }
       if (!isRetryable(response) || hasTimedOut(stopwatch)) {
-        return response;
+        return AdminClient.parseResult(response, requiredMember);
       }
       Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
     }
+  }
+
+  static boolean isRetryable(HttpResponse<String> response) {
+    return AdminClient.parseBody(response).path("retryable").asBoolean(false);
+  }
+
+  static boolean hasTimedOut(Stopwatch stopwatch) {
+    return stopwatch.elapsed().compareTo(TIMEOUT) > 0;
   }
 }

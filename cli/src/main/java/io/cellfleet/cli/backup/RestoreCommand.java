@@ -1,27 +1,22 @@
 package io.cellfleet.cli.backup;
 
 import com.google.common.base.Throwables;
-import com.google.common.base.Ticker;
-import com.google.common.collect.Iterables;
-import com.google.protobuf.ByteString;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.converter.AdminUrlConverter;
-import io.cellfleet.cli.inspection.BucketConnection;
 import io.cellfleet.cli.inspection.BucketOptions;
 import io.cellfleet.cli.inspection.CellSelection;
-import io.cellfleet.cli.operator.AdminClient;
 import io.cellfleet.cli.operator.OperatorOptions;
 import io.cellfleet.cli.operator.Output;
-import io.cellfleet.core.proto.RecordedSchema;
-import io.cellfleet.core.storage.state.ApplicationState;
-import io.cellfleet.core.storage.state.CellId;
+import io.cellfleet.core.base.async.Futures;
+import io.cellfleet.core.operations.restore.PendingMessage;
+import io.cellfleet.core.operations.restore.RestoreException;
+import io.cellfleet.core.operations.restore.RestoreOptions;
+import io.cellfleet.core.operations.restore.RestoreRecordWriter;
 import java.net.URI;
+import java.security.SecureRandom;
 import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,22 +28,18 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "restore",
     description = {
-      "Gives cells of a running fleet the state and alarms that they have in a backup, as new writes.",
-      "Pending messages, receipts and idempotency records stay as they are."
+      "Gives cells of a running fleet the state, alarms and pending messages that they have in a backup.",
+      "The cells answer 503 meanwhile. An interrupted restore leaves them locked until it is repeated or aborted."
     })
 public final class RestoreCommand implements Runnable {
-  /** One line of the output of {@code --json}. */
-  record RestoredCell(String type, String id, int changedKeyCount, boolean dryRun) {}
-
   @Spec private CommandSpec spec;
   @Mixin private CellSelection selection;
 
-  @Option(
-      names = "--from",
-      required = true,
-      paramLabel = "s3://NAME[/PREFIX]",
-      description = "The backup.")
-  private String source;
+  @Option(names = "--all", description = "Restore every cell.")
+  private boolean all;
+
+  @Option(names = "--from", paramLabel = "s3://NAME[/PREFIX]", description = "The backup.")
+  private @Nullable String source;
 
   @Option(names = "--endpoint", paramLabel = "URL", description = "The endpoint of --from.")
   private @Nullable URI endpoint;
@@ -64,97 +55,112 @@ public final class RestoreCommand implements Runnable {
   @Option(names = "--dry-run", description = "List the cells that differ, and change nothing.")
   private boolean dryRun;
 
+  @Option(
+      names = "--delete-newer",
+      description = "Also delete the matching cells that the backup lacks. Needs --bucket.")
+  private boolean deleteNewer;
+
+  @Option(
+      names = "--bucket",
+      paramLabel = "s3://NAME[/PREFIX]",
+      description = "The fleet's bucket, in which --delete-newer finds the cells.")
+  private @Nullable String bucket;
+
+  @Option(
+      names = "--bucket-endpoint",
+      paramLabel = "URL",
+      description = "The endpoint of --bucket (default: --endpoint).")
+  private @Nullable URI bucketEndpoint;
+
+  @Option(
+      names = "--allow-external-effects",
+      description = "Go on although messages cross between restored cells and others.")
+  private boolean allowExternalEffects;
+
+  @Option(names = "--abort", description = "End an interrupted restore, and unlock its cells.")
+  private boolean abort;
+
   @Mixin private OperatorOptions options;
   @Mixin private Output output;
 
-  private final UploadWindow window = new UploadWindow(Ticker.systemTicker());
-  private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
-  private boolean earlierDeadlinesPassed;
-  private long chosenCount;
-  private long changedCount;
-
   @Override
   public void run() {
-    if (selection.isUnrestricted()) {
-      throw new ParameterException(
-          spec.commandLine(), "choose cells with TYPE/ID, --type or --id-prefix");
-    }
-    BucketOptions backup = BucketOptions.of(source, endpoint, options.getTrust());
-    Predicate<String> typeFilter = selection.createTypeFilter();
-    AdminClient admin = options.createClients(List.of(adminUrl), RestoreClient.TIMEOUT).getFirst();
-    var client = new RestoreClient(admin, readSchema(backup, typeFilter), dryRun);
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      selection.scanCells(
-          backup,
-          (_, _, cells) -> {
-            cells.forEach((cell, state) ->
-                startRestore(executor, client, cell, ApplicationState.extractRun(state)));
-            return true;
-          });
-    }
-    checkNoFailure();
-    if (chosenCount == 0) {
-      throw new CommandException("no cell of %s matches the selection".formatted(source));
-    }
-    output.printProgress(
-        "%s %d cells; %d already match the backup."
-            .formatted(
-                dryRun ? "Would restore" : "Restored", changedCount, chosenCount - changedCount));
-  }
-
-  /** Omits the members of cell types that are not restored, which the fleet need not have. */
-  private static RecordedSchema readSchema(BucketOptions backup, Predicate<String> typeFilter) {
-    try (BucketConnection connection = backup.openConnection()) {
-      RecordedSchema schema = connection.findSchema().orElse(RecordedSchema.getDefaultInstance());
-      return schema.toBuilder()
-          .clearMembers()
-          .addAllMembers(
-              Iterables.filter(
-                  schema.getMembersList(),
-                  entry -> typeFilter.test(entry.getMember().getPath().split("\\.", 2)[0])))
-          .build();
-    }
-  }
-
-  /** Blocks while too many cells or bytes are in flight. */
-  private void startRestore(Executor executor, RestoreClient client, CellId cell, ByteString run) {
-    if (!dryRun && !earlierDeadlinesPassed) {
-      output.printProgress(
-          "Waiting up to %d s, until the requests of any earlier restore have expired."
-              .formatted(RestoreClient.START_DELAY.toSeconds()));
-      client.awaitEarlierDeadlines();
-      client.importSchema();
-      earlierDeadlinesPassed = true;
-    }
-    checkNoFailure();
-    window.acquireBytes(run.size());
-    executor.execute(() -> {
-      try {
-        printCell(
-            cell,
-            client.restoreCell(cell, run.toByteArray(), () -> window.reacquireBytes(run.size())));
-      } catch (RuntimeException | Error failure) {
-        firstFailure.compareAndSet(null, failure);
-      } finally {
-        window.releaseBytes(run.size());
+    try {
+      if (abort) {
+        abortRestore();
+      } else {
+        restoreCells();
       }
-    });
-  }
-
-  private void checkNoFailure() {
-    Throwable failure = firstFailure.get();
-    if (failure != null) {
+    } catch (CompletionException | RestoreException wrapper) {
+      Throwable failure = Futures.unwrapFailure(wrapper);
+      if (failure instanceof RestoreException refusal) {
+        refusal.getPendingMessages().forEach(this::printMessage);
+        throw new CommandException(String.valueOf(refusal.getMessage()));
+      }
       Throwables.throwIfUnchecked(failure);
+      throw wrapper;
     }
   }
 
-  private synchronized void printCell(CellId cell, int changedKeyCount) {
-    chosenCount++;
-    if (changedKeyCount > 0) {
-      changedCount++;
-      output.printResult(
-          new RestoredCell(cell.type(), cell.id(), changedKeyCount, dryRun),
-          "%s: %d keys".formatted(CellSelection.formatCellName(cell), changedKeyCount));
+  private void abortRestore() {
+    checkUsage(
+        selection.isUnrestricted() && !all && !deleteNewer && !dryRun,
+        "--abort ends the whole unfinished restore, and takes no cells, --delete-newer or --dry-run");
+    output.printProgress(
+        new RestoreRecordWriter(createClient(), new SecureRandom())
+            .abortRestore(allowExternalEffects)
+            .join()
+            .map(record ->
+                "Aborted 'restore %s'. Its cells are unlocked, and %s."
+                    .formatted(
+                        Output.escapeText(record.getDescription()),
+                        record.getReplacing() ? "only some may be restored" : "unchanged"))
+            .orElse("No restore is unfinished."));
+  }
+
+  private void restoreCells() {
+    if (source == null) {
+      throw new ParameterException(spec.commandLine(), "name the backup with --from");
     }
+    checkUsage(
+        all == selection.isUnrestricted(),
+        "choose cells either with --all, or with TYPE/ID, --type or --id-prefix");
+    checkUsage(!deleteNewer || bucket != null, "--delete-newer needs the fleet's --bucket");
+    URI fleetEndpoint = bucketEndpoint == null ? endpoint : bucketEndpoint;
+    var buckets =
+        new RestoreBuckets(
+            selection,
+            BucketOptions.of(source, endpoint, options.getTrust()),
+            Optional.ofNullable(bucket)
+                .map(url -> BucketOptions.of(url, fleetEndpoint, options.getTrust())));
+    var restoreOptions =
+        new RestoreOptions(
+            source,
+            selection.createCellFilter(),
+            all ? "--all" : selection.formatArguments(),
+            deleteNewer,
+            allowExternalEffects);
+    new CellRestorer(createClient(), buckets, restoreOptions, output, dryRun).restoreCells();
+  }
+
+  private RestoreClient createClient() {
+    return new RestoreClient(
+        options.createClients(List.of(adminUrl), RestoreClient.TIMEOUT).getFirst());
+  }
+
+  private void checkUsage(boolean condition, String message) {
+    if (!condition) {
+      throw new ParameterException(spec.commandLine(), message);
+    }
+  }
+
+  private void printMessage(PendingMessage message) {
+    spec.commandLine()
+        .getErr()
+        .printf(
+            "Message from %s to %s: %s%n",
+            CellSelection.formatCellName(message.sender()),
+            CellSelection.formatCellName(message.getReceiver()),
+            message.entry().getMethod());
   }
 }

@@ -12,7 +12,9 @@ import java.util.Queue;
  * the last {@link #MEASUREMENT_PERIOD}. A request is always admitted alone. Thread-safe.
  */
 final class UploadWindow {
-  private static final int MAX_REQUEST_COUNT = 128;
+  /** A request is a batch of up to 64 cells. */
+  private static final int MAX_REQUEST_COUNT = 16;
+
   private static final int MIN_LIMIT_BYTES = 1 << 20;
   private static final int MAX_LIMIT_BYTES = 16 << 20;
 

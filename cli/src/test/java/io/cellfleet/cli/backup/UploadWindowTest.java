@@ -50,7 +50,7 @@ class UploadWindowTest {
   void admitsAllRequestsOnFastLink() {
     uploadBatches(CELL_BYTES, 100_000_000);
 
-    assertThat(fillWindow(CELL_BYTES)).isEqualTo(128);
+    assertThat(fillWindow(CELL_BYTES)).isEqualTo(16);
   }
 
   @Test

@@ -90,8 +90,12 @@ public final class AdminApi implements HttpApi {
       case "/v1/node" -> createEndpoint(this::describeNode);
       case "/v1/node/drain" ->
           createEndpoint(node -> node.drain().thenCompose(_ -> describeNode(node)));
-      case RestoreEndpoint.PATH, RestoreEndpoint.SCHEMA_PATH, RestoreEndpoint.DATE_PATH ->
-          RestoreEndpoint.findRoute(nodeFuture, path, request);
+      case RestoreEndpoint.PATH,
+          RestoreEndpoint.SCHEMA_PATH,
+          RestoreEndpoint.DATE_PATH,
+          RestoreEndpoint.STATUS_PATH,
+          RestoreEndpoint.RECORD_PATH ->
+          RestoreEndpoint.findRoute(nodeFuture, target);
       case "/v1/fleet" ->
           createEndpoint(node -> node.describeFleet().thenCompose(this::encodeFleet));
       case "/v1/fleet/rollout-gate" -> routeRolloutGate(target.query());
@@ -112,7 +116,7 @@ public final class AdminApi implements HttpApi {
     HttpMethod allowed =
         switch (path) {
           case "/v1/node/drain", RestoreEndpoint.PATH -> HttpMethod.POST;
-          case RestoreEndpoint.SCHEMA_PATH -> HttpMethod.PUT;
+          case RestoreEndpoint.SCHEMA_PATH, RestoreEndpoint.RECORD_PATH -> HttpMethod.PUT;
           default -> HttpMethod.GET;
         };
     HttpMethod method =

@@ -43,11 +43,11 @@ public record HttpLimits(
 
   /**
    * A drain request is answered only when the drain ends, however long that takes. The body of a
-   * restore is a whole cell.
+   * restore can be a whole cell with its pending messages.
    */
   public static final HttpLimits ADMIN =
       new HttpLimits(
-          Math.toIntExact(Tuning.DEFAULT.maxCellBytes()),
+          Math.toIntExact(2 * Tuning.DEFAULT.maxCellBytes()),
           DEFAULT.maxRequestsInProgress,
           2 * Tuning.DEFAULT.maxCellBytes(),
           DEFAULT.transferTimeout,

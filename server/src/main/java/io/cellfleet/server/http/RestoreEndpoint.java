@@ -3,30 +3,36 @@ package io.cellfleet.server.http;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import io.cellfleet.core.Node;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.cell.execution.CellErrors;
 import io.cellfleet.core.cell.routing.ClientRequest;
 import io.cellfleet.core.proto.CellRequest;
-import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.RecordedSchema;
+import io.cellfleet.core.proto.RestoreBatch;
+import io.cellfleet.core.proto.RestoreBatchResponse;
+import io.cellfleet.core.proto.RestoreRecord;
+import io.cellfleet.core.proto.RestoreRecordUpdate;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.QueryStringDecoder;
-import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import tools.jackson.databind.json.JsonMapper;
 
-/** The admin routes that {@code cellfleet restore} calls. */
+/**
+ * The admin routes that {@code cellfleet restore} calls. A request's body is a Protocol Buffers
+ * message, and a response is a JSON object that holds such messages in Base64.
+ */
 final class RestoreEndpoint {
-  /** Replaces one cell's application state with the request's body. */
+  /** Sends the requests of a {@link RestoreBatch} to their cells. */
   static final String PATH = "/v1/restore";
 
   /** Checks the backup's schema, and returns a date that the store has just reported. */
@@ -35,62 +41,111 @@ final class RestoreEndpoint {
   /** Returns the store's date, from which the deadlines are computed. */
   static final String DATE_PATH = PATH + "/date";
 
+  /** Returns the {@link RestoreRecord}, and whether the cluster version is finalized. */
+  static final String STATUS_PATH = PATH + "/status";
+
+  /** Applies a {@link RestoreRecordUpdate}, and answers like {@link #STATUS_PATH}. */
+  static final String RECORD_PATH = PATH + "/record";
+
+  private static final int MAX_BATCH_REQUESTS = 1_024;
+
   private RestoreEndpoint() {}
 
-  static Route findRoute(Future<Node> nodeFuture, String path, HttpRequest request) {
+  static Route findRoute(Future<Node> nodeFuture, RequestTarget target) {
     if (!nodeFuture.isDone() || nodeFuture.resultNow().getLeaseVersion().isEmpty()) {
       return new Problem(
           HttpResponseStatus.SERVICE_UNAVAILABLE, "not_ready", "The node is joining the fleet");
     }
     Node node = nodeFuture.resultNow();
-    try {
-      Map<String, List<String>> parameters = new QueryStringDecoder(request.uri()).parameters();
-      return switch (path) {
-        case DATE_PATH -> (Route.Endpoint) _ -> completedFuture(encodeDate(node));
-        case SCHEMA_PATH -> routeSchema(node, parseDryRun(parameters));
-        default -> routeCell(node, parameters, request);
-      };
-    } catch (IllegalArgumentException failure) {
-      return describeInvalidRequest(failure);
+    if (target.path().equals(SCHEMA_PATH)) {
+      return routeSchema(node, target.query());
     }
+    if (!target.query().isEmpty()) {
+      return describeInvalidRequest(
+          "it has a query; run the cellfleet command of this node's release");
+    }
+    return switch (target.path()) {
+      case DATE_PATH -> (Route.Endpoint) _ -> completedFuture(encodeDate(node));
+      case STATUS_PATH ->
+          (Route.Endpoint) _ -> encodeStatus(node, node.getRestoreRecords().readRecord());
+      case RECORD_PATH ->
+          createEndpoint(
+              RestoreRecordUpdate.parser(),
+              update -> encodeStatus(node, node.getRestoreRecords().updateRecord(update)));
+      default -> createEndpoint(RestoreBatch.parser(), batch -> sendBatch(node, batch));
+    };
   }
 
-  /**
-   * Requires {@code Idempotency-Key} and a deadline, since a repeated or delayed restore would undo
-   * the writes in between.
-   */
-  private static Route.Endpoint routeCell(
-      Node node, Map<String, List<String>> parameters, HttpRequest request) {
-    CellRequest.Builder cellRequest =
-        CellRequest.newBuilder()
-            .setRestore(true)
-            .setType(requireValue("type", parameters.get("type")))
-            .setId(requireValue("id", parameters.get("id")))
-            .setCommand(!parseDryRun(parameters))
-            .setIdempotencyKey(
-                requireValue("Idempotency-Key", request.headers().getAll("Idempotency-Key")));
-    checkArgument(
-        parameters.containsKey("deadline"),
-        "it has no deadline; run the cellfleet command of this node's release");
-    long deadlineDateSeconds = Long.parseLong(requireValue("deadline", parameters.get("deadline")));
-    return body ->
-        node.handleClientRequest(
-                ClientRequest.of(cellRequest.setArgument(body).build())
-                    .withMaxDeadline(deadlineDateSeconds),
-                /* waitedNanos= */ 0)
-            .thenApply(response -> encodeResponse(response.outcome()));
-  }
-
-  private static Route.Endpoint routeSchema(Node node, boolean dryRun) {
+  private static <T> Route.Endpoint createEndpoint(
+      Parser<T> parser, Function<T, CompletableFuture<FullHttpResponse>> handler) {
     return body -> {
       try {
-        return node.importSchema(RecordedSchema.parseFrom(body), dryRun)
-            .thenApply(_ -> encodeDate(node))
-            .exceptionallyCompose(RestoreEndpoint::encodeSchemaFailure);
-      } catch (InvalidProtocolBufferException failure) {
-        return completedFuture(describeInvalidRequest(failure).toResponse());
+        return handler.apply(parseWithoutCopy(body, parser));
+      } catch (InvalidProtocolBufferException | IllegalArgumentException failure) {
+        return completedFuture(describeInvalidRequest(failure.toString()).toResponse());
       }
     };
+  }
+
+  private static <T> T parseWithoutCopy(ByteString body, Parser<T> parser)
+      throws InvalidProtocolBufferException {
+    CodedInputStream input = body.newCodedInput();
+    input.enableAliasing(true);
+    return parser.parseFrom(input);
+  }
+
+  private static CompletableFuture<FullHttpResponse> sendBatch(Node node, RestoreBatch batch) {
+    checkArgument(
+        batch.getRequestsCount() <= MAX_BATCH_REQUESTS,
+        "the batch has %s requests, expected at most %s",
+        batch.getRequestsCount(),
+        MAX_BATCH_REQUESTS);
+    batch.getRequestsList().forEach(request -> checkRequest(request, batch));
+    long deadlineDateSeconds =
+        batch.getDeadlineDateSeconds() == 0 ? Long.MAX_VALUE : batch.getDeadlineDateSeconds();
+    return Futures.mapAll(
+            batch.getRequestsList(),
+            request ->
+                node.handleClientRequest(
+                        ClientRequest.of(request).withMaxDeadline(deadlineDateSeconds),
+                        /* waitedNanos= */ 0)
+                    .thenApply(response -> response.outcome()))
+        .thenApply(responses ->
+            encodeJson(
+                Map.of(
+                    "responses",
+                    RestoreBatchResponse.newBuilder()
+                        .addAllResponses(responses)
+                        .build()
+                        .toByteArray())));
+  }
+
+  /** Without a lock, a repeated or delayed replacement would undo the writes in between. */
+  private static void checkRequest(CellRequest request, RestoreBatch batch) {
+    checkArgument(
+        !request.getType().isEmpty() && !request.getId().isEmpty(), "a request names no cell");
+    checkArgument(
+        request.getRestore()
+            ? request.getTriggerCase() == CellRequest.TriggerCase.TRIGGER_NOT_SET
+            : request.hasRestoreStep() && request.getCommand(),
+        "a request is neither a restore step nor a replacement");
+    checkArgument(
+        !(request.getRestore() && request.getCommand())
+            || (!request.getIdempotencyKey().isEmpty() && batch.getDeadlineDateSeconds() > 0),
+        "a replacement without a lock needs an idempotency key and a deadline");
+  }
+
+  private static Route routeSchema(Node node, String query) {
+    if (!query.matches("dryRun=(true|false)")) {
+      return describeInvalidRequest(
+          "the query is '%s', expected dryRun=true or dryRun=false".formatted(query));
+    }
+    return createEndpoint(
+        RecordedSchema.parser(),
+        schema ->
+            node.importSchema(schema, query.equals("dryRun=true"))
+                .thenApply(_ -> encodeDate(node))
+                .exceptionallyCompose(RestoreEndpoint::encodeSchemaFailure));
   }
 
   private static CompletableFuture<FullHttpResponse> encodeSchemaFailure(Throwable failure) {
@@ -102,48 +157,39 @@ final class RestoreEndpoint {
                       "schema_mismatch",
                       "This fleet cannot read the backup. " + mismatch.getMessage())
                   .toResponse());
-      case CorruptObjectException corruption ->
-          completedFuture(encodeResponse(CellErrors.buildCorruptionResponse(corruption)));
+      case CorruptObjectException corruption -> encodeCorruption(corruption);
       default -> CompletableFuture.failedFuture(failure);
     };
   }
 
-  private static Problem describeInvalidRequest(Exception failure) {
-    return new Problem(
-        HttpResponseStatus.BAD_REQUEST,
-        "invalid_argument",
-        "Invalid restore request: " + failure.getMessage());
+  private static CompletableFuture<FullHttpResponse> encodeStatus(
+      Node node, CompletableFuture<RestoreRecord> record) {
+    return CorruptObjectException.recoverWith(
+        record.thenApply(stored ->
+            encodeJson(Map.of("record", stored.toByteArray(), "finalized", node.isFinalized()))),
+        RestoreEndpoint::encodeCorruption);
   }
 
-  private static boolean parseDryRun(Map<String, List<String>> parameters) {
-    String dryRun = requireValue("dryRun", parameters.get("dryRun"));
-    checkArgument(dryRun.matches("true|false"), "dryRun is '%s', expected true or false", dryRun);
-    return dryRun.equals("true");
+  private static CompletableFuture<FullHttpResponse> encodeCorruption(
+      CorruptObjectException corruption) {
+    return completedFuture(
+        Problem.fromCellError(CellErrors.buildCorruptionResponse(corruption).getError())
+            .toResponse());
+  }
+
+  private static Problem describeInvalidRequest(String reason) {
+    return new Problem(
+        HttpResponseStatus.BAD_REQUEST, "invalid_argument", "Invalid restore request: " + reason);
   }
 
   private static FullHttpResponse encodeDate(Node node) {
-    return encodeJson("{\"dateSeconds\":%s}".formatted(node.getDateSeconds()));
+    return encodeJson(Map.of("dateSeconds", node.getDateSeconds()));
   }
 
-  private static FullHttpResponse encodeResponse(CellResponse response) {
-    if (!response.hasReply()) {
-      return Problem.fromCellError(response.getError()).toResponse();
-    }
-    return encodeJson(
-        "{\"changedKeyCount\":%s}".formatted(response.getReply().getBody().toStringUtf8()));
-  }
-
-  private static FullHttpResponse encodeJson(String json) {
+  private static FullHttpResponse encodeJson(Map<String, Object> members) {
     return Responses.create(
         HttpResponseStatus.OK,
         "application/json",
-        Unpooled.copiedBuffer(json, StandardCharsets.UTF_8));
-  }
-
-  private static String requireValue(String name, @Nullable List<String> values) {
-    if (values == null || values.size() != 1 || values.getFirst().isEmpty()) {
-      throw new IllegalArgumentException("expected one nonempty value of " + name);
-    }
-    return values.getFirst();
+        Unpooled.wrappedBuffer(JsonMapper.shared().writeValueAsBytes(members)));
   }
 }

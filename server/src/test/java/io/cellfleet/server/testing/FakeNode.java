@@ -26,6 +26,7 @@ import io.cellfleet.core.shard.activity.MethodTotals;
 import io.cellfleet.core.spi.JvmMonitor;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.spi.Scheduler;
+import io.cellfleet.core.storage.restore.RestoreRecordStore;
 import io.cellfleet.executor.Application;
 import io.cellfleet.server.http.BearerToken;
 import io.cellfleet.server.http.CellApi;
@@ -187,6 +188,11 @@ public final class FakeNode implements Node {
   @Override
   public CompletableFuture<Void> importSchema(RecordedSchema backupSchema, boolean dryRun) {
     return completedFuture(null);
+  }
+
+  @Override
+  public RestoreRecordStore getRestoreRecords() {
+    throw new UnsupportedOperationException("A FakeNode has no bucket");
   }
 
   @Override

@@ -69,7 +69,9 @@ public record Scenario(
     /** One object is deleted, truncated or has a flipped bit. */
     CORRUPTION,
     /** The faults of {@link #MIXED}, with cells that use alarms, messages and deletion. */
-    MESSAGING
+    MESSAGING,
+    /** The faults of {@link #MIXED}, with restores of cells that exchange messages. */
+    RESTORE
   }
 
   /**
@@ -110,7 +112,7 @@ public record Scenario(
             : Integer.MAX_VALUE,
         random.nextBoolean(0.05)
             ? Tuning.DEFAULT
-            : mode == Mode.MESSAGING
+            : mode == Mode.MESSAGING || mode == Mode.RESTORE
                 ? drawTuning(random, Tuning.DEFAULT.maxCellBytes(), drawMessageLimits(random))
                 : drawTuning(random, maxCellBytes, MessageLimits.DEFAULT),
         random.nextBoolean() || random.isForced(Choice.SMALL_MEMORY)

@@ -1,0 +1,86 @@
+package io.cellfleet.cli.backup;
+
+import io.cellfleet.cli.CommandException;
+import io.cellfleet.cli.inspection.BucketConnection;
+import io.cellfleet.cli.inspection.BucketOptions;
+import io.cellfleet.cli.inspection.CellSelection;
+import io.cellfleet.core.operations.restore.RestoreOptions;
+import io.cellfleet.core.operations.restore.RestorePlan;
+import io.cellfleet.core.proto.RecordedSchema;
+import io.cellfleet.core.proto.RestoreRecord;
+import io.cellfleet.core.storage.schema.SchemaImport;
+import io.cellfleet.core.storage.state.CellId;
+import io.cellfleet.core.storage.state.CellState;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+
+/**
+ * What {@code restore} reads directly from the backup and, with {@code --delete-newer}, from the
+ * fleet's bucket.
+ */
+record RestoreBuckets(
+    CellSelection selection, BucketOptions backup, Optional<BucketOptions> fleet) {
+  /** Omits the members of cell types that are not restored, which the fleet need not have. */
+  RecordedSchema readBackupSchema() {
+    try (BucketConnection connection = backup.openConnection()) {
+      return SchemaImport.selectCellTypes(
+          connection.findSchema().orElse(RecordedSchema.getDefaultInstance()),
+          selection.createTypeFilter());
+    }
+  }
+
+  /** Only a scan of all cells finds the messages that unselected ones have sent. */
+  RestorePlan readPlan(RestoreOptions options) {
+    var plan =
+        new RestorePlan(options, handler -> scanBackup(!options.allowExternalEffects(), handler));
+    if (!options.deleteNewer()) {
+      selection.checkNamedCellsExist(plan.getBackupCells());
+      if (plan.getBackupCells().isEmpty()) {
+        throw new CommandException(
+            "no cell of %s matches the selection".formatted(options.backupName()));
+      }
+    }
+    return plan;
+  }
+
+  /** Passes on at least the selected cells. */
+  void scanBackup(BiConsumer<CellId, CellState> handler) {
+    scanBackup(/* allCells= */ false, handler);
+  }
+
+  private void scanBackup(boolean allCells, BiConsumer<CellId, CellState> handler) {
+    selection.scanRanges(
+        backup,
+        allCells,
+        (_, owner, cells) -> {
+          if (owner.isPresent()) {
+            throw new CommandException(
+                "nodes have run on --from, so its cells need not be consistent with each other;"
+                    + " restore from a backup of it");
+          }
+          cells.forEach(handler);
+          return true;
+        });
+  }
+
+  /** Passes on at least the selected cells. */
+  void scanFleet(BiConsumer<CellId, CellState> handler) {
+    selection.scanRanges(
+        fleet.orElseThrow(),
+        /* allCells= */ false,
+        (_, _, cells) -> {
+          cells.forEach(handler);
+          return true;
+        });
+  }
+
+  /** Fails unless the fleet's bucket has the record that this run has written through its node. */
+  void checkFleetRecord(RestoreRecord expectedRecord) {
+    try (BucketConnection connection = fleet.orElseThrow().openConnection()) {
+      if (!connection.readRestoreRecord().equals(expectedRecord)) {
+        throw new CommandException(
+            "--bucket is not the bucket of the --admin node, or another run has taken over");
+      }
+    }
+  }
+}
