@@ -3,6 +3,7 @@ package io.cellfleet.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,6 +47,7 @@ class LauncherIT {
         "jdk/bin/java",
         """
         #!/usr/bin/env bash
+        [[ $* == *DefaultHeapPercent ]] && echo "probe: $* ${JAVA_TOOL_OPTIONS:-}" >&2 && echo 55.5 && exit
         printf '%s\\n' "pid=$$" "$@"
         if [[ $* == *AOTMode=create* && ! -e $JAVA_HOME/training-fails ]]; then
           for option; do
@@ -162,6 +164,32 @@ class LauncherIT {
         .contains("-XX:+UseG1GC")
         .doesNotContain("-XX:+UseZGC")
         .noneMatch(LauncherIT::isAotCacheOption);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS"})
+  void omitsDefaultsThatTheJdksVariablesOverride(String variable) throws Exception {
+    String options =
+        "-XX:+UseG1GC -XX:MaxRAMPercentage=30 -Xms1g -XX:+ZUncommit -XX:MaxInlineLevel=9";
+
+    assertThat(readOutput(startLauncher(Map.of(variable, options)), 0))
+        .contains("-XX:FreqInlineSize=100")
+        .noneMatch(
+            line -> line.matches("-X.*(UseZGC|MaxRAMPercentage|ms64m|ZUncommit|MaxInlineLevel).*"));
+  }
+
+  @Test
+  void computesHeapPercentWithOnlyTheOptionsThatDescribeTheMachine() throws Exception {
+    readOutput(startLauncher(), 0);
+    var environment =
+        Map.of("JAVA_OPTS", "-XX:MaxRAM=512m -Da=b", "JAVA_TOOL_OPTIONS", "-javaagent:a.jar");
+
+    assertThat(readOutput(startLauncher(environment), 0))
+        .contains("-XX:MaxRAMPercentage=55.5")
+        .filteredOn(line -> line.startsWith("probe:"))
+        .singleElement(STRING)
+        .contains("-XX:MaxRAM=512m")
+        .doesNotContain("-Da=b", "-javaagent");
   }
 
   private static boolean isAotCacheOption(String line) {

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * worker can allocate hundreds of megabytes between two ticks.
  *
  * <p>Invariant: a call is stopped only if the reserve is still in use after a full collection or a
- * timeout. Its cell is blamed only if its end frees {@link #ATTRIBUTION_THRESHOLD_BYTES} more than
- * other calls can account for. Each worker owns one instance.
+ * timeout. Its cell is blamed only if its end frees {@link
+ * ProcessMemory#ATTRIBUTION_THRESHOLD_BYTES} more than other calls can account for. Each worker
+ * owns one instance.
  */
 final class HeapGuard {
   /** The heap is full, but not through this call, which may therefore be repeated. */
@@ -26,12 +27,6 @@ final class HeapGuard {
   }
 
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-  private static final long RESERVE_BYTES =
-      Math.max(HEAP_BYTES / 16, Math.min(48 << 20, HEAP_BYTES / 8));
-
-  /** A call that retains this much of a full heap is defective. */
-  private static final long ATTRIBUTION_THRESHOLD_BYTES = HEAP_BYTES / 8;
 
   /** The number of checks between two samples of the worker's allocation, while that is low. */
   private static final int MAX_SAMPLE_INTERVAL = 32;
@@ -150,15 +145,16 @@ final class HeapGuard {
 
   /**
    * Returns whether the call, which has ended with an {@link OutOfMemoryError}, has retained or
-   * requested {@link #ATTRIBUTION_THRESHOLD_BYTES}. May run a full collection.
+   * requested {@link ProcessMemory#ATTRIBUTION_THRESHOLD_BYTES}. May run a full collection.
    *
    * @param sharedBytes the memory of the node's results, which may have been freed meanwhile
    */
   boolean isCauseOfShortage(long sharedBytes) {
     try {
       // The JVM's own error means that the call's request would have taken the reserve.
-      long peakBytes = usedBytesAtFailure > 0 ? usedBytesAtFailure : HEAP_BYTES - RESERVE_BYTES;
-      long maxRemainingBytes = peakBytes - sharedBytes - ATTRIBUTION_THRESHOLD_BYTES;
+      long peakBytes =
+          usedBytesAtFailure > 0 ? usedBytesAtFailure : ProcessMemory.MAX_USED_HEAP_BYTES;
+      long maxRemainingBytes = peakBytes - sharedBytes - ProcessMemory.ATTRIBUTION_THRESHOLD_BYTES;
       if (account.getOtherBytes() > maxRemainingBytes) {
         return false;
       }
@@ -252,7 +248,7 @@ final class HeapGuard {
 
   /** {@code callBytes} includes garbage, so only the end of the call shows what it retains. */
   private @Nullable OutOfMemoryError collectGarbage(long callBytes) {
-    if (callBytes < ATTRIBUTION_THRESHOLD_BYTES) {
+    if (callBytes < ProcessMemory.ATTRIBUTION_THRESHOLD_BYTES) {
       System.gc();
       return isReserveInUse() ? new SharedShortageError() : null;
     }
@@ -274,7 +270,7 @@ final class HeapGuard {
   }
 
   private static boolean isReserveInUse() {
-    return getUsedBytes() > HEAP_BYTES - RESERVE_BYTES;
+    return getUsedBytes() > ProcessMemory.MAX_USED_HEAP_BYTES;
   }
 
   private static long getUsedBytes() {

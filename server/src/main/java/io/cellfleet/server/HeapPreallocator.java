@@ -1,5 +1,6 @@
 package io.cellfleet.server;
 
+import io.cellfleet.executor.ProcessMemory;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Queue;
@@ -24,12 +25,8 @@ import org.slf4j.LoggerFactory;
 public final class HeapPreallocator {
   private static final Logger LOG = LoggerFactory.getLogger(HeapPreallocator.class);
 
-  private static final long MAX_INITIAL_BYTES = 640 << 20;
-
   /** Leaves room for the garbage of a transfer, and for that between two collections. */
   private static final double HEAP_BYTES_PER_STATE_BYTE = 2.5;
-
-  private static final double MAX_HEAP_SHARE = 0.6;
 
   /** Small, because a joining node must answer heartbeats. */
   private static final int ARRAY_BYTES = 8 << 20;
@@ -43,9 +40,8 @@ public final class HeapPreallocator {
 
   /** Grows the heap by the amount that every node needs. */
   public static CompletableFuture<Void> preallocateHeap() {
-    int bytes = (int) Math.min(MAX_INITIAL_BYTES, Runtime.getRuntime().maxMemory() / 8);
     return runInBackground(() -> {
-      var _ = new byte[bytes];
+      var _ = new byte[ProcessMemory.INITIAL_HEAP_BYTES];
     });
   }
 
@@ -56,7 +52,7 @@ public final class HeapPreallocator {
   static CompletableFuture<Void> prepareForState(long stateBytes, Future<?> cancellation) {
     Runtime runtime = Runtime.getRuntime();
     double targetBytes =
-        Math.min(HEAP_BYTES_PER_STATE_BYTE * stateBytes, MAX_HEAP_SHARE * runtime.maxMemory());
+        Math.min(HEAP_BYTES_PER_STATE_BYTE * stateBytes, ProcessMemory.MAX_PREALLOCATED_BYTES);
     if (runtime.totalMemory() >= targetBytes) {
       return CompletableFuture.completedFuture(null);
     }

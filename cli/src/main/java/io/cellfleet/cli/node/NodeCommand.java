@@ -2,6 +2,7 @@ package io.cellfleet.cli.node;
 
 import io.cellfleet.cli.Termination;
 import io.cellfleet.cli.logging.Logging;
+import io.cellfleet.executor.ProcessMemory;
 import io.cellfleet.server.FleetNodeFactory;
 import io.cellfleet.server.HeapPreallocator;
 import io.cellfleet.server.NodeServer;
@@ -62,6 +63,7 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Termination.haltOnFatalError();
     Logging.setFormat(logFormat);
+    ProcessMemory.checkMachineMemory();
 
     runNode(Termination.interceptSignals(), () -> {});
     return ExitCode.OK;

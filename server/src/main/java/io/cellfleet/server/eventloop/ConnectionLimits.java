@@ -1,6 +1,7 @@
 package io.cellfleet.server.eventloop;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.cellfleet.executor.ProcessMemory;
 import java.lang.management.ManagementFactory;
 import java.util.function.IntSupplier;
 
@@ -31,16 +32,13 @@ public record ConnectionLimits(IntSupplier maxUnauthenticated, IntSupplier maxAu
   private static final int MAX_UNAUTHENTICATED_CELL_CONNECTIONS = 16_384;
   private static final int MAX_RESERVED_DESCRIPTORS = 2_048;
 
-  /** Several times the buffers of a connection with an incomplete TLS handshake. */
-  private static final long HEAP_BYTES_PER_CONNECTION = 256 << 10;
-
   private static int computeInternalLimit() {
     return Math.min(readDescriptorLimit() / 16, MAX_INTERNAL_CONNECTIONS);
   }
 
   private static int computeUnauthenticatedCellLimit() {
     return Math.clamp(
-        Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION,
+        ProcessMemory.MAX_UNAUTHENTICATED_CONNECTIONS,
         0,
         Math.min(readDescriptorLimit() / 8, MAX_UNAUTHENTICATED_CELL_CONNECTIONS));
   }

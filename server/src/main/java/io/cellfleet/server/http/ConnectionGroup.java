@@ -1,5 +1,6 @@
 package io.cellfleet.server.http;
 
+import io.cellfleet.executor.ProcessMemory;
 import io.cellfleet.server.eventloop.BatchingExecutor;
 import io.cellfleet.server.eventloop.LinuxSockets;
 import io.cellfleet.server.eventloop.NodeEventLoop;
@@ -30,10 +31,6 @@ final class ConnectionGroup {
   private static final Duration SWEEP_INTERVAL = Duration.ofMillis(250);
   private static final int SWEEPS_PER_IDLE_TIMEOUT = 25;
 
-  /** For each of a listener's two kinds of connections, divided among its groups. */
-  private static final long CONNECTION_BUDGET_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 32, 4L << 20, 32L << 20);
-
   /** Owned by the event loop, whose responses it passes to this group's loop. */
   final Executor responseExecutor;
 
@@ -54,8 +51,9 @@ final class ConnectionGroup {
   private long previousSweepNanos = lastSweepNanos;
 
   ConnectionGroup(NodeEventLoop loop, EventLoop ioLoop, HttpLimits limits, int groupCount) {
-    unauthenticatedBudget = new ConnectionBudget(CONNECTION_BUDGET_BYTES / groupCount);
-    authenticatedBudget = new ConnectionBudget(CONNECTION_BUDGET_BYTES / groupCount);
+    unauthenticatedBudget =
+        new ConnectionBudget(ProcessMemory.CONNECTION_BUFFER_BYTES / groupCount);
+    authenticatedBudget = new ConnectionBudget(ProcessMemory.CONNECTION_BUFFER_BYTES / groupCount);
     maxAuthenticatedCount = () -> limits.connections().maxAuthenticated().getAsInt() / groupCount;
     responseExecutor = new BatchingExecutor(loop.getNettyLoop(), ioLoop);
     refusalPacer =

@@ -6,6 +6,7 @@ import io.cellfleet.core.spi.ObjectStore.Pool;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.executor.ProcessMemory;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.ssl.SslContext;
@@ -45,10 +46,6 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   /** Holds a listing or a batch delete's errors for 1,000 keys of the greatest length. */
   static final int MAX_DOCUMENT_BYTES = 4 << 20;
-
-  /** Decoding copies an object once, so a larger one would exhaust the heap. */
-  private static final long MAX_OBJECT_BYTES =
-      Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 3);
 
   private record Call(
       StoreRequest request, Pool pool, Duration timeout, CompletableFuture<StoreResponse> result) {}
@@ -148,7 +145,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   private static long getMaxResponseBytes(StoreRequest request) {
     return switch (request) {
-      case StoreRequest.Get _ -> MAX_OBJECT_BYTES;
+      case StoreRequest.Get _ -> ProcessMemory.MAX_OBJECT_BYTES;
       case StoreRequest.GetRange range -> Math.max(range.length(), MAX_DOCUMENT_BYTES);
       default -> MAX_DOCUMENT_BYTES;
     };
