@@ -32,6 +32,8 @@ import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.BucketProbe;
+import io.cellfleet.core.storage.fleet.FleetIdStore;
+import io.cellfleet.core.storage.fleet.FleetTokens;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.restore.RestoreRecordStore;
@@ -62,6 +64,8 @@ public final class FleetNode implements Node {
       CellErrors.buildResponse(
           ErrorKind.UNAVAILABLE, "node_unavailable", "This node is joining or leaving the fleet");
 
+  private final String bucketLocation;
+  private final FleetTokens tokens;
   private final NodeConfig config;
   private final NodeEnvironment environment;
   private final TaskScope scope;
@@ -84,11 +88,17 @@ public final class FleetNode implements Node {
 
   /** Creates a node for a store whose bucket has no name, such as a simulated one. */
   public FleetNode(NodeConfig config, NodeEnvironment environment) {
-    this(config, environment, /* bucketLocation= */ "");
+    this(config, environment, /* bucketLocation= */ "", FleetTokens.NONE);
   }
 
-  /** {@code bucketLocation} has the bucket's name and prefix, which tell it from a copy. */
-  public FleetNode(NodeConfig config, NodeEnvironment environment, String bucketLocation) {
+  /**
+   * @param bucketLocation the bucket's name and prefix, which tell it from a copy
+   * @param tokens the fleet ids that the bucket must have
+   */
+  public FleetNode(
+      NodeConfig config, NodeEnvironment environment, String bucketLocation, FleetTokens tokens) {
+    this.bucketLocation = bucketLocation;
+    this.tokens = tokens;
     this.identity = new FleetIdentity(bucketLocation);
     this.config = config;
     this.environment = environment;
@@ -103,6 +113,13 @@ public final class FleetNode implements Node {
     var bucket = new Bucket(scope, environment.store(), clock, counters);
     var leases = new LeaseStore(scope, bucket);
     successionCheck = new SuccessionCheck(identity, leases);
+    // This check comes first, so that the node writes nothing to a mistyped prefix.
+    return new FleetIdStore(bucket)
+        .checkTokens(tokens, bucketLocation)
+        .thenCompose(_ -> checkBucketAndJoin(bucket, leases));
+  }
+
+  private CompletableFuture<Void> checkBucketAndJoin(Bucket bucket, LeaseStore leases) {
     // These checks run beside the probe, which takes more round trips than they do.
     List<String> cellTypes = SchemaHistory.listCellTypes(config.schema().getMembersList());
     var applicationCheck = new ApplicationCheck(leases, cellTypes);

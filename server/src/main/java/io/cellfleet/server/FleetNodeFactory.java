@@ -7,6 +7,7 @@ import io.cellfleet.core.spi.Heap;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.PeerTransport;
+import io.cellfleet.core.storage.fleet.FleetTokens;
 import io.cellfleet.executor.Application;
 import io.cellfleet.executor.ApplicationExecutor;
 import io.cellfleet.executor.ResultBudget;
@@ -29,16 +30,26 @@ import org.slf4j.LoggerFactory;
  *
  * @param storeFactory creates the bucket's client, and may block
  * @param configForPorts returns the node's settings, given the bound ports
+ * @param tokens the fleet ids that the bucket must have
  */
 public record FleetNodeFactory(
     Application application,
     Function<EventLoop, S3ObjectStore> storeFactory,
-    Function<BoundPorts, NodeConfig> configForPorts)
+    Function<BoundPorts, NodeConfig> configForPorts,
+    FleetTokens tokens)
     implements NodeServer.NodeFactory {
   private static final Logger LOG = LoggerFactory.getLogger(FleetNodeFactory.class);
 
   /** The process must exit in time even if the event loop is stuck. */
   private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(200);
+
+  /** Creates the factory of a node whose tokens have no fleet id. */
+  public FleetNodeFactory(
+      Application application,
+      Function<EventLoop, S3ObjectStore> storeFactory,
+      Function<BoundPorts, NodeConfig> configForPorts) {
+    this(application, storeFactory, configForPorts, FleetTokens.NONE);
+  }
 
   @Override
   public NodeServer.HostedNode createNode(
@@ -76,7 +87,8 @@ public record FleetNodeFactory(
               }
             });
     var node =
-        new FleetNode(configForPorts.apply(ports), environment, store.getLocation().toString());
+        new FleetNode(
+            configForPorts.apply(ports), environment, store.getLocation().toString(), tokens);
     return new NodeServer.HostedNode(
         node,
         application,

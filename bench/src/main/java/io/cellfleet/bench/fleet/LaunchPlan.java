@@ -254,6 +254,8 @@ public final class LaunchPlan {
     environment.put("JAVA_OPTS", javaOptions);
     // The child then ends with this process, even after SIGKILL.
     environment.put("CELLFLEET_EXIT_ON_STDIN_EOF", "1");
+    // The benchmark's bucket is new, whichever fleet the tokens in this environment belong to.
+    environment.put("CELLFLEET_IGNORE_FLEET_ID", "true");
     if (options.upstream() == null) {
       environment.keySet().removeIf(name -> name.startsWith("AWS_"));
       environment.put("AWS_ACCESS_KEY_ID", processName);

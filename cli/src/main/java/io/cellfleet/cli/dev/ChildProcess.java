@@ -46,6 +46,7 @@ record ChildProcess(String name, Process process, Path logFile) {
     Map<String, String> environment = builder.environment();
     environment.keySet().removeIf(variable -> variable.startsWith("AWS_"));
     environment.putAll(AWS_ENVIRONMENT);
+    environment.put("CELLFLEET_IGNORE_FLEET_ID", "true");
     environment.put(Termination.EXIT_ON_STDIN_EOF, "1");
     return new ChildProcess(name, builder.start(), logFile);
   }

@@ -124,6 +124,12 @@ public final class BucketConnection implements AutoCloseable {
         pacer.acquireUnits(1).thenCompose(_ -> store.send(request, pool, timeout));
   }
 
+  /** Returns whether no node has ever started on this bucket, and it holds no backup. */
+  boolean isUninitialized() {
+    return callReader(BucketReader::listShards).isEmpty()
+        && !callReader(BucketReader::containsAnyLease);
+  }
+
   void checkCopyComplete() {
     callOnLoop(() -> new BackupRequestStore(scope, createBucket()).checkCopyComplete());
   }

@@ -1,8 +1,10 @@
 package io.cellfleet.cli.inspection;
 
 import io.cellfleet.cli.CommandException;
+import io.cellfleet.cli.EnvironmentDefaults;
 import io.cellfleet.cli.inspection.CheckResult.Status;
 import io.cellfleet.cli.operator.Output;
+import io.cellfleet.core.storage.fleet.FleetTokens;
 import io.cellfleet.core.storage.schema.SchemaStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +12,9 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "doctor",
@@ -24,6 +28,7 @@ public final class DoctorCommand implements Runnable {
   /** The output of {@code --json}. {@code damagedObjects} maps each key to its problem. */
   record Diagnosis(boolean healthy, List<CheckResult> checks, Map<String, String> damagedObjects) {}
 
+  @Spec private CommandSpec spec;
   @Mixin private BucketOptions bucket;
 
   @Option(
@@ -40,6 +45,12 @@ public final class DoctorCommand implements Runnable {
     Map<String, String> damagedObjects = Map.of();
     try (BucketConnection connection = bucket.openConnection()) {
       boolean readable = new StoreChecks(connection, this::addResult).runChecks();
+      if (readable) {
+        var defaults = (EnvironmentDefaults) spec.commandLine().getDefaultValueProvider();
+        new FleetIdCheck(connection, FleetTokens.readEnvironment(defaults.environment()))
+            .runCheck()
+            .ifPresent(this::addResult);
+      }
       if (readable && !skipData) {
         damagedObjects = verifyData(connection);
       } else {

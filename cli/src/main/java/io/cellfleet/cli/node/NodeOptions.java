@@ -6,6 +6,7 @@ import io.cellfleet.cli.converter.ByteSizeConverter;
 import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.core.proto.ApplicationSchema;
+import io.cellfleet.core.storage.fleet.FleetTokens;
 import io.cellfleet.executor.Application;
 import io.cellfleet.executor.ApplicationClassPath;
 import io.cellfleet.server.FleetNodeFactory;
@@ -108,6 +109,10 @@ final class NodeOptions extends OptionGroup {
           "Keeps a rollback to the previous release of cellfleet possible, until this node stops or 'cellfleet finalize' runs.")
   boolean postponesFinalization;
 
+  /** For {@code dev} and {@code bench}, whose nodes inherit tokens but have their own bucket. */
+  @Option(names = "--ignore-fleet-id", hidden = true)
+  boolean ignoresFleetId;
+
   @Option(names = "--shards-per-node", hidden = true)
   int shardsPerNode = Tuning.DEFAULT.shardsPerNode();
 
@@ -151,7 +156,8 @@ final class NodeOptions extends OptionGroup {
                 memoryLimit,
                 commitInterval,
                 tuning,
-                postponesFinalization));
+                postponesFinalization),
+        ignoresFleetId ? FleetTokens.NONE : FleetTokens.readEnvironment(System.getenv()));
   }
 
   private ApplicationSchema describeSchema(Application application, String version) {
