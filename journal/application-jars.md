@@ -23,6 +23,9 @@ them would skip a deploy of their classes. So only their class files count.
 adapter is accepted only if it captures nothing, and passes its parameters to one instance method. The scan for the targets of alarms and
 messages uses the same function; otherwise their arguments would not count as stored.
 
+**Annotations in Kotlin.** `@Range` and `@ElementKey` did not compile there, because they targeted only record components. The expected fix was to
+read them from the backing field too. That was unnecessary: with `FIELD` as a further target, Kotlin 2.2.20 writes them on the component as well.
+
 ## Tests
 
 `ApplicationLayoutTest` and `AppVersionTest`. CI has no Kotlin compiler, so the test renames the method of a Java lambda, which gives the same adapter.

@@ -4,9 +4,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cellfleet.api.ElementKey;
+import io.cellfleet.api.Range;
+import io.cellfleet.api.StoredAs;
 import io.cellfleet.core.proto.SchemaMember;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Target;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -16,6 +21,8 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** JARs as build tools and other compilers really produce them. */
 class ApplicationLayoutTest {
@@ -112,6 +119,13 @@ class ApplicationLayoutTest {
         .filteredOn(SchemaMember::getTriggerTarget)
         .map(SchemaMember::getPath)
         .containsExactly("wallet.depositFunds()");
+  }
+
+  /** Kotlin has no target for record components, and copies a field's annotations to them. */
+  @ParameterizedTest
+  @ValueSource(classes = {ElementKey.class, Range.class, StoredAs.class})
+  void annotationOfComponentsAlsoTargetsFields(Class<?> annotation) {
+    assertThat(annotation.getAnnotation(Target.class).value()).contains(ElementType.FIELD);
   }
 
   private Application loadJar(Map<String, String> entries) throws IOException {

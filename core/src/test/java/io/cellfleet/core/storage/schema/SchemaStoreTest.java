@@ -185,6 +185,15 @@ class SchemaStoreTest {
   }
 
   @Test
+  void refusesToStartWithConflictingLayoutOfClassThatWasRecordedAtItsFirstOpen() {
+    assertThat(runLoop(startRecorder().recordClass(createUnscannedClass("cents")))).isCompleted();
+
+    assertThat(startVersion(createUnscannedClass("cents"))).isCompleted();
+    assertThat(startVersion(createUnscannedClass("amount")).exceptionNow())
+        .hasMessageContaining("account.balance.cents was removed from class Balance");
+  }
+
+  @Test
   void failsRecordingOfClassWhileStoreFails() {
     ClassRecorder recorder = startRecorder();
     environment.store.failureRate = 1;
@@ -258,8 +267,12 @@ class SchemaStoreTest {
         .recordSchema(versionCheck, completedFuture(null));
   }
 
-  /** Starts a version with the cell type {@code account}, and returns what its executor gets. */
   private ClassRecorder startRecorder() {
+    return startVersion().resultNow();
+  }
+
+  /** Starts a version with the cell type {@code account}, and returns what its executor gets. */
+  private CompletableFuture<ClassRecorder> startVersion(StoredClass... unscannedClasses) {
     var recorder = new CompletableFuture<ClassRecorder>();
     CellExecutor executor =
         new CellExecutor() {
@@ -267,6 +280,11 @@ class SchemaStoreTest {
           public CompletableFuture<ExecutionResult> execute(
               CellRequest request, StateSnapshot state) {
             throw new UnsupportedOperationException();
+          }
+
+          @Override
+          public CompletableFuture<List<StoredClass>> describeClasses(List<StoredClass> recorded) {
+            return environment.loop.compute(() -> List.of(unscannedClasses));
           }
 
           @Override
@@ -278,8 +296,8 @@ class SchemaStoreTest {
         new SchemaStore(
             environment.scope, environment.createBucket(), createSchema("account"), executor);
     var versionCheck = new RunningVersionCheck("v1", () -> completedFuture(List.of()));
-    assertThat(runLoop(store.recordSchema(versionCheck, completedFuture(null)))).isCompleted();
-    return recorder.resultNow();
+    return runLoop(
+        store.recordSchema(versionCheck, completedFuture(null)).thenCompose(_ -> recorder));
   }
 
   private static StoredClass createUnscannedClass(String component) {
