@@ -72,7 +72,7 @@ public final class TestEnvironment {
   public FleetNode startNode(long memoryLimitBytes, CellExecutor executor) {
     var node =
         new FleetNode(
-            createConfig("node", memoryLimitBytes, postponesFinalization),
+            createConfig("node", memoryLimitBytes, "v1", postponesFinalization),
             new NodeEnvironment(
                 services.clock(),
                 services.scheduler(),
@@ -91,11 +91,16 @@ public final class TestEnvironment {
   }
 
   public static NodeConfig createConfig(String nodeId, long memoryLimitBytes, String... cellTypes) {
-    return createConfig(nodeId, memoryLimitBytes, /* postponesFinalization= */ false, cellTypes);
+    return createConfig(
+        nodeId, memoryLimitBytes, "v1", /* postponesFinalization= */ false, cellTypes);
   }
 
   static NodeConfig createConfig(
-      String nodeId, long memoryLimitBytes, boolean postponesFinalization, String... cellTypes) {
+      String nodeId,
+      long memoryLimitBytes,
+      String appVersion,
+      boolean postponesFinalization,
+      String... cellTypes) {
     ApplicationSchema.Builder schema = ApplicationSchema.newBuilder();
     List.of(cellTypes).forEach(name -> schema.addMembersBuilder().setPath(name));
     return new NodeConfig(
@@ -103,7 +108,7 @@ public final class TestEnvironment {
         "localhost",
         1,
         "",
-        "v1",
+        appVersion,
         schema.build(),
         "",
         memoryLimitBytes,

@@ -87,7 +87,7 @@ public final class TestFleet {
       node =
           new FleetNode(
               TestEnvironment.createConfig(
-                  nodeId, memoryLimitBytes, environment.postponesFinalization),
+                  nodeId, memoryLimitBytes, appVersion, environment.postponesFinalization),
               new NodeEnvironment(
                   clock,
                   scheduler,
@@ -166,6 +166,9 @@ public final class TestFleet {
           request.getCommand()
               ? TestEnvironment.storeArgument(request)
               : new ExecutionResult.Returned(ByteString.EMPTY, Map.of());
+
+  /** The application version of the nodes that are created next. */
+  public String appVersion = "v1";
 
   private final List<TestNode> nodes = new ArrayList<>();
 
