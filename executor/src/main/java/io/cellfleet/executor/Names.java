@@ -18,9 +18,14 @@ public final class Names {
 
   private Names() {}
 
+  /** Returns whether an application could give {@code name} to a cell type or a method. */
+  public static boolean isValidName(String name) {
+    return !name.isEmpty() && name.length() <= MAX_LENGTH && VALID_CHARACTERS.matchesAllOf(name);
+  }
+
   static void checkName(String name) {
     checkArgument(
-        !name.isEmpty() && name.length() <= MAX_LENGTH && VALID_CHARACTERS.matchesAllOf(name),
+        isValidName(name),
         "invalid name '%s'; expected 1 to %s ASCII letters, digits, '_' or '-'",
         name,
         MAX_LENGTH);

@@ -1,5 +1,7 @@
 package io.cellfleet.server.http;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.Node;
 import io.cellfleet.core.cell.routing.ClientRequest;
@@ -9,12 +11,22 @@ import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.executor.codec.DecimalQuoter;
 import io.cellfleet.server.trace.RequestTracer;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import org.jspecify.annotations.Nullable;
 
 /** Passes a parsed request to the node, and completes its response with decimals and timing. */
 final class CellCalls {
+  static final AsciiString CELL_NULLS = AsciiString.cached("Cell-Nulls");
+  static final String EXPLICIT_NULLS = "explicit";
+
   private static final AsciiString SERVER_TIMING = AsciiString.cached("Server-Timing");
+
+  private static final Problem PRECONDITION_UNAVAILABLE =
+      new Problem(
+          HttpResponseStatus.SERVICE_UNAVAILABLE,
+          "feature_unavailable",
+          "If-Match and If-None-Match need a finalized cluster version, because a node of the previous release would ignore them");
 
   private final Node node;
   private final RequestTracer tracer;
@@ -35,6 +47,11 @@ final class CellCalls {
     return new Call(
         /* needsAdmission= */ true,
         waitedNanos -> {
+          // An owner of 60a4fa4 ignores a precondition and a request for explicit nulls.
+          boolean isFinalized = node.isFinalized();
+          if (request.request().hasPrecondition() && !isFinalized) {
+            return completedFuture(new Call.Result(0, PRECONDITION_UNAVAILABLE::toResponse));
+          }
           long startNanos = System.nanoTime() - waitedNanos;
           return node.handleClientRequest(request, waitedNanos)
               .thenApply(response ->
@@ -44,6 +61,7 @@ final class CellCalls {
                           encodeTracedResponse(
                               request.request(),
                               convertDecimals(request.request(), response.toCellResponse(), quoter),
+                              isFinalized,
                               startNanos)));
         });
   }
@@ -66,8 +84,11 @@ final class CellCalls {
   }
 
   private FullHttpResponse encodeTracedResponse(
-      CellRequest request, CellResponse cellResponse, long startNanos) {
+      CellRequest request, CellResponse cellResponse, boolean isFinalized, long startNanos) {
     FullHttpResponse response = CellResponses.encodeResponse(cellResponse);
+    if (request.getExplicitNulls() && isFinalized) {
+      response.headers().add(CELL_NULLS, EXPLICIT_NULLS);
+    }
     tracer
         .finishRequest(request, cellResponse, startNanos, System.nanoTime())
         .ifPresent(timing -> response.headers().add(SERVER_TIMING, timing));

@@ -66,7 +66,7 @@ final class CellResponses {
                 reply.getBody().asReadOnlyByteBufferList().toArray(ByteBuffer[]::new)));
     response
         .headers()
-        .add(ETAG, "\"" + reply.getVersion() + "\"")
+        .add(ETAG, PreconditionHeaders.formatEntityTag(reply.getVersion()))
         .add(CELL_VERSION, Long.toString(reply.getVersion()))
         .add(CELL_GENERATION, Long.toString(reply.getGeneration()))
         .add(CELL_OWNER, reply.getOwnerNodeId());

@@ -15,6 +15,7 @@ import io.cellfleet.executor.RequestLimits;
 import io.cellfleet.executor.codec.DecimalQuoter;
 import io.cellfleet.executor.codec.PercentEncoding;
 import io.cellfleet.server.trace.TraceParent;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -22,8 +23,8 @@ import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Translates {@code /v1/cells/{type}/{id}/{method}} and its headers to a request for the node. */
 final class MethodRouter {
@@ -59,14 +60,21 @@ final class MethodRouter {
           "invalid_decimal_format",
           "Expected the value 'string' in the header Cell-Decimals");
 
-  private final Node node;
+  private static final Problem INVALID_NULL_FORMAT =
+      new Problem(
+          HttpResponseStatus.BAD_REQUEST,
+          "invalid_null_format",
+          "Expected the value 'explicit' in the header Cell-Nulls");
+
   private final Application application;
   private final CellCalls calls;
+  private final MethodRefusals refusals;
 
   MethodRouter(Node node, Application application, CellCalls calls) {
-    this.node = node;
+
     this.application = application;
     this.calls = calls;
+    this.refusals = new MethodRefusals(node, application, calls);
   }
 
   /** HEAD is served as GET, whose body the connection then omits. */
@@ -111,29 +119,33 @@ final class MethodRouter {
   private Route routeMethod(HttpRequest request, CellRequest.Builder cellRequest, String query) {
     String type = cellRequest.getType();
     String method = cellRequest.getMethod();
-    Optional<CellMethod> target = application.findMethod(type, method);
-    Optional<MethodKind> kind = target.map(CellMethod::getKind);
-    if (kind.isEmpty() || kind.get() == MethodKind.HANDLER) {
+    cellRequest.setCommand(request.method().equals(HttpMethod.POST));
+    CellMethod target = application.findMethod(type, method).orElse(null);
+    if (target == null || target.getKind() == MethodKind.HANDLER) {
       return refuseMethod(
+          request,
           cellRequest,
-          () -> describeUnknownMethod(type, method, kind.isEmpty() && mayPeerHaveOtherMethods()));
+          query,
+          refusals.describeUnknownMethod(type, method, /* isHandler= */ target != null));
     }
-    boolean isCommand = kind.get() == MethodKind.COMMAND;
-    HttpMethod allowed = isCommand ? HttpMethod.POST : HttpMethod.GET;
+    HttpMethod allowed = target.getKind() == MethodKind.COMMAND ? HttpMethod.POST : HttpMethod.GET;
     if (!getRoutedMethod(request).equals(allowed)) {
       Problem problem = Problem.forWrongMethod(type + "." + method, request.method(), allowed);
-      return refuseMethod(cellRequest, () -> problem);
+      return refuseMethod(request, cellRequest, query, () -> problem);
     }
-    String decimalFormat = request.headers().get(CELL_DECIMALS);
-    if (decimalFormat != null && !decimalFormat.equals("string")) {
-      return INVALID_DECIMAL_FORMAT;
+    Optional<Problem> problem = parseOptions(request.headers(), cellRequest);
+    if (problem.isPresent()) {
+      return problem.get();
     }
-    cellRequest.setQuoteDecimals(decimalFormat != null);
-    DecimalQuoter quoter =
-        DecimalQuoter.findQuoter(target.orElseThrow().getResultType()).orElse(null);
-    if (isCommand) {
+    DecimalQuoter quoter = DecimalQuoter.findQuoter(target.getResultType()).orElse(null);
+    if (cellRequest.getCommand()) {
       return query.isEmpty()
-          ? routeCommand(request, cellRequest, quoter)
+          ? routeCommand(
+              request,
+              cellRequest,
+              deadline ->
+                  new Route.MethodCall(
+                      type, method, body -> calls.prepareCall(cellRequest, body, deadline, quoter)))
           : COMMAND_WITH_QUERY_STRING;
     }
     return new Route.MethodCall(
@@ -150,30 +162,45 @@ final class MethodRouter {
                             new Call.Result(0, QUERY_WITH_BODY::toResponse))));
   }
 
-  private Route.Endpoint refuseMethod(CellRequest.Builder cellRequest, Supplier<Problem> problem) {
-    return _ -> {
-      node.recordRefusedMethod(cellRequest.build());
-      return CompletableFuture.completedFuture(problem.get().toResponse());
-    };
+  private Route refuseMethod(
+      HttpRequest request,
+      CellRequest.Builder cellRequest,
+      String query,
+      Supplier<Problem> problem) {
+    // No application version could run any other request as a keyed command.
+    boolean mayRunElsewhere =
+        cellRequest.getCommand()
+            && request.headers().contains(IDEMPOTENCY_KEY)
+            && query.isEmpty()
+            && Names.isValidName(cellRequest.getType())
+            && Names.isValidName(cellRequest.getMethod())
+            && parseOptions(request.headers(), cellRequest).isEmpty();
+    return mayRunElsewhere
+        ? routeCommand(
+            request,
+            cellRequest,
+            deadline -> refusals.refuseKeyedCommand(cellRequest, deadline, problem))
+        : refusals.refuseRequest(cellRequest, problem);
   }
 
-  /** A node without a live lease does not know its peers. */
-  private boolean mayPeerHaveOtherMethods() {
-    return !node.hasLiveLease() || node.hasMixedAppVersions();
+  /** Sets the result's format and the precondition, or returns why {@code headers} are invalid. */
+  private static Optional<Problem> parseOptions(
+      HttpHeaders headers, CellRequest.Builder cellRequest) {
+    String decimalFormat = headers.get(CELL_DECIMALS);
+    if (decimalFormat != null && !decimalFormat.equals("string")) {
+      return Optional.of(INVALID_DECIMAL_FORMAT);
+    }
+    String nullFormat = headers.get(CellCalls.CELL_NULLS);
+    if (nullFormat != null && !nullFormat.equals(CellCalls.EXPLICIT_NULLS)) {
+      return Optional.of(INVALID_NULL_FORMAT);
+    }
+    cellRequest.setQuoteDecimals(decimalFormat != null).setExplicitNulls(nullFormat != null);
+    return PreconditionHeaders.parseHeaders(headers, cellRequest);
   }
 
-  private Problem describeUnknownMethod(String type, String method, boolean retryable) {
-    String detail = application.describeUnknownMethod(type, method);
-    return retryable
-        ? new Problem(
-            HttpResponseStatus.SERVICE_UNAVAILABLE,
-            "method_unavailable",
-            detail + ". Other nodes may run another version")
-        : new Problem(HttpResponseStatus.NOT_FOUND, "unknown_method", detail);
-  }
-
-  private Route routeCommand(
-      HttpRequest request, CellRequest.Builder cellRequest, @Nullable DecimalQuoter quoter) {
+  /** Sets the idempotency key, and passes the deadline in seconds to {@code routeFactory}. */
+  private static Route routeCommand(
+      HttpRequest request, CellRequest.Builder cellRequest, LongFunction<Route> routeFactory) {
     List<String> keys = request.headers().getAll(IDEMPOTENCY_KEY);
     if (!keys.isEmpty()) {
       String key = keys.getFirst();
@@ -192,9 +219,6 @@ final class MethodRouter {
     if (deadlines.size() > 1 || deadlineDateSeconds == null || deadlineDateSeconds <= 0) {
       return INVALID_DEADLINE;
     }
-    return new Route.MethodCall(
-        cellRequest.getType(),
-        cellRequest.getMethod(),
-        body -> calls.prepareCall(cellRequest.setCommand(true), body, deadlineDateSeconds, quoter));
+    return routeFactory.apply(deadlineDateSeconds);
   }
 }

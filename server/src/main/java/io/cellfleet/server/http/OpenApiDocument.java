@@ -54,9 +54,12 @@ final class OpenApiDocument {
     }
     if (method.getKind() == MethodKind.QUERY) {
       schemas.describeParameters(method.getArgumentType()).forEach(parameters::addPOJO);
+      parameters.addPOJO(createReference("parameters/If-Match"));
       return;
     }
-    parameters.addPOJO(createReference("parameters/Idempotency-Key"));
+    for (String header : List.of("Idempotency-Key", "If-Match", "If-None-Match")) {
+      parameters.addPOJO(createReference("parameters/" + header));
+    }
     if (method.getArgumentType() != Empty.class) {
       putContent(
           operation.putObject("requestBody").put("required", true),
@@ -68,11 +71,12 @@ final class OpenApiDocument {
       ObjectNode responses, CellMethod method, SchemaRegistry schemas) {
     ObjectNode success = responses.putObject("200").put("description", "The method's result.");
     for (String header :
-        List.of("Cell-Version", "Cell-Generation", "Cell-Owner", "Idempotent-Replayed")) {
+        List.of("ETag", "Cell-Version", "Cell-Generation", "Cell-Owner", "Idempotent-Replayed")) {
       success.withObjectProperty("headers").putPOJO(header, createReference("headers/" + header));
     }
     putContent(success, schemas.describeType(method.getResultType()));
     responses.putPOJO("409", createReference("responses/Rejection"));
+    responses.putPOJO("412", createReference("responses/PreconditionFailed"));
     responses.putPOJO("default", createReference("responses/Error"));
   }
 

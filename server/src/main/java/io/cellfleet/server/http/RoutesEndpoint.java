@@ -27,6 +27,7 @@ final class RoutesEndpoint {
       boolean hasLiveLease,
       String leaseVersion,
       boolean hasOlderNodes,
+      boolean isFinalized,
       long dateSeconds,
       List<NodeRoutes> nodes) {}
 
@@ -73,6 +74,7 @@ final class RoutesEndpoint {
         node.hasLiveLease(),
         node.getLeaseVersion(),
         /* hasOlderNodes= */ false,
+        node.isFinalized(),
         node.getDateSeconds(),
         nodes);
   }

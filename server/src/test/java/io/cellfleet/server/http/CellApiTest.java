@@ -39,6 +39,7 @@ final class CellApiTest extends HttpServerFixture {
     assertThat(response.body()).isEqualTo("{\"a\":1}");
     assertThat(response.headers())
         .containsEntry("Content-Type", "application/json")
+        .containsEntry("ETag", "\"7\"")
         .containsEntry("Cell-Version", "7")
         .containsEntry("Cell-Generation", "3")
         .containsEntry("Cell-Owner", "n1")
@@ -238,7 +239,7 @@ final class CellApiTest extends HttpServerFixture {
     assertThat(fetchResponse("GET /v1/routes", "").body().replace('"', '\''))
         .isEqualTo(
             "{'fleetId':'fleet1','isSuccessor':false,'hasLiveLease':true,'leaseVersion':'lease1',"
-                + "'hasOlderNodes':false,'dateSeconds':"
+                + "'hasOlderNodes':false,'isFinalized':true,'dateSeconds':"
                 + FakeNode.DATE_SECONDS
                 + ","
                 + "'nodes':[{'nodeId':'n1','url':'http://n1:8080','shards':['s0','s10']}]}");
