@@ -14,6 +14,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Reads without a clock](read-barrier.md)
 - [Confirming reads without the bucket](witness-reads.md), replaced by [read-barrier.md](read-barrier.md)
 - [Replies without a write](replies-without-writes.md)
+- [Remembering idempotency keys for 24 hours](idempotency-keys.md)
 - [Pause detection](pause-detection.md)
 - [A cell's state in memory](cell-state.md)
 - [One layer format for key files, large shards, paged cells and snapshots](layer-format.md)

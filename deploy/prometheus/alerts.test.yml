@@ -185,3 +185,17 @@ tests:
           - exp_labels: {job: cellfleet, instance: a, severity: critical}
             exp_annotations:
               summary: "Handlers multiply messages, which are now blocked. The log of a names the handler."
+
+  - interval: 1m
+    input_series:
+      - series: 'cellfleet_key_memory_remaining_seconds{job="cellfleet", instance="a"}'
+        values: '30000-60x20'
+      - series: 'cellfleet_key_memory_remaining_seconds{job="cellfleet", instance="b"}'
+        values: '-1x20'
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: CellfleetKeyMemoryRunningOut
+        exp_alerts:
+          - exp_labels: {job: cellfleet, instance: a, severity: warning}
+            exp_annotations:
+              summary: "Within 12 hours, a may refuse new idempotency keys. Add memory or nodes, or lower --key-retention."

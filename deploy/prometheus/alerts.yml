@@ -69,6 +69,13 @@ groups:
         annotations:
           summary: "Writes on {{ $labels.instance }} wait over 1 s for the bucket."
 
+      - alert: CellfleetKeyMemoryRunningOut
+        expr: cellfleet_key_memory_remaining_seconds >= 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Within 12 hours, {{ $labels.instance }} may refuse new idempotency keys. Add memory or nodes, or lower --key-retention."
+
       - alert: CellfleetWorkingSetNearLimit
         expr: cellfleet_working_set_bytes / cellfleet_memory_limit_bytes > 0.8
         for: 15m

@@ -133,10 +133,12 @@ final class KeyCompactor {
       return;
     }
     for (List<LayerRun> available : splitAtUnavailableRuns(shard, runs)) {
-      List<LayerRun> selected = MergePolicy.selectRuns(available, clock.getRetention());
-      boolean isLarge =
-          selected.stream().mapToLong(LayerRun::getEntryCount).sum()
-              > store.getMaxFileEntryCount() / 4;
+      List<LayerRun> candidates = available;
+      while (isLarge(candidates) && !hasCapacity(/* isLarge= */ true)) {
+        candidates = candidates.subList(1, candidates.size());
+      }
+      List<LayerRun> selected = MergePolicy.selectRuns(candidates, clock.getRetention());
+      boolean isLarge = isLarge(selected);
       if (!selected.isEmpty() && hasCapacity(isLarge)) {
         var merge =
             new Merge(shard, List.copyOf(Lists.transform(selected, LayerRun::getId)), isLarge);
@@ -160,6 +162,11 @@ final class KeyCompactor {
       }
     }
     return sequences;
+  }
+
+  private boolean isLarge(List<LayerRun> inputs) {
+    return inputs.stream().mapToLong(LayerRun::getEntryCount).sum()
+        > store.getMaxFileEntryCount() / 4;
   }
 
   private boolean hasCapacity(boolean isLarge) {

@@ -1,0 +1,58 @@
+# Remembering idempotency keys for 24 hours
+
+**Decision.** Replies still last 170 s. In addition, each client's key leaves a 24-byte entry in sorted files in the bucket, and its owner keeps a
+filter of 18 bits per key. A late repeat gets 410 with `applied`. The files have the [common layer format](layer-format.md).
+
+## Problem
+
+A phone that repeated a key after ten minutes added its item twice, and so did an attempt that a proxy held for 220 s. That was listed as
+impossible to fix without `Cell-Deadline`. It is impossible only while keys expire within minutes. Stripe and Restate keep them for 24 hours.
+
+The customer sends 15,000 keyed commands per second, which is 1.3 billion keys a day, and up to 2,000 per second go to one cell.
+
+## Options
+
+Calculated, except for the last column, which is measured below. A stored reply of a counter has 80 bytes.
+
+| | Keep replies for 24 hours | Resident 8-byte hashes | Files with Bloom filters of 24 bits | **Files with Elias-Fano filters** |
+| --- | --- | --- | --- | --- |
+| Bucket | 104 GB | 10 GB | 25 GB | 39 GB |
+| Memory of a typical node, of 60 | 1.7 GB | 173 MB | 65 MB | 57 MB |
+| Memory for the hottest cell | 14 GB, and 429 after 21 minutes | 1.4 GB | 520 MB | 460 MB |
+| False answers | None | A collision refuses a new command | None | None |
+
+The last column includes expired keys that wait for their run to expire, an eighth more. Without them it has 51 and 406 MB.
+A node of the Kubernetes example (4 GiB) has a memory limit of 1.2 GB, so only the last two fit.
+
+## What changed from the first design
+
+| First design | Problem | Now |
+| --- | --- | --- |
+| Derive the entries from the replies, and cap the expiry horizon at an "indexed through" date | Four places expire replies, one of them on the previous owner, and each would need the cap | The change carries its entry, and `UnindexedKeys` holds it until a record lists it. No clock is involved |
+| Entries of 16 bytes in digest order | After a split both children need the whole filter, so adding nodes frees nothing for a day | The sort key starts with the cell's hash, and each block has a filter |
+| One date per file | A quiet shard's file spans days, so a key that is reused weekly would get 410 at random | A date per entry |
+| A file with each checkpoint | 32 PUTs and as many deletes per second, and a PUT in each claim | Up to 1,024 entries stay in the ownership record |
+| About 40 files per shard | The hottest shard's would have 500 MB each | Runs of files of at most 6.6 MiB, merged in the background |
+| A plain hash of the arguments | It outlives erasure, and confirms a guessed phone number | It is masked with bits that derive from the key |
+| The source of a handoff streams the filters | A second path beside the load after a crash | The target reads them from the bucket before the freeze |
+
+Beyond the memory budget, a node could drop filters and pay about 15 GETs per command. At the customer's rate that is 40 times the store's limit, so it answers 429.
+
+## Measurements
+
+`KeyRetentionBenchmark` runs one node's production classes for 28 virtual hours.
+
+## Failures and wrong guesses
+
+- **Small merges starved.** The policy chose the longest suffix of runs. If that was large and the one large merge was already running, nothing
+  was merged, and the hottest shard reached 65 runs, which is a GET for 0.1% of its commands. It now chooses among the suffixes that it may start.
+- **The simulator's first five failures were correct expiries.** Its pauses can last for over a day. Its clients now stop repeating after 24 hours.
+- **Key files hide an early expiry of replies,** which used to show as a second application. `LateRepeats` therefore fails on a 410 within the window of replays.
+- **Defaults are unsafe while `settings` is unread.** A node would expire after 24 hours what the fleet keeps for a week. Until its first intact read it assumes the maximum.
+- **An ownership record can list a swept file,** after the fleet was stopped for a day. A file that is missing after the date in its key therefore counts as empty.
+
+## Limits
+
+- A missing or damaged file fails all keyed commands of its shards once their owner changes, because no filter can exclude a key. The index could be rebuilt from intact data blocks, but is not.
+- A handoff or split discards a running merge. A shard that moves every minute would never finish its largest ones, and would collect runs.
+- If the store's date and most wall clocks are ahead by the same amount for over 170 s, keys expire early by that amount.
