@@ -15,6 +15,8 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Confirming reads without the bucket](witness-reads.md), replaced by [read-barrier.md](read-barrier.md)
 - [Replies without a write](replies-without-writes.md)
 - [Remembering idempotency keys for 24 hours](idempotency-keys.md)
+- [Recording failures under their key](recorded-failures.md)
+- [Conditional requests](conditional-requests.md)
 - [Pause detection](pause-detection.md)
 - [A cell's state in memory](cell-state.md)
 - [One layer format for key files, large shards, paged cells and snapshots](layer-format.md)
@@ -72,6 +74,7 @@ failures follow, as they were written at the time; a note at the top says what a
 
 - [Routing in the Java client](client-routing.md)
 - [Hedging in the Java client](client-hedging.md)
+- [Missing members of a result](client-result-members.md)
 - [The fleet id that clients check](client-fleet-id.md)
 
 ## Operations

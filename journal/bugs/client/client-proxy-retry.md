@@ -1,5 +1,7 @@
 # Behind a proxy that repeats a POST, an applied command was reported as not applied
 
+> What this entry leaves unfixed is fixed in [recorded-failures.md](../../recorded-failures.md).
+
 **Found by** an independent model tester.
 
 **Symptom.** nginx with `proxy_next_upstream error non_idempotent` lost one node's answer, and repeated the POST on a node that was cut off

@@ -101,7 +101,7 @@ final class Call {
       startAttempt();
       return;
     }
-    deadline.recordMissingDate();
+
     handleFailedAttempt(Attempt.createUnsent(null, failure.get()));
   }
 

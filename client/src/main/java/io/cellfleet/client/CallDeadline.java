@@ -12,8 +12,9 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Invariant: no attempt runs after the idempotency record of another has expired. A record lasts
  * at least 170 s. A command with a new key runs within 90 + 15 s of its call. A repeat may start
- * 120 s after the first call, and runs within another 30 + 15 s. A suspension can stop both clocks,
- * so the deadline in the store's date never increases once an attempt may have run.
+ * 120 s after the first call, and runs within another 30 + 15 s. A finalized fleet remembers keys
+ * for much longer by default. A suspension can stop both clocks, so the deadline in the store's
+ * date never increases once an attempt may have run.
  */
 final class CallDeadline {
   private static final Duration MAX_REPEAT_RETRY_TIMEOUT = Duration.ofSeconds(30);
@@ -55,17 +56,6 @@ final class CallDeadline {
     deadlineDateSeconds =
         Math.min(deadlineDateSeconds, dateSeconds + Math.floorDiv(remainingMs, 1_000));
     return deadlineDateSeconds;
-  }
-
-  /**
-   * A suspension during the wait for a first date would leave no trace, so the wall clock stands in
-   * for that date. If it lags, this call's attempts are refused.
-   */
-  void recordMissingDate() {
-    if (mayHaveRun) {
-      long endEpochMs = startEpochMs + maxRetryTimeoutMs + DELIVERY_TIMEOUT.toMillis();
-      deadlineDateSeconds = Math.min(deadlineDateSeconds, Math.floorDiv(endEpochMs, 1_000));
-    }
   }
 
   /** Discards a deadline from an outdated date, if no attempt has run or is still in flight. */

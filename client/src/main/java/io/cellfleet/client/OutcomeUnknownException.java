@@ -33,7 +33,7 @@ public sealed class OutcomeUnknownException extends CellException permits Result
     initCause(lastFailure);
   }
 
-  /** Returns the key with which a repeat may start until 2 minutes after the first call began. */
+  /** Returns the key for a repeat, which must start within the fleet's retention of keys. */
   public String getIdempotencyKey() {
     return idempotencyKey;
   }
