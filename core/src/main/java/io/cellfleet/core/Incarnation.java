@@ -102,6 +102,7 @@ final class Incarnation {
     reporter = new Reporter(context, storage, cluster, ownership, activity, shardState);
     dispatcher = new PeerRequestDispatcher(context, cluster.authorizer);
     context.registry().checkPeerHandlers();
+    context.memoryPlan().checkCapacity();
   }
 
   boolean hasLiveLease() {

@@ -13,6 +13,7 @@ import io.cellfleet.core.spi.ClassRecorder;
 import io.cellfleet.core.spi.CommandSequence;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
+import io.cellfleet.core.spi.memory.MemoryPool;
 import io.cellfleet.core.storage.state.Transaction;
 import java.util.HashSet;
 import java.util.List;
@@ -52,7 +53,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
   private final WorkerPool workers;
   private final Quarantine quarantine;
   private final BudgetQueue budgetQueue;
-  private final Set<ResultBudget.Reservation> retainedResults = new HashSet<>();
+  private final Set<MemoryPool.Reservation> retainedResults = new HashSet<>();
   private StuckWorkers stuckWorkers = new StuckWorkers();
   private boolean tickScheduled;
   private volatile boolean closed;
@@ -158,7 +159,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
     if (!budget.needsReservation(bodyBytes)) {
       return true;
     }
-    ResultBudget.Reservation reservation = budget.tryReserve(bodyBytes);
+    MemoryPool.Reservation reservation = budget.tryReserve(bodyBytes);
     if (reservation != null) {
       releaseAfter(response, reservation);
     }
@@ -167,18 +168,18 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
 
   @Override
   public void releaseResults() {
-    retainedResults.forEach(ResultBudget.Reservation::release);
+    retainedResults.forEach(MemoryPool.Reservation::close);
     retainedResults.clear();
   }
 
-  private void releaseAfter(CompletableFuture<?> response, ResultBudget.Reservation reservation) {
+  private void releaseAfter(CompletableFuture<?> response, MemoryPool.Reservation reservation) {
     retainedResults.add(reservation);
     // In a later task, when the connection that sends the response has reserved its bytes.
     var _ =
         response.thenRunAsync(
             () -> {
               retainedResults.remove(reservation);
-              reservation.release();
+              reservation.close();
             },
             this::submitTask);
   }

@@ -1,5 +1,6 @@
 package io.cellfleet.executor;
 
+import io.cellfleet.core.spi.memory.MemoryPool;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +38,7 @@ final class BudgetQueue {
   List<Invocation> takeRetries() {
     List<Invocation> retries = new ArrayList<>();
     waiting.removeIf(refused -> {
-      ResultBudget.Reservation reservation =
+      MemoryPool.Reservation reservation =
           budget.tryReserve(2 * refused.getMeter().getRequestedBytes());
       return reservation != null && retries.add(refused.createRetry(reservation));
     });

@@ -25,6 +25,6 @@ record ExecutionLimits(
           Duration.ofSeconds(3),
           Duration.ofSeconds(4),
           Duration.ofSeconds(30),
-          Math.max(256 << 20, Runtime.getRuntime().maxMemory() / 4),
+          ProcessMemory.MAX_CALL_ALLOCATION_BYTES,
           32_768);
 }

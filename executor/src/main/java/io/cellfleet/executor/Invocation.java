@@ -3,6 +3,7 @@ package io.cellfleet.executor;
 import io.cellfleet.core.cell.execution.SystemCommands;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.spi.memory.MemoryPool;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -61,7 +62,7 @@ final class Invocation {
   }
 
   /** Returns a further run of this request, which completes the same future. */
-  Invocation createRetry(ResultBudget.Reservation reservation) {
+  Invocation createRetry(MemoryPool.Reservation reservation) {
     var retry = new Invocation(work, request, meter.createRetry(reservation), future);
     retry.firstRefusalNanos = firstRefusalNanos;
     return retry;

@@ -3,6 +3,7 @@ package io.cellfleet.executor;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.StateSnapshot;
+import io.cellfleet.core.spi.memory.MemoryPool;
 import io.cellfleet.core.storage.state.Table;
 import io.cellfleet.executor.codec.Json;
 import java.util.Iterator;
@@ -28,7 +29,7 @@ final class MemoryMeter implements StateSnapshot {
 
   private final StateSnapshot state;
   private final ResultBudget budget;
-  private final ResultBudget.Reservation reservation;
+  private final MemoryPool.Reservation reservation;
   private final boolean hasInitialBytes;
   private final StateAccessMeter accessMeter = new StateAccessMeter();
 
@@ -53,7 +54,7 @@ final class MemoryMeter implements StateSnapshot {
   private MemoryMeter(
       StateSnapshot state,
       ResultBudget budget,
-      ResultBudget.Reservation reservation,
+      MemoryPool.Reservation reservation,
       boolean hasInitialBytes) {
     this.hasInitialBytes = hasInitialBytes;
     this.state = state;
@@ -63,7 +64,7 @@ final class MemoryMeter implements StateSnapshot {
   }
 
   /** Returns a meter of the same state that starts with {@code initialReservation}. */
-  MemoryMeter createRetry(ResultBudget.Reservation initialReservation) {
+  MemoryMeter createRetry(MemoryPool.Reservation initialReservation) {
     return new MemoryMeter(state, budget, initialReservation, true);
   }
 
@@ -177,7 +178,7 @@ final class MemoryMeter implements StateSnapshot {
   void release() {
     released = true;
     if (hasInitialBytes || requestedBytes > 0) {
-      reservation.release();
+      reservation.close();
     }
   }
 
@@ -209,7 +210,7 @@ final class MemoryMeter implements StateSnapshot {
     if (budget.needsReservation(resultBytes) || hasLargeWorkingSet()) {
       // In the opposite order to release(), so that at least one of the two sees the other.
       requestedBytes = decodedBytes + elementBytes + writtenBytes + resultCopyCount * resultBytes;
-      if (released || !reservation.growOrRelease(requestedBytes)) {
+      if (released || !budget.growOrClose(reservation, requestedBytes)) {
         refused = true;
         throw new InvocationAbortedError();
       }

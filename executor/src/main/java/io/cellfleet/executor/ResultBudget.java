@@ -1,5 +1,9 @@
 package io.cellfleet.executor;
 
+import io.cellfleet.core.spi.memory.MemoryPlan;
+import io.cellfleet.core.spi.memory.MemoryPool;
+import io.cellfleet.core.spi.memory.MemoryPool.Reservation;
+import io.cellfleet.core.spi.memory.MemoryShare;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,95 +20,59 @@ public final class ResultBudget {
   /** About as many requests as a node admits. They can all hold a small result at once. */
   private static final int MAX_SMALL_RESULTS = 20_000;
 
-  private final long limitBytes;
-  private volatile long reservedBytes;
+  /** An eighth of the heap by default. Each stage also makes a copy, which is soon garbage. */
+  private static final MemoryShare SHARE = new MemoryShare("results", 5.0 / 24, /* minBytes= */ 0);
+
+  private final MemoryPool pool;
 
   public ResultBudget(long limitBytes) {
-    this.limitBytes = limitBytes;
+    pool = new MemoryPool(limitBytes);
   }
 
-  /** Leaves room for the copy that each stage makes, and for the garbage collector. */
+  public ResultBudget(MemoryPlan plan) {
+    this(plan.addShare(SHARE));
+  }
+
   public static ResultBudget createForHeap() {
-    return new ResultBudget(Runtime.getRuntime().maxMemory() / 8);
+    return new ResultBudget(ProcessMemory.createDefaultPlan());
   }
 
   long getLimitBytes() {
-    return limitBytes;
+    return pool.getCapacityBytes();
   }
 
   public long getReservedBytes() {
-    return reservedBytes;
+    return pool.getReservedBytes();
   }
 
   /** Returns false for a small result, which the limit on the number of requests bounds. */
   public boolean needsReservation(long bytes) {
-    return bytes > limitBytes / MAX_SMALL_RESULTS;
+    return bytes > getLimitBytes() / MAX_SMALL_RESULTS;
   }
 
   Reservation openReservation() {
-    return new Reservation();
+    return pool.openReservation();
   }
 
   /** Reserves {@code bytes} before they are allocated, or returns null if they do not fit. */
   public @Nullable Reservation tryReserve(long bytes) {
-    var reservation = new Reservation();
-    return reservation.growOrRelease(bytes) ? reservation : null;
+    Reservation reservation = pool.openReservation();
+    return growOrClose(reservation, bytes) ? reservation : null;
   }
 
   /** Reserves the {@code bytes} of a result that the previous stage is about to release. */
-  public synchronized Reservation forceReserve(long bytes) {
-    var reservation = new Reservation();
-    reservation.setCountedBytes(capBytes(bytes));
-    return reservation;
+  public Reservation forceReserve(long bytes) {
+    return pool.forceReserve(capBytes(bytes));
+  }
+
+  /** Grows {@code reservation} to at least {@code totalBytes}, or closes it and returns false. */
+  boolean growOrClose(Reservation reservation, long totalBytes) {
+    long bytes = capBytes(totalBytes);
+    return reservation.growOrClose(bytes, /* minAvailableBytes= */ bytes);
   }
 
   /** Lets a result of any size proceed on a small heap, but only one such result at a time. */
   private long capBytes(long bytes) {
-    return Math.min(bytes, limitBytes / 5 * 2);
-  }
-
-  /** One stage's share of the budget. The budget's monitor guards it. */
-  public final class Reservation {
-    private long countedBytes;
-    private boolean released;
-
-    private Reservation() {}
-
-    /**
-     * Grows to at least {@code totalBytes} and returns true, or else is released. That is one step,
-     * so of several reservations that grow together, the last one finds the others' bytes free.
-     */
-    boolean growOrRelease(long totalBytes) {
-      synchronized (ResultBudget.this) {
-        long bytes = Math.max(countedBytes, capBytes(totalBytes));
-        long freeBytes = limitBytes - (reservedBytes - countedBytes + bytes);
-        if (released || (bytes > countedBytes && bytes > freeBytes)) {
-          release();
-          return false;
-        }
-        setCountedBytes(bytes);
-        return true;
-      }
-    }
-
-    /** Returns whether both this reservation and another one hold bytes. */
-    boolean isContended() {
-      synchronized (ResultBudget.this) {
-        return countedBytes > 0 && reservedBytes > countedBytes;
-      }
-    }
-
-    /** Idempotent. */
-    public void release() {
-      synchronized (ResultBudget.this) {
-        released = true;
-        setCountedBytes(0);
-      }
-    }
-
-    private void setCountedBytes(long bytes) {
-      reservedBytes = getReservedBytes() + bytes - countedBytes;
-      countedBytes = bytes;
-    }
+    return Math.min(bytes, getLimitBytes() / 5 * 2);
   }
 }

@@ -106,7 +106,7 @@ class HeapGuardTest {
     Path jar = TestJars.createJar(directory, HeapFillingCell.class.getName());
     var runner = new TransactionRunner(Application.load(List.of(jar)), (_, _) -> {});
     CellRequest request = CellRequest.newBuilder().setType("heap").setMethod(arguments[1]).build();
-    var budget = ResultBudget.createForHeap();
+    var budget = new ResultBudget(ProcessMemory.createDefaultPlan());
     List<byte[]> residentState = new ArrayList<>();
     if (request.getMethod().equals("countNothing")) {
       var _ = budget.forceReserve(1 << 20);

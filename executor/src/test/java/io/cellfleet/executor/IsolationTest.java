@@ -46,7 +46,7 @@ class IsolationTest {
   }
 
   private static MemoryMeter createMeter() {
-    return new MemoryMeter(MemoryState.EMPTY, ResultBudget.createForHeap());
+    return new MemoryMeter(MemoryState.EMPTY, new ResultBudget(ProcessMemory.createDefaultPlan()));
   }
 
   private static long countThreadsInCellCode() {

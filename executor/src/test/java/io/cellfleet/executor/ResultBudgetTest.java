@@ -9,6 +9,7 @@ import io.cellfleet.api.Command;
 import io.cellfleet.api.Query;
 import io.cellfleet.api.StoredMap;
 import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.spi.memory.MemoryPool;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -120,10 +121,10 @@ class ResultBudgetTest {
 
   @Test
   void admitsOneResultAboveTheLimitAtATime() {
-    ResultBudget.Reservation first = budget.tryReserve(500L * MEBIBYTE);
+    MemoryPool.Reservation first = budget.tryReserve(500L * MEBIBYTE);
     assertThat(budget.tryReserve(500L * MEBIBYTE)).isNull();
 
-    first.release();
+    first.close();
     assertThat(budget.tryReserve(500L * MEBIBYTE)).isNotNull();
   }
 
@@ -139,12 +140,12 @@ class ResultBudgetTest {
     host.close();
     startHost(Duration.ofMillis(700));
     assertThat(host.callMethod("document/1/addParts", "{'mebibytes':6}")).isEqualTo("{}");
-    List<ResultBudget.Reservation> reservations = fillBudget();
+    List<MemoryPool.Reservation> reservations = fillBudget();
 
     assertThat(host.callMethod("document/1/" + method, argument)).startsWith("OVERLOADED");
     assertThat(host.callMethod("document/1/createText", "mebibytes=1")).startsWith("{'text'");
 
-    reservations.forEach(ResultBudget.Reservation::release);
+    reservations.forEach(MemoryPool.Reservation::close);
     assertThat(host.callMethod("document/1/scanParts", "")).isEqualTo("{'mebibytes':6}");
     await().until(() -> budget.getReservedBytes() == 0);
   }
@@ -173,7 +174,7 @@ class ResultBudgetTest {
   @Test
   void servesConcurrentResultsThatTogetherExceedTheBudget() {
     assertThat(host.callMethod("document/1/addParts", "{'mebibytes':12}")).isEqualTo("{}");
-    List<ResultBudget.Reservation> reservations = fillBudget();
+    List<MemoryPool.Reservation> reservations = fillBudget();
     List<CompletableFuture<ExecutionResult>> scans =
         Stream.generate(() -> host.submitRequest("document/1/scanParts", "")).limit(8).toList();
     CompletableFuture<ExecutionResult> command =
@@ -181,7 +182,7 @@ class ResultBudgetTest {
 
     assertThat(host.callMethod("document/1/createText", "mebibytes=1")).startsWith("{'text'");
     assertThat(scans).noneMatch(CompletableFuture::isDone);
-    reservations.forEach(ResultBudget.Reservation::release);
+    reservations.forEach(MemoryPool.Reservation::close);
 
     assertThat(scans.stream().map(scan -> TestHost.formatResult(scan.join())))
         .containsOnly("{'mebibytes':12}");
@@ -194,11 +195,11 @@ class ResultBudgetTest {
   @CsvSource({"scanSlowly, cell_timeout", "scanAndExhaustHeap, cell_memory_exceeded"})
   void quarantinesScanOnlyIfItFailsWithoutContention(String method, String expectedCode) {
     assertThat(host.callMethod("document/1/addParts", "{'mebibytes':50}")).isEqualTo("{}");
-    ResultBudget.Reservation otherScan = budget.forceReserve(MEBIBYTE);
+    MemoryPool.Reservation otherScan = budget.forceReserve(MEBIBYTE);
 
     assertThat(host.callMethod("document/1/" + method, "")).startsWith("OVERLOADED");
 
-    otherScan.release();
+    otherScan.close();
     assertThat(host.callMethod("document/1/" + method, "")).contains(expectedCode);
   }
 
@@ -218,7 +219,7 @@ class ResultBudgetTest {
     assertThat(budget.getReservedBytes()).isZero();
   }
 
-  private List<ResultBudget.Reservation> fillBudget() {
+  private List<MemoryPool.Reservation> fillBudget() {
     // A call releases its reservation just after it has completed.
     await().until(() -> budget.getReservedBytes() == 0);
     return Stream.generate(() -> budget.tryReserve(10L * MEBIBYTE))

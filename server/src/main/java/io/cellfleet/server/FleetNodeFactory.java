@@ -7,9 +7,11 @@ import io.cellfleet.core.spi.Heap;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.PeerTransport;
+import io.cellfleet.core.spi.memory.MemoryPlan;
 import io.cellfleet.core.storage.fleet.FleetTokens;
 import io.cellfleet.executor.Application;
 import io.cellfleet.executor.ApplicationExecutor;
+import io.cellfleet.executor.ProcessMemory;
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.FatalErrors;
 import io.cellfleet.server.eventloop.NodeEventLoop;
@@ -34,6 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 public record FleetNodeFactory(
     Application application,
+    MemoryPlan memoryPlan,
     Function<EventLoop, S3ObjectStore> storeFactory,
     Function<BoundPorts, NodeConfig> configForPorts,
     FleetTokens tokens)
@@ -43,12 +46,17 @@ public record FleetNodeFactory(
   /** The process must exit in time even if the event loop is stuck. */
   private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(200);
 
-  /** Creates the factory of a node whose tokens have no fleet id. */
+  /** Creates the factory of a node with the default memory plan, whose tokens have no fleet id. */
   public FleetNodeFactory(
       Application application,
       Function<EventLoop, S3ObjectStore> storeFactory,
       Function<BoundPorts, NodeConfig> configForPorts) {
-    this(application, storeFactory, configForPorts, FleetTokens.NONE);
+    this(
+        application,
+        ProcessMemory.createDefaultPlan(),
+        storeFactory,
+        configForPorts,
+        FleetTokens.NONE);
   }
 
   @Override
@@ -82,8 +90,8 @@ public record FleetNodeFactory(
               }
 
               @Override
-              public long getMaxBytes() {
-                return Runtime.getRuntime().maxMemory();
+              public MemoryPlan getPlan() {
+                return memoryPlan;
               }
             });
     var node =

@@ -9,7 +9,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.cellfleet.core.Node;
 import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.spi.PeerTransport;
+import io.cellfleet.core.spi.memory.MemoryPlan;
 import io.cellfleet.executor.Application;
+import io.cellfleet.executor.ProcessMemory;
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.AdmissionQueue;
 import io.cellfleet.server.eventloop.LagProbe;
@@ -61,6 +63,11 @@ public final class NodeServer implements AutoCloseable {
         ResultBudget resultBudget,
         BoundPorts ports)
         throws IOException;
+
+    /** Returns the plan that the node shares with the listeners. It is called once. */
+    default MemoryPlan memoryPlan() {
+      return ProcessMemory.createDefaultPlan();
+    }
   }
 
   /** A node, its application, and the action that frees its resources. */
@@ -123,7 +130,11 @@ public final class NodeServer implements AutoCloseable {
     this.cellPort = cellPort;
     var detector =
         new PauseDetector(loop, config.pauseThreshold(), System::nanoTime, InstantSource.system());
-    ResultBudget resultBudget = ResultBudget.createForHeap();
+    MemoryPlan memoryPlan = nodeFactory.memoryPlan();
+    var resultBudget = new ResultBudget(memoryPlan);
+    HttpLimits cellLimits = HttpLimits.createForCellListener(memoryPlan);
+    // The core adds its shares and checks again, but only after it has written to the bucket.
+    memoryPlan.checkCapacity();
     var nodeFuture = new CompletableFuture<Node>();
     var admissionQueue =
         new AdmissionQueue(
@@ -199,7 +210,7 @@ public final class NodeServer implements AutoCloseable {
                 address,
                 config.certificate(),
                 cellApi,
-                HttpLimits.DEFAULT,
+                cellLimits,
                 resultBudget,
                 refusalLog);
   }

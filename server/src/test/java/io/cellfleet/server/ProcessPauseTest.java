@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.spi.PeerTransport;
+import io.cellfleet.executor.ProcessMemory;
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.http.BearerToken;
@@ -42,7 +43,9 @@ final class ProcessPauseTest {
   @AutoClose private final NodeEventLoop loop = new NodeEventLoop();
   private final PeerTransport transport =
       new TcpPeerTransport(
-          loop, TestConfigs.createPauseDetector(loop), ResultBudget.createForHeap());
+          loop,
+          TestConfigs.createPauseDetector(loop),
+          new ResultBudget(ProcessMemory.createDefaultPlan()));
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

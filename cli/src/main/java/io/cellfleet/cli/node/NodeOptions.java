@@ -1,14 +1,16 @@
 package io.cellfleet.cli.node;
 
-import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import io.cellfleet.cli.converter.ByteSizeConverter;
 import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.core.proto.ApplicationSchema;
+import io.cellfleet.core.spi.memory.MemoryPlan;
 import io.cellfleet.core.storage.fleet.FleetTokens;
 import io.cellfleet.executor.Application;
 import io.cellfleet.executor.ApplicationClassPath;
+import io.cellfleet.executor.ProcessMemory;
 import io.cellfleet.server.FleetNodeFactory;
 import io.cellfleet.server.s3.BucketLocation;
 import io.cellfleet.server.s3.S3ObjectStore;
@@ -26,10 +28,6 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class NodeOptions extends OptionGroup {
   /** The rest of the heap holds requests, transfers, checkpoints and the collector's free space. */
-  private static final int DEFAULT_HEAP_PERCENT = 40;
-
-  private static final int MAX_HEAP_PERCENT = 70;
-
   @Option(
       names = "--bucket",
       required = true,
@@ -126,7 +124,7 @@ final class NodeOptions extends OptionGroup {
         nodeId);
     String host = listeners.resolvePeerHost();
     String cellHost = listeners.resolveCellHost();
-    long memoryLimit = resolveMemoryLimit();
+    MemoryPlan memoryPlan = createMemoryPlan();
     Tuning tuning = createTuning();
     checkOption(
         commitInterval.toMillis() >= 1 && commitInterval.toMillis() <= 250,
@@ -143,6 +141,7 @@ final class NodeOptions extends OptionGroup {
     ApplicationSchema schema = describeSchema(application, version);
     return new FleetNodeFactory(
         application,
+        memoryPlan,
         loop -> new S3ObjectStore(loop, location, endpoint),
         ports ->
             new NodeConfig(
@@ -153,7 +152,7 @@ final class NodeOptions extends OptionGroup {
                 version,
                 schema,
                 zone,
-                memoryLimit,
+                memoryPlan.getCellBytes(),
                 commitInterval,
                 tuning,
                 postponesFinalization),
@@ -162,12 +161,12 @@ final class NodeOptions extends OptionGroup {
 
   private ApplicationSchema describeSchema(Application application, String version) {
     if (applicationJars.isEmpty()) {
-      checkArgument(replacedPaths.isEmpty(), "--replaces requires --app");
+      checkOption(replacedPaths.isEmpty(), "--replaces requires --app");
       return ApplicationSchema.getDefaultInstance();
     }
     ApplicationSchema schema = application.describeSchema();
     for (String path : replacedPaths) {
-      checkArgument(
+      checkOption(
           schema.getMembersList().stream().noneMatch(member -> member.getPath().equals(path)),
           "--replaces %s names a member that this application version still has",
           path);
@@ -189,22 +188,21 @@ final class NodeOptions extends OptionGroup {
     return ApplicationClassPath.resolveJars(applicationJars).computeHash().substring(0, 12);
   }
 
-  private long resolveMemoryLimit() {
-    long heapBytes = Runtime.getRuntime().maxMemory();
+  private MemoryPlan createMemoryPlan() {
     if (memoryLimitBytes == null) {
-      return heapBytes / 100 * DEFAULT_HEAP_PERCENT;
+      return ProcessMemory.createDefaultPlan();
     }
     checkOption(
         memoryLimitBytes >= 1 << 20,
         "--memory-limit is %d bytes, expected at least 1MiB",
         memoryLimitBytes);
-    checkOption(
-        memoryLimitBytes <= heapBytes / 100 * MAX_HEAP_PERCENT,
-        "--memory-limit is %d MiB, expected at most %d%% of the %d MiB heap; lower it, or raise -Xmx in JAVA_OPTS",
-        memoryLimitBytes >> 20,
-        MAX_HEAP_PERCENT,
-        heapBytes >> 20);
-    return memoryLimitBytes;
+    MemoryPlan plan = ProcessMemory.createPlan(memoryLimitBytes);
+    try {
+      plan.checkCapacity();
+    } catch (IllegalArgumentException overflow) {
+      throw createUsageError(requireNonNull(overflow.getMessage()));
+    }
+    return plan;
   }
 
   private Tuning createTuning() {

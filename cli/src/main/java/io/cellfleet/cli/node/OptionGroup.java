@@ -14,7 +14,11 @@ abstract class OptionGroup {
   @FormatMethod
   final void checkOption(boolean valid, String format, Object... arguments) {
     if (!valid) {
-      throw new ParameterException(spec.commandLine(), String.format(format, arguments));
+      throw createUsageError(String.format(format, arguments));
     }
+  }
+
+  final ParameterException createUsageError(String message) {
+    return new ParameterException(spec.commandLine(), message);
   }
 }

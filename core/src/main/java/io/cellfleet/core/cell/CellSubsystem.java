@@ -114,6 +114,7 @@ public final class CellSubsystem {
             shards,
             wakeupRunner,
             config.tuning().messageLimits(),
+            context.memoryPlan(),
             lifecycle::isReady,
             counters);
     var wakeupScanner =

@@ -51,7 +51,10 @@ public final class ShardStateSubsystem {
     horizon = new ExpirySubsystem(context, storage, cluster, shards).horizon;
     memory =
         new MemoryBudget(
-            scope, config.memoryLimitBytes(), context.environment().heap().getMaxBytes(), shards);
+            scope,
+            config.memoryLimitBytes(),
+            context.memoryPlan().getOperationBufferBytes(),
+            shards);
     loader = new CellLoader(scope, layers, shards, horizon, memory, counters);
     var keys = new KeySubsystem(context, storage, cluster.membership, shards, horizon, memory);
     keyIndex = keys.index;

@@ -1,5 +1,6 @@
 package io.cellfleet.core.spi;
 
+import io.cellfleet.core.spi.memory.MemoryPlan;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
@@ -15,8 +16,8 @@ public interface Heap {
    */
   CompletableFuture<Void> prepareForState(long stateBytes, Future<?> cancellation);
 
-  /** Returns the heap's maximum size, or 0 if it is unknown. */
-  default long getMaxBytes() {
-    return 0;
+  /** Returns the division of the heap. The default is for a simulated node. */
+  default MemoryPlan getPlan() {
+    return MemoryPlan.createUnbounded();
   }
 }

@@ -1,6 +1,6 @@
 package io.cellfleet.server.http;
 
-import io.cellfleet.executor.ResultBudget;
+import io.cellfleet.core.spi.memory.MemoryPool;
 import io.cellfleet.server.eventloop.AdmissionQueue;
 import io.cellfleet.server.eventloop.FatalErrors;
 import io.cellfleet.server.eventloop.NodeEventLoop;
@@ -82,7 +82,7 @@ record DispatchedCall(
   }
 
   private void sendResult(Call.Result result) {
-    ResultBudget.Reservation reservation =
+    MemoryPool.Reservation reservation =
         server.resultBudget.needsReservation(result.bodyBytes())
             ? server.resultBudget.forceReserve(result.bodyBytes())
             : null;
@@ -91,7 +91,7 @@ record DispatchedCall(
         responseHandler.accept(encodeResult(result));
       } finally {
         if (reservation != null) {
-          reservation.release();
+          reservation.close();
         }
       }
     });

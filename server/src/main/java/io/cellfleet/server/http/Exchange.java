@@ -2,6 +2,7 @@ package io.cellfleet.server.http;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.cellfleet.core.spi.memory.MemoryPool;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpMethod;
@@ -36,11 +37,13 @@ final class Exchange {
 
   private final HttpLimits limits;
   private final RequestBudget budget;
+  private final MemoryPool.Reservation reservation;
   private final int uriBytes;
   private Route route;
   private ByteString body = ByteString.EMPTY;
-  private int acquiredRequests;
-  private long acquiredBytes;
+
+  /** Whether it holds one of the budget's request permits. */
+  private boolean counted;
 
   Exchange(HttpRequest request, Route route, HttpLimits limits, RequestBudget budget) {
     this.isHead = request.method().equals(HttpMethod.HEAD);
@@ -52,6 +55,7 @@ final class Exchange {
     this.route = route;
     this.limits = limits;
     this.budget = budget;
+    this.reservation = budget.bytes.openReservation();
     if (needsBody()) {
       reserveBudget(0, HttpUtil.getContentLength(request, 0L));
     }
@@ -74,7 +78,7 @@ final class Exchange {
     if (route instanceof Problem problem) {
       return OVERHEAD_BYTES + (long) Character.BYTES * problem.detail().length();
     }
-    return acquiredRequests == 0 ? OVERHEAD_BYTES : 0;
+    return counted ? 0 : OVERHEAD_BYTES;
   }
 
   void appendBody(ByteBuf chunk) {
@@ -92,9 +96,11 @@ final class Exchange {
 
   /** Idempotent. */
   void releaseBudget() {
-    budget.release(acquiredRequests, acquiredBytes);
-    acquiredRequests = 0;
-    acquiredBytes = 0;
+    reservation.close();
+    if (counted) {
+      counted = false;
+      budget.requests.release();
+    }
   }
 
   private boolean needsBody() {
@@ -115,15 +121,12 @@ final class Exchange {
                   .formatted(expectedBytes, limits.maxBodyBytes())));
       return false;
     }
-    long missingBytes = uriBytes + receivedBytes - acquiredBytes;
-    if (missingBytes > 0) {
-      if ((expectedBytes > receivedBytes && !budget.hasCapacityFor(0, uriBytes + expectedBytes))
-          || !budget.tryAcquire(1 - acquiredRequests, missingBytes)) {
-        refuse(budget.describeOverload());
-        return false;
-      }
-      acquiredRequests = 1;
-      acquiredBytes += missingBytes;
+    counted = counted || budget.requests.tryAcquire();
+    if (!counted
+        || (expectedBytes > receivedBytes && !budget.hasCapacityFor(0, uriBytes + expectedBytes))
+        || !reservation.growOrClose(uriBytes + receivedBytes, /* minAvailableBytes= */ 0)) {
+      refuse(budget.describeOverload());
+      return false;
     }
     return true;
   }

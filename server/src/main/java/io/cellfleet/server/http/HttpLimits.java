@@ -2,6 +2,8 @@ package io.cellfleet.server.http;
 
 import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.core.cell.execution.RequestDeadline;
+import io.cellfleet.core.spi.memory.MemoryPlan;
+import io.cellfleet.core.spi.memory.MemoryShare;
 import io.cellfleet.executor.RequestLimits;
 import io.cellfleet.server.eventloop.ConnectionLimits;
 import java.time.Duration;
@@ -27,6 +29,10 @@ public record HttpLimits(
     Duration responseTimeout,
     Duration idleTimeout,
     ConnectionLimits connections) {
+  /** A sixteenth of the heap by default. */
+  private static final MemoryShare REQUEST_SHARE =
+      new MemoryShare("requests", 5.0 / 48, 8L << 20, 256L << 20);
+
   /**
    * The transfer timeout and the request's deadline add up to less than the deduplication window.
    */
@@ -34,7 +40,7 @@ public record HttpLimits(
       new HttpLimits(
           RequestLimits.MAX_BODY_BYTES,
           Math.clamp(2048L * Runtime.getRuntime().availableProcessors(), 8192, 16_384),
-          Math.clamp(Runtime.getRuntime().maxMemory() / 16, 8L << 20, 256L << 20),
+          REQUEST_SHARE.maxBytes(),
           Duration.ofSeconds(20),
           RequestDeadline.SOCKET_TIMEOUT,
           RequestDeadline.RESPONSE_TIMEOUT,
@@ -55,6 +61,19 @@ public record HttpLimits(
           Duration.ofNanos(Long.MAX_VALUE),
           DEFAULT.idleTimeout,
           ConnectionLimits.ADMIN);
+
+  /** Returns {@link #DEFAULT} with the bytes that {@code plan} has for requests. */
+  public static HttpLimits createForCellListener(MemoryPlan plan) {
+    return new HttpLimits(
+        DEFAULT.maxBodyBytes,
+        DEFAULT.maxRequestsInProgress,
+        plan.addShare(REQUEST_SHARE),
+        DEFAULT.transferTimeout,
+        DEFAULT.pipelineTimeout,
+        DEFAULT.responseTimeout,
+        DEFAULT.idleTimeout,
+        DEFAULT.connections);
+  }
 
   HttpLimits withResponseTimeout(Duration timeout) {
     return new HttpLimits(

@@ -115,10 +115,9 @@ final class ResponseWriter {
   /** Returns the action that releases the bytes. */
   private Runnable reserveBody(int bodyBytes) {
     if (server.resultBudget.needsReservation(bodyBytes)) {
-      return server.resultBudget.forceReserve(bodyBytes)::release;
+      return server.resultBudget.forceReserve(bodyBytes)::close;
     }
-    server.budget.forceAcquire(bodyBytes);
-    return () -> server.budget.release(0, bodyBytes);
+    return server.budget.bytes.forceReserve(bodyBytes)::close;
   }
 
   void sendContinue() {

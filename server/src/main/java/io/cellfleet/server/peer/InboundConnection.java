@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.Node;
 import io.cellfleet.core.cell.routing.ForwardMessages;
 import io.cellfleet.core.spi.PeerAddress;
+import io.cellfleet.core.spi.memory.MemoryPool;
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.AdmissionQueue;
 import io.cellfleet.server.eventloop.FatalErrors;
@@ -39,7 +40,7 @@ final class InboundConnection extends FramedConnection {
   private static final long IDLE_TIMEOUT_MILLIS = OutboundConnection.IDLE_TIMEOUT_MILLIS + 15_000;
 
   /** A large response, which has left once {@link #getDequeuedBytes} reaches {@code endOffset}. */
-  private record QueuedResponse(long endOffset, ResultBudget.Reservation reservation) {}
+  private record QueuedResponse(long endOffset, MemoryPool.Reservation reservation) {}
 
   private final PauseDetector pauseDetector;
   private final AdmissionQueue admissionQueue;
@@ -181,7 +182,7 @@ final class InboundConnection extends FramedConnection {
 
   private void releaseResponses(long offset) {
     while (!queuedResponses.isEmpty() && queuedResponses.element().endOffset() <= offset) {
-      queuedResponses.remove().reservation().release();
+      queuedResponses.remove().reservation().close();
     }
   }
 

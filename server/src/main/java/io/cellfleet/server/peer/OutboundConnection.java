@@ -3,6 +3,7 @@ package io.cellfleet.server.peer;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.spi.PeerResult;
+import io.cellfleet.core.spi.memory.MemoryPool;
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.FatalErrors;
 import io.cellfleet.server.eventloop.HostResolver;
@@ -47,7 +48,7 @@ final class OutboundConnection extends FramedConnection {
   private boolean closed;
 
   /** Covers the large response that is being received, if any. */
-  private ResultBudget.@Nullable Reservation responseReservation;
+  private MemoryPool.@Nullable Reservation responseReservation;
 
   OutboundConnection(
       NodeEventLoop loop, PeerAddress target, ResultBudget resultBudget, Runnable closeHandler) {
@@ -203,7 +204,7 @@ final class OutboundConnection extends FramedConnection {
 
   private void releaseResponse() {
     if (responseReservation != null) {
-      responseReservation.release();
+      responseReservation.close();
       responseReservation = null;
     }
   }

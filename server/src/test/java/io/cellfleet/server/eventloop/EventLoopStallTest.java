@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.spi.PeerTransport.Channel;
+import io.cellfleet.executor.ProcessMemory;
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.http.BearerToken;
 import io.cellfleet.server.http.HttpLimits;
@@ -99,11 +100,12 @@ final class EventLoopStallTest {
                 TestConfigs.createAdmissionQueue(loop),
                 ANY_PORT,
                 completedFuture(node),
-                ResultBudget.createForHeap())
+                new ResultBudget(ProcessMemory.createDefaultPlan()))
             .getPort();
     var target = new PeerAddress("i1", "127.0.0.1", port, ByteString.copyFromUtf8("secret"));
     node.peerAddress = target;
-    var transport = new TcpPeerTransport(loop, detector, ResultBudget.createForHeap());
+    var transport =
+        new TcpPeerTransport(loop, detector, new ResultBudget(ProcessMemory.createDefaultPlan()));
     Supplier<CompletableFuture<PeerResult>> call =
         () -> transport.call(target, Channel.INTERACTIVE, ByteString.EMPTY, Duration.ofMinutes(1));
 
@@ -130,7 +132,7 @@ final class EventLoopStallTest {
         null,
         api,
         HttpLimits.DEFAULT,
-        ResultBudget.createForHeap(),
+        new ResultBudget(ProcessMemory.createDefaultPlan()),
         (_, _, _) -> {});
   }
 }

@@ -166,7 +166,7 @@ final class HttpConnectionTest extends HttpServerFixture {
 
     assertThat(first.readResponse().status()).isEqualTo(200);
     // An I/O loop releases a response's bytes after the client can read them.
-    await().until(() -> server.budget.hasCapacityFor(/* requests= */ 2, /* bytes= */ 1000));
+    await().until(() -> server.budget.hasCapacityFor(/* requestCount= */ 2, /* byteCount= */ 1000));
     assertThat(fetchResponse(COMMAND, "x".repeat(970)).status()).isEqualTo(200);
   }
 

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.spi.PeerTransport;
+import io.cellfleet.executor.ProcessMemory;
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
@@ -54,7 +55,7 @@ final class PeerTransportBenchmark {
                   TestConfigs.createAdmissionQueue(loop),
                   ANY_PORT,
                   completedFuture(node),
-                  ResultBudget.createForHeap())
+                  new ResultBudget(ProcessMemory.createDefaultPlan()))
               .getPort();
       targets.add(new PeerAddress("i1", "127.0.0.1", port, node.peerAddress.secret()));
     }
@@ -78,7 +79,8 @@ final class PeerTransportBenchmark {
 
   private void openConnections(int count, ByteString request) {
     for (int index = 0; index < count / LISTENER_COUNT; index++) {
-      var transport = new TcpPeerTransport(loop, detector, ResultBudget.createForHeap());
+      var transport =
+          new TcpPeerTransport(loop, detector, new ResultBudget(ProcessMemory.createDefaultPlan()));
       List<CompletableFuture<PeerResult>> results = new ArrayList<>();
       for (PeerAddress target : targets) {
         Function<ByteString, CompletableFuture<PeerResult>> connection =

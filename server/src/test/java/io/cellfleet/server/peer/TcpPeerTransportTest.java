@@ -15,6 +15,7 @@ import io.cellfleet.core.spi.PeerResult.Gone;
 import io.cellfleet.core.spi.PeerResult.Indeterminate;
 import io.cellfleet.core.spi.PeerResult.NotSent;
 import io.cellfleet.core.spi.PeerTransport.Channel;
+import io.cellfleet.core.spi.memory.MemoryPool;
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.testing.FakeNode;
@@ -115,7 +116,7 @@ final class TcpPeerTransportTest {
     assertThat(echo.apply(small)).isEqualTo(new Answered(small));
     assertThat(startCall(proxied, large, LONG).join()).isEqualTo(new Answered(large));
 
-    reservations.forEach(ResultBudget.Reservation::release);
+    reservations.forEach(MemoryPool.Reservation::close);
     assertThat(echo.apply(large)).isEqualTo(new Answered(large));
     assertThat(proxy.connectionCount).hasValue(1);
     await().until(() -> callerBudget.getReservedBytes() + targetBudget.getReservedBytes() == 0);

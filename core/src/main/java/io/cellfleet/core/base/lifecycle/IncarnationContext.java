@@ -5,11 +5,12 @@ import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.spi.NodeEnvironment;
+import io.cellfleet.core.spi.memory.MemoryPlan;
 
 /**
  * What every subsystem of an incarnation receives. A subsystem constructs the components of its
- * area, adds their timers and conditions to {@code lifecycle}, and adds their peer handlers, status
- * fields and gauges to {@code registry}.
+ * area, and adds its timers and conditions to {@code lifecycle}, its peer handlers, status fields
+ * and gauges to {@code registry}, and its budgets to {@link #memoryPlan}.
  *
  * @param clock outlives the incarnation, as {@code counters} does
  */
@@ -22,6 +23,10 @@ public record IncarnationContext(
     Registry registry) {
   public TaskScope scope() {
     return lifecycle.getScope();
+  }
+
+  public MemoryPlan memoryPlan() {
+    return environment.heap().getPlan();
   }
 
   public String incarnation() {

@@ -3,6 +3,9 @@ package io.cellfleet.core.cell.wakeup;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.WeightedSemaphore;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.spi.memory.MemoryPlan;
+import io.cellfleet.core.spi.memory.MemoryPool;
+import io.cellfleet.core.spi.memory.MemoryShare;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -55,37 +58,45 @@ final class CommandBudget {
   final class Share {
     private final WeightedSemaphore cellLimiter =
         new WeightedSemaphore(MAX_IN_FLIGHT_COMMANDS_PER_CELL);
-    private long cellFreeBytes = maxPageBytes * PAGES_PER_CELL;
+    private final MemoryPool cellPool = new MemoryPool(maxPageBytes * PAGES_PER_CELL);
 
     Page openPage() {
-      return new Page(Math.min(freeBytes / PAGES_PER_NODE, cellFreeBytes / PAGES_PER_CELL));
+      return new Page(
+          Math.min(
+              nodePool.getAvailableBytes() / PAGES_PER_NODE,
+              cellPool.getAvailableBytes() / PAGES_PER_CELL));
     }
 
     /** Reserves the command's bytes until it is answered, and calls {@code send} in its turn. */
     CompletableFuture<CellResponse> submitCommand(
         long receiverHash, ByteString argument, Supplier<CompletableFuture<CellResponse>> send) {
       long bytes = measureCommand(argument);
-      addFreeBytes(-bytes);
+      MemoryPool.Reservation nodeReservation = nodePool.forceReserve(bytes);
+      MemoryPool.Reservation cellReservation = cellPool.forceReserve(bytes);
       return cellLimiter
           .submit(1, () -> submitToReceiver(receiverHash, bytes, send))
-          .whenComplete((_, _) -> addFreeBytes(bytes));
-    }
-
-    private void addFreeBytes(long bytes) {
-      freeBytes += bytes;
-      cellFreeBytes += bytes;
+          .whenComplete((_, _) -> {
+            nodeReservation.close();
+            cellReservation.close();
+          });
     }
   }
 
   private final long maxPageBytes;
   private final WeightedSemaphore nodeLimiter;
   private final Map<Long, WeightedSemaphore> receiverLimiters = new HashMap<>();
-  private long freeBytes;
+  private final MemoryPool nodePool;
 
   CommandBudget(long capacityBytes) {
     this.maxPageBytes = capacityBytes / PAGES_PER_NODE;
     this.nodeLimiter = new WeightedSemaphore(maxPageBytes);
-    this.freeBytes = capacityBytes;
+    this.nodePool = new MemoryPool(capacityBytes);
+  }
+
+  /** Creates a budget of {@code maxBytes}, or less on a small heap. {@code name} is for errors. */
+  static CommandBudget create(MemoryPlan plan, String name, long maxBytes) {
+    return new CommandBudget(
+        plan.addShare(new MemoryShare(name, 1.0 / 16, /* minBytes= */ 0, maxBytes)));
   }
 
   Share createShare() {

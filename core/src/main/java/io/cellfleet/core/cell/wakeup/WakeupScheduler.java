@@ -12,6 +12,7 @@ import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.ResidentCell;
 import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.shard.ownership.WakeupIndex;
+import io.cellfleet.core.spi.memory.MemoryPlan;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellLimits;
 import java.time.Duration;
@@ -91,14 +92,15 @@ public final class WakeupScheduler {
       OwnedShards shards,
       WakeupRunner runner,
       MessageLimits limits,
+      MemoryPlan memoryPlan,
       BooleanSupplier enabled,
       Counters counters) {
     this.scope = scope;
     this.clock = clock;
     this.shards = shards;
     this.runner = runner;
-    this.alarmBudget = new CommandBudget(limits.wakeupBytes());
-    this.messageBudget = new CommandBudget(limits.wakeupBytes());
+    this.alarmBudget = CommandBudget.create(memoryPlan, "alarms", limits.wakeupBytes());
+    this.messageBudget = CommandBudget.create(memoryPlan, "messages", limits.wakeupBytes());
     this.enabled = enabled;
     this.counters = counters;
   }

@@ -15,6 +15,7 @@ import io.cellfleet.core.shard.memory.MemoryBudget;
 import io.cellfleet.core.shard.ownership.CellCache;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.Shard;
+import io.cellfleet.core.spi.memory.MemoryPool;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.ownership.ShardId;
@@ -41,13 +42,13 @@ public final class HandoffReceiver {
 
   private static final class Reservation {
     final ShardId shard;
-    final long bytes;
+    final MemoryPool.Reservation memory;
     final Map<CellId, CellState> states = new LinkedHashMap<>();
     long activityNanos;
 
-    Reservation(ShardId shard, long bytes, long activityNanos) {
+    Reservation(ShardId shard, MemoryPool.Reservation memory, long activityNanos) {
       this.shard = shard;
-      this.bytes = bytes;
+      this.memory = memory;
       this.activityNanos = activityNanos;
     }
   }
@@ -112,10 +113,10 @@ public final class HandoffReceiver {
       return OptionalLong.empty();
     }
     long bytes = Math.clamp(memory.getFreeBytes(), 0, offer.getResidentBytes());
-    memory.addReservedBytes(bytes);
     reservations.put(
         offer.getHandoffId(),
-        new Reservation(new ShardId(offer.getShard()), bytes, scope.readNanos()));
+        new Reservation(
+            new ShardId(offer.getShard()), memory.reserveIncomingState(bytes), scope.readNanos()));
     return OptionalLong.of(bytes);
   }
 
@@ -216,7 +217,7 @@ public final class HandoffReceiver {
   private @Nullable Reservation removeReservation(long handoffId) {
     Reservation reservation = reservations.remove(handoffId);
     if (reservation != null) {
-      memory.addReservedBytes(-reservation.bytes);
+      reservation.memory.close();
     }
     return reservation;
   }

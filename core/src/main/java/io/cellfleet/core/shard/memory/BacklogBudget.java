@@ -7,6 +7,7 @@ import io.cellfleet.core.log.CommitLog;
 import io.cellfleet.core.log.RollUpWriter;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.Shard;
+import io.cellfleet.core.spi.memory.MemoryPool;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -34,7 +35,7 @@ public final class BacklogBudget {
   private final long budgetBytes;
 
   /** The admitted changes that are not yet logged. */
-  private long reservedBytes;
+  private final MemoryPool unloggedChanges;
 
   /** The last measurement, plus every reservation that has ended since. */
   private long loggedBytes;
@@ -42,7 +43,7 @@ public final class BacklogBudget {
   private long measurementNanos;
 
   /** The pages that only the uncommitted versions of cells hold. */
-  private long versionBytes;
+  private final MemoryPool uncommittedVersions;
 
   public BacklogBudget(
       TaskScope scope,
@@ -56,6 +57,8 @@ public final class BacklogBudget {
     this.rollUps = rollUps;
     this.commits = new CallbackBatcher(scope);
     this.budgetBytes = config.getMaxUncheckpointedBytes();
+    this.unloggedChanges = new MemoryPool(budgetBytes);
+    this.uncommittedVersions = new MemoryPool(budgetBytes);
   }
 
   /** Returns whether there is no room for the inline changes of a further shard. */
@@ -70,33 +73,33 @@ public final class BacklogBudget {
     if (commitLog.getPendingBytes() >= MAX_UNCOMMITTED_BYTES) {
       return "uncommitted bytes";
     }
-    if (versionBytes >= budgetBytes) {
+    if (uncommittedVersions.getAvailableBytes() <= 0) {
       return "memory for uncommitted versions";
     }
     // Checkpoints alone do not shorten a recovery: the lease must also have dropped the records.
     if (commitLog.getPendingBytes() + rollUps.getRetainedBytes() >= budgetBytes) {
       return "log bytes";
     }
-    long freeBytes = budgetBytes - reservedBytes - estimateLoggedBytes();
+    long freeBytes = unloggedChanges.getAvailableBytes() - estimateLoggedBytes();
     return freeBytes < Math.min(2 * changeBytes, budgetBytes / 2) ? "uncheckpointed bytes" : null;
   }
 
   /** Counts {@code changeBytes} from now on. {@code append} logs the change, or drops it. */
   public CompletableFuture<Void> runWithReservation(
       long changeBytes, Supplier<CompletableFuture<Void>> append) {
-    reservedBytes += changeBytes;
+    MemoryPool.Reservation reservation = unloggedChanges.forceReserve(changeBytes);
     return append
         .get()
         .thenRun(() -> {
-          reservedBytes -= changeBytes;
+          reservation.close();
           loggedBytes += changeBytes;
         });
   }
 
   /** Counts {@code copiedBytes} until the record with {@code sequence} is committed. */
   public void retainVersion(long sequence, long copiedBytes) {
-    versionBytes += copiedBytes;
-    commits.runAfter(commitLog.awaitCommit(sequence), () -> versionBytes -= copiedBytes);
+    MemoryPool.Reservation reservation = uncommittedVersions.forceReserve(copiedBytes);
+    commits.runAfter(commitLog.awaitCommit(sequence), reservation::close);
   }
 
   private long estimateLoggedBytes() {

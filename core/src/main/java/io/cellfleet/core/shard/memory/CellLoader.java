@@ -8,6 +8,7 @@ import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.time.ExpiryHorizon;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.Shard;
+import io.cellfleet.core.spi.memory.MemoryPool;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.layer.LayerStore;
@@ -147,7 +148,7 @@ public final class CellLoader {
     var loaded = new CompletableFuture<Boolean>();
     loads.put(range, loaded);
     pendingLoadCount++;
-    memory.addReservedBytes(bytes);
+    MemoryPool.Reservation reservation = memory.reserveIncomingState(bytes);
     var _ =
         memory
             .runBuffered(
@@ -160,7 +161,7 @@ public final class CellLoader {
                                 : completedFuture(false)))
             .whenComplete((started, failure) -> {
               pendingLoadCount--;
-              memory.addReservedBytes(-bytes);
+              reservation.close();
               if (failure == null) {
                 loads.keySet().remove(range);
                 loaded.complete(started);

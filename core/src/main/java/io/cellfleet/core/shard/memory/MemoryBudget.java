@@ -5,6 +5,7 @@ import io.cellfleet.core.base.async.WeightedSemaphore;
 import io.cellfleet.core.proto.NodeStatus;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.Shard;
+import io.cellfleet.core.spi.memory.MemoryPool;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -18,22 +19,13 @@ import java.util.function.Supplier;
 public final class MemoryBudget {
   private static final double LOW_WATERMARK = 0.80;
 
-  /**
-   * The growth between two evictions does not shrink with the limit, so neither does the room for
-   * it.
-   */
+  /** The state's growth between two rounds of evictions, which does not depend on the limit. */
   private static final long HEADROOM_BYTES = 4 << 20;
 
   private static final long SMALL_OPERATION_BYTES = 1 << 20;
 
   /** An operation holds its input, the merge of it, and the encoded or decoded result. */
   private static final int PEAK_COPY_COUNT = 3;
-
-  /** The least heap beside the resident state that one operation may use without evicting any. */
-  private static final long MIN_BUFFER_BYTES = 24 << 20;
-
-  /** The heap beside the limit also holds results, requests, other operations and garbage. */
-  private static final int SPARE_HEAP_DIVISOR = 6;
 
   private static final Duration EVICTION_TIMEOUT = Duration.ofSeconds(1);
 
@@ -59,28 +51,32 @@ public final class MemoryBudget {
    */
   private final WeightedSemaphore largeMerges;
 
-  private long reservedBytes;
-  private long keyFilterBytes;
+  /** The state that is being loaded or received. */
+  private final MemoryPool incomingState;
 
   /** The resident state that running operations displace. */
-  private long displacedBytes;
+  private final MemoryPool displacedState;
 
+  private long keyFilterBytes;
   private boolean exhausted;
 
-  public MemoryBudget(TaskScope scope, long limitBytes, long heapBytes, OwnedShards shards) {
+  /** One operation may use {@code bufferBytes} beside {@code limitBytes} without evicting cells. */
+  public MemoryBudget(TaskScope scope, long limitBytes, long bufferBytes, OwnedShards shards) {
     this.scope = scope;
     this.limitBytes = limitBytes;
-    this.bufferBytes = Math.max(MIN_BUFFER_BYTES, (heapBytes - limitBytes) / SPARE_HEAP_DIVISOR);
+    this.bufferBytes = bufferBytes;
     this.highWatermarkBytes =
         limitBytes - Math.clamp(HEADROOM_BYTES, limitBytes / 25, limitBytes / 10);
     this.shards = shards;
+    this.incomingState = new MemoryPool(limitBytes);
+    this.displacedState = new MemoryPool(limitBytes);
     this.smallOperations = new WeightedSemaphore(Math.clamp(limitBytes / 48, 6L << 20, 16L << 20));
     long largeCapacityBytes = Math.clamp(limitBytes / 10, 8L << 20, 56L << 20);
     this.largeOperations = new WeightedSemaphore(largeCapacityBytes);
     this.largeMerges = new WeightedSemaphore(largeCapacityBytes);
   }
 
-  /** Returns the room below the low watermark of the node with {@code status}. */
+  /** Returns the available bytes below the low watermark of the node with {@code status}. */
   public static long computeSpareBytes(NodeStatus status) {
     return (long) (LOW_WATERMARK * status.getMemoryLimitBytes()) - status.getResidentBytes();
   }
@@ -94,22 +90,22 @@ public final class MemoryBudget {
     keyFilterBytes = bytes;
   }
 
-  /** Returns the room below the low watermark, which may be negative. */
+  /** Returns the available bytes below the low watermark, which may be negative. */
   public long getSpareBytes() {
     return (long) (LOW_WATERMARK * limitBytes)
         - getResidentBytes()
-        - reservedBytes
-        - displacedBytes;
+        - incomingState.getReservedBytes()
+        - displacedState.getReservedBytes();
   }
 
-  /** Returns the room below the high watermark, which may be negative. */
+  /** Returns the available bytes below the high watermark, which may be negative. */
   public long getFreeBytes() {
-    return -getExcessBytes() - reservedBytes;
+    return -getExcessBytes() - incomingState.getReservedBytes();
   }
 
-  /** Reserves memory or, with a negative {@code bytes}, returns it. */
-  public void addReservedBytes(long bytes) {
-    reservedBytes += bytes;
+  /** Counts {@code bytes} of state that is not yet resident, until the result is closed. */
+  public MemoryPool.Reservation reserveIncomingState(long bytes) {
+    return incomingState.forceReserve(bytes);
   }
 
   /**
@@ -154,7 +150,7 @@ public final class MemoryBudget {
     if (requiredBytes <= 0) {
       return operation.get();
     }
-    displacedBytes += requiredBytes;
+    MemoryPool.Reservation displacement = displacedState.forceReserve(requiredBytes);
     long startNanos = scope.readNanos();
     return scope
         .waitUntil(() ->
@@ -162,11 +158,11 @@ public final class MemoryBudget {
                 || getResidentBytes() <= HEADROOM_BYTES
                 || scope.hasElapsed(startNanos, EVICTION_TIMEOUT))
         .thenCompose(_ -> operation.get())
-        .whenComplete((_, _) -> displacedBytes -= requiredBytes);
+        .whenComplete((_, _) -> displacement.close());
   }
 
   long getExcessBytes() {
-    return getResidentBytes() + displacedBytes - highWatermarkBytes;
+    return getResidentBytes() + displacedState.getReservedBytes() - highWatermarkBytes;
   }
 
   /** Called after each round of evictions, which leaves only what cannot be evicted at once. */

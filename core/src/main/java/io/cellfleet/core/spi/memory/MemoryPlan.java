@@ -37,12 +37,28 @@ public final class MemoryPlan {
    * @param reserveBytes the part of {@code heapBytes} that must stay free
    */
   public MemoryPlan(long heapBytes, long cellBytes, long reserveBytes) {
+    this(heapBytes, cellBytes, reserveBytes, OPERATION_BUFFERS.computeBytes(heapBytes - cellBytes));
+  }
+
+  private MemoryPlan(long heapBytes, long cellBytes, long reserveBytes, long operationBufferBytes) {
     this.heapBytes = heapBytes;
     this.cellBytes = cellBytes;
-    operationBufferBytes = OPERATION_BUFFERS.computeBytes(heapBytes - cellBytes);
+    this.operationBufferBytes = operationBufferBytes;
     bytesByName.put("cell state", cellBytes);
     bytesByName.put("free reserve", reserveBytes);
     bytesByName.put(OPERATION_BUFFERS.name(), operationBufferBytes);
+  }
+
+  /**
+   * Returns a plan for a node without a heap of its own. Each share has its maximum, but operations
+   * have their minimum buffers, so that tests with moderate sizes reach the evictions for them.
+   */
+  public static MemoryPlan createUnbounded() {
+    return new MemoryPlan(
+        /* heapBytes= */ 1L << 50,
+        /* cellBytes= */ 0,
+        /* reserveBytes= */ 0,
+        OPERATION_BUFFERS.minBytes());
   }
 
   public static long computeDefaultCellBytes(long heapBytes) {
@@ -93,7 +109,7 @@ public final class MemoryPlan {
   }
 
   /** Returns each share's name and size, such as {@code cell state 409 MiB, results 128 MiB}. */
-  public synchronized String describeShares() {
+  private String describeShares() {
     return bytesByName.entrySet().stream()
         .map(entry -> entry.getKey() + " " + (entry.getValue() >> 20) + " MiB")
         .collect(Collectors.joining(", "));

@@ -137,7 +137,7 @@ class TransferBuilderTest {
             Tuning.DEFAULT,
             layers,
             horizon,
-            new MemoryBudget(environment.scope, 1L << 30, /* heapBytes= */ 0, shards),
+            new MemoryBudget(environment.scope, 1L << 30, /* bufferBytes= */ 24 << 20, shards),
             (_, _) -> CompletableFuture.completedFuture(null),
             () -> backlogFull)
         .buildTransfer(RECORD, new ShardOwner.Assigned("owner"), records);
