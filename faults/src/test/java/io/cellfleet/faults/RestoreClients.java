@@ -14,7 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Writes to one {@link LedgerCell} while it is restored. Every version must be either one
- * acknowledged append or a restore, so a replay of the versions must explain every response.
+ * acknowledged append or a write of a restore, so a replay of the versions must explain every
+ * response.
  */
 final class RestoreClients implements CheckedClients {
   static final String CELL = "ledger/restored";
@@ -22,6 +23,7 @@ final class RestoreClients implements CheckedClients {
   private record Append(String name, long size) {}
 
   private final FleetScenario scenario;
+  private final int versionsPerRestore;
   private final Map<Long, Append> appendsByVersion = new ConcurrentHashMap<>();
 
   /** The versions that were written during each fault. */
@@ -30,11 +32,13 @@ final class RestoreClients implements CheckedClients {
   /** The state in the backup. */
   List<String> backupNames = List.of();
 
-  /** The restores that reported a change. */
+  /** The restores that have written to the cell. */
   int restoreCount;
 
-  RestoreClients(FleetScenario scenario) {
+  /** {@code versionsPerRestore} is 3 if a restore also locks and unlocks the cell, and else 1. */
+  RestoreClients(FleetScenario scenario, int versionsPerRestore) {
     this.scenario = scenario;
+    this.versionsPerRestore = versionsPerRestore;
   }
 
   List<String> listNames() throws InterruptedException {
@@ -100,13 +104,14 @@ final class RestoreClients implements CheckedClients {
     Results results = scenario.results;
     results.recordCheck(
         "versions without an append",
-        "%d of %d, expected %d".formatted(gapVersions.size(), finalVersion, restoreCount),
-        gapVersions.size() == restoreCount && restoreCount > 0);
+        "%d of %d, expected %d"
+            .formatted(gapVersions.size(), finalVersion, restoreCount * versionsPerRestore),
+        gapVersions.size() == restoreCount * versionsPerRestore && restoreCount > 0);
     for (Range<Long> versions : faultVersions) {
       results.expectAtLeast(
           "restores during the fault of versions " + versions,
           gapVersions.stream().filter(versions).count(),
-          1);
+          versionsPerRestore);
     }
     results.expectAtMost("appends after the final version", appendsByVersion.size(), 0);
     results.expectAtMost("appends with a wrong size", wrongSizeCount, 0);

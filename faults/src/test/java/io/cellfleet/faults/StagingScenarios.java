@@ -27,6 +27,10 @@ import org.junit.jupiter.api.Test;
 /** Backups and restores run during deploys and faults, and a staging node starts on each copy. */
 @Tag("promises")
 class StagingScenarios extends BackupScenario {
+  private interface FaultRunner {
+    void runFault(Fault fault) throws Exception;
+  }
+
   private final AccountClients accounts = new AccountClients(this);
 
   /** The commands that each complete copy must contain, by its prefix. */
@@ -137,38 +141,62 @@ class StagingScenarios extends BackupScenario {
     results.expectAtMost("stale accounts in an export", Collections.max(staleCounts), 0);
   }
 
+  /** Each fault begins once the restore has locked the cell. */
   @Test
   void restoresCellOnceUnderWritesAndCrashes() throws Exception {
+    RestoreClients clients = backUpRestoredCell(/* versionsPerRestore= */ 3);
+    NodeMonitor entryNode = listOtherNodes(List.of(findOwner())).getFirst();
+    runWithClients(
+        List.of(clients),
+        () ->
+            crashOwners(
+                entryNode,
+                fault ->
+                    clients.expectRestoreDuring(() -> {
+                      FutureTask<Integer> restore = startRestore(entryNode);
+                      fault.injectFault();
+                      restore.get();
+                      clients.restoreCount++;
+                    })));
+  }
+
+  @Test
+  void restoresCellOnceUnderWritesAndCrashesBeforeFinalization() throws Exception {
+    settings.nodeArguments.add("--postpone-finalization");
+    RestoreClients clients = backUpRestoredCell(/* versionsPerRestore= */ 1);
+    NodeMonitor entryNode = listOtherNodes(List.of(findOwner())).getFirst();
+    runWithClients(
+        List.of(clients),
+        () ->
+            restoreDuring(
+                entryNode, clients, () -> crashOwners(entryNode, clients::expectRestoreDuring)));
+  }
+
+  private RestoreClients backUpRestoredCell(int versionsPerRestore) throws Exception {
     startLedgerFleet();
-    var clients = new RestoreClients(this);
+    var clients = new RestoreClients(this, versionsPerRestore);
     for (int iteration = 0; iteration < 20; iteration++) {
       clients.sendCommands(CheckedClients.CLIENT_COUNT, iteration);
     }
     clients.backupNames = clients.listNames();
     copyFleet("copy");
-    NodeMonitor entryNode = listOtherNodes(List.of(findOwner())).getFirst();
     permitFencing(fleet.getNodes());
-    runWithClients(
-        List.of(clients),
-        () ->
-            restoreDuring(
-                entryNode,
-                clients,
-                () -> {
-                  for (int round = 0; round < 3; round++) {
-                    NodeMonitor owner = findOwner();
-                    NodeMonitor target =
-                        owner.equals(entryNode)
-                            ? findLargestOwner(listOtherNodes(List.of(owner)))
-                            : owner;
-                    clients.expectRestoreDuring(() -> {
-                      pauseNode(target, 2_000);
-                      killNodesAndAwaitFailover(List.of(target));
-                    });
-                    ScenarioRunner.restartNodes(fleet, List.of(target));
-                    runSteps("steady:3s");
-                  }
-                }));
+    return clients;
+  }
+
+  /** Pauses and kills the restored cell's owner three times, or else the largest other owner. */
+  private void crashOwners(NodeMonitor entryNode, FaultRunner runner) throws Exception {
+    for (int round = 0; round < 3; round++) {
+      NodeMonitor owner = findOwner();
+      NodeMonitor target =
+          owner.equals(entryNode) ? findLargestOwner(listOtherNodes(List.of(owner))) : owner;
+      runner.runFault(() -> {
+        pauseNode(target, 2_000);
+        killNodesAndAwaitFailover(List.of(target));
+      });
+      ScenarioRunner.restartNodes(fleet, List.of(target));
+      runSteps("steady:3s");
+    }
   }
 
   /** Returns the endpoint of a second store, which fails requests and drops responses. */
@@ -216,9 +244,9 @@ class StagingScenarios extends BackupScenario {
   }
 
   /**
-   * A restore waits for 20 s before its first write. Each run starts once the previous one has
-   * begun to wait, so their writes are at least as frequent as those of consecutive runs without a
-   * wait.
+   * Before finalization, a restore waits for 20 s before its write. Each run starts once the
+   * previous one has begun to wait, so their writes are at least as frequent as those of
+   * consecutive runs without a wait.
    */
   private void restoreDuring(NodeMonitor entryNode, RestoreClients clients, Fault fault)
       throws Exception {

@@ -32,6 +32,7 @@ record MetadataVerifier(
             connection.callBucket(
                 (scope, bucket) -> new BackupRequestStore(scope, bucket).findRequest()))
         .ifPresent(damageHandler);
+    findDamage(connection::readRestoreRecord).ifPresent(damageHandler);
     leases.stream()
         .map(Lease::getIncarnation)
         .filter(incarnation -> !members.contains(incarnation))

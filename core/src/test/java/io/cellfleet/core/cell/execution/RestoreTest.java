@@ -11,6 +11,8 @@ import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ForwardRequest;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.PeerResponse;
+import io.cellfleet.core.proto.RestorePhase;
+import io.cellfleet.core.proto.RestoreStep;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.storage.state.ApplicationState;
@@ -19,6 +21,7 @@ import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -79,6 +82,57 @@ class RestoreTest {
   @Test
   void admitsCellAboveLimitOfRequestBytes() {
     assertThat(sendRequest(buildRestore(10 << 20)).getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void lockedCellReplaysEarlierCommandAndRecordsNoRefusal() {
+    CellRequest.Builder earlier = buildCommand().setMethod("earlier").setIdempotencyKey("earlier");
+    CellRequest.Builder later = buildCommand().setMethod("later").setIdempotencyKey("later");
+    sendRequest(earlier);
+    sendRequest(buildStep(1, RestorePhase.RESTORE_LOCKED));
+
+    assertThat(sendRequest(earlier).getReplayed()).isTrue();
+    assertThat(sendFailingRequest(later)).isEqualTo("cell_restoring");
+    assertThat(sendFailingRequest(buildCommand().setCommand(false))).isEqualTo("cell_restoring");
+
+    sendRequest(buildStep(1, RestorePhase.RESTORE_UNLOCKED));
+    assertThat(sendRequest(later).getReplayed()).isFalse();
+  }
+
+  @Test
+  void refusesEveryDelayedStepAndReplacementAfterUnlock() {
+    sendRequest(buildStep(2, RestorePhase.RESTORE_LOCKED));
+    sendRequest(buildStep(2, RestorePhase.RESTORE_UNLOCKED));
+
+    assertThat(
+            List.of(
+                buildStep(1, RestorePhase.RESTORE_LOCKED),
+                buildStep(2, RestorePhase.RESTORE_LOCKED),
+                buildStep(2, RestorePhase.RESTORE_REPLACED),
+                buildRestore(10)))
+        .map(this::sendFailingRequest)
+        .containsOnly("restore_superseded");
+  }
+
+  @Test
+  void delayedUnlockKeepsLockOfLaterRun() {
+    sendRequest(buildStep(2, RestorePhase.RESTORE_LOCKED));
+
+    sendRequest(buildStep(1, RestorePhase.RESTORE_UNLOCKED));
+
+    assertThat(sendFailingRequest(buildCommand())).isEqualTo("cell_restoring");
+  }
+
+  /** Returns the error's code. */
+  private String sendFailingRequest(CellRequest.Builder request) {
+    var response = node.handleClientRequest(request.build());
+    environment.loop.runFor(Duration.ofSeconds(5));
+    return response.resultNow().getError().getCode();
+  }
+
+  private static CellRequest.Builder buildStep(long number, RestorePhase phase) {
+    return buildCommand()
+        .setRestoreStep(RestoreStep.newBuilder().setNumber(number).setPhase(phase));
   }
 
   private CellReply sendRequest(CellRequest.Builder request) {

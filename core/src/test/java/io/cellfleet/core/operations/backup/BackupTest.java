@@ -11,6 +11,7 @@ import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.proto.BackupRequest;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.RecordedSchema;
+import io.cellfleet.core.proto.RestoreRecord;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.StoreRequest;
@@ -18,6 +19,7 @@ import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.Frames;
+import io.cellfleet.core.storage.restore.RestoreRecordStore;
 import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.core.storage.state.Transaction;
 import io.cellfleet.core.testing.TestEnvironment;
@@ -57,6 +59,29 @@ class BackupTest {
     source.loop.runFor(Duration.ofMinutes(2));
 
     assertThat(backup.exceptionNow()).hasMessageContaining("did not confirm");
+  }
+
+  @Test
+  void failsIfRestoreBeginsDuringCut() {
+    var backup = startBackup(source.scope);
+    source.scope.spawn(
+        source.scope.waitUntil(this::isPauseRequested).thenRun(() -> storeRestoreRecord(7, 0)));
+    source.loop.runFor(Duration.ofMinutes(1));
+
+    assertThat(backup.exceptionNow()).hasMessageContaining("during a restore");
+  }
+
+  /** A fleet on the copy must remove the stale locks, and number its restores above the cells'. */
+  @Test
+  void copiesNumberOfEndedRestore() {
+    storeRestoreRecord(7, 7);
+
+    backUpAndReadCopy();
+
+    ByteString frame = target.store.objects.get(RestoreRecordStore.KEY);
+    assertThat(Frames.decode(RestoreRecordStore.KEY, frame, RestoreRecord.parser()))
+        .returns(7L, RestoreRecord::getNumber)
+        .returns(7L, RestoreRecord::getEndedNumber);
   }
 
   @Test
@@ -250,6 +275,13 @@ class BackupTest {
     source.loop.runFor(Duration.ofSeconds(15));
     var _ = backup.resultNow();
     return readCopy();
+  }
+
+  private void storeRestoreRecord(long number, long endedNumber) {
+    var record = RestoreRecord.newBuilder().setNumber(number).setEndedNumber(endedNumber).build();
+    source.store.applyRequest(
+        new StoreRequest.Create(
+            RestoreRecordStore.KEY, Frames.encode(RestoreRecordStore.KEY, record)));
   }
 
   private String readCopy() {
