@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
     description = {
       "Runs one node. SIGTERM drains it and exits within 40 s.",
       "A listener off loopback requires a bearer token: CELLFLEET_API_TOKEN for --listen,"
-          + " CELLFLEET_ADMIN_TOKEN for --admin-listen."
+          + " CELLFLEET_ADMIN_TOKEN for --admin-listen, which 'cellfleet init' prints."
           + " CELLFLEET_METRICS_TOKEN gives access to /metrics only. During a rotation, the same names with _SECONDARY hold a second accepted token."
     })
 @SuppressWarnings("NullAway.Init")

@@ -6,6 +6,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -51,14 +52,31 @@ public final class DateErrors {
   private final RangeSet<Long> fleetPauses = TreeRangeSet.create();
   private final List<Range<Long>> processPauses = new ArrayList<>();
 
-  /** Returns the current error of the {@code Date} header. */
-  public long getOffsetSeconds() {
-    return intervals.getLast().offsetSeconds;
+  /** The only process that sees the current error. If it is empty, all do. */
+  private Optional<EventLoop> affectedProcess = Optional.empty();
+
+  /** Returns the current error of the {@code Date} header in the responses to {@code process}. */
+  public long getOffsetSeconds(EventLoop process) {
+    return affectedProcess.map(process::equals).orElse(true)
+        ? intervals.getLast().offsetSeconds
+        : 0;
+  }
+
+  /** Returns whether one process sees an error that the others do not. */
+  public boolean isGatewayError() {
+    return affectedProcess.isPresent();
   }
 
   public void setOffset(long dateSeconds, long offsetSeconds) {
     intervals.getLast().endSeconds = dateSeconds;
     intervals.add(new Interval(dateSeconds, offsetSeconds));
+    affectedProcess = Optional.empty();
+  }
+
+  /** Like {@link #setOffset}, for the responses to {@code process} only. */
+  public void setGatewayOffset(long dateSeconds, long offsetSeconds, EventLoop process) {
+    setOffset(dateSeconds, offsetSeconds);
+    affectedProcess = Optional.of(process);
   }
 
   /** Records that a process cannot verify the current {@code Date}. */

@@ -19,6 +19,8 @@ public enum FaultKind {
   WALL_CLOCK_STEP(Category.WALL_CLOCK),
   /** The {@code Date} header of the store is wrong. */
   STORE_DATE(Category.CLOCK),
+  /** A new node starts behind a gateway whose {@code Date} header is wrong. */
+  GATEWAY_DATE(Category.CLOCK),
   /** One node is cut from all of its peers, in one or both directions. */
   ISOLATION(Category.NETWORK),
   /** Two groups of nodes are cut from each other, in one or both directions. */

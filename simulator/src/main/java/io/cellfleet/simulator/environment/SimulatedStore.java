@@ -151,7 +151,7 @@ public final class SimulatedStore implements ObjectStore {
   }
 
   private long getDateSeconds() {
-    return world.getTrueDateSeconds() + world.bucket().getDateErrors().getOffsetSeconds();
+    return world.getTrueDateSeconds() + world.bucket().getDateErrors().getOffsetSeconds(loop);
   }
 
   private void printOutcome(StoreRequest request, String outcome) {

@@ -5,8 +5,10 @@ import io.cellfleet.simulator.environment.DateErrors;
 import io.cellfleet.simulator.environment.FaultKind;
 import io.cellfleet.simulator.environment.Host;
 import io.cellfleet.simulator.environment.Nanos;
+import io.cellfleet.simulator.environment.NodeProcess;
 import io.cellfleet.simulator.environment.SeededRandom;
 import io.cellfleet.simulator.environment.World;
+import java.util.function.Supplier;
 
 /**
  * Makes a host's clocks or the store's {@code Date} wrong.
@@ -84,14 +86,31 @@ final class ClockFaults {
 
   /** Shifts the {@code Date} of every response, unless another clock is wrong. */
   void startDateFault(long offsetSeconds, long durationNanos) {
-    if (!reserveInterval(durationNanos + DATE_RECOVERY_NANOS)) {
-      return;
+    if (reserveInterval(durationNanos + DATE_RECOVERY_NANOS)) {
+      world.bucket().getDateErrors().setOffset(world.getTrueDateSeconds(), offsetSeconds);
+      scheduleDateCorrection(FaultKind.STORE_DATE, "offsetSeconds=" + offsetSeconds, durationNanos);
     }
+  }
+
+  /** Calls {@code startProcess} and shifts that process's {@code Date}, unless a clock is wrong. */
+  void startGatewayFault(
+      Supplier<NodeProcess> startProcess, long offsetSeconds, long durationNanos) {
+    if (reserveInterval(durationNanos + DATE_RECOVERY_NANOS)) {
+      NodeProcess process = startProcess.get();
+      world
+          .bucket()
+          .getDateErrors()
+          .setGatewayOffset(world.getTrueDateSeconds(), offsetSeconds, process.getLoop());
+      scheduleDateCorrection(
+          FaultKind.GATEWAY_DATE, process + " offsetSeconds=" + offsetSeconds, durationNanos);
+    }
+  }
+
+  private void scheduleDateCorrection(FaultKind kind, String description, long durationNanos) {
     datesCorrectNanos = nextFaultNanos - GAP_NANOS;
-    world.bucket().getDateErrors().setOffset(world.getTrueDateSeconds(), offsetSeconds);
     schedule.addFault(
-        FaultKind.STORE_DATE,
-        "offsetSeconds=" + offsetSeconds,
+        kind,
+        description,
         durationNanos,
         () -> world.bucket().getDateErrors().setOffset(world.getTrueDateSeconds(), 0));
   }

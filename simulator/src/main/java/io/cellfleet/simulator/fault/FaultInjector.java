@@ -13,6 +13,7 @@ import io.cellfleet.simulator.environment.World;
 import io.cellfleet.simulator.fleet.Clients;
 import io.cellfleet.simulator.fleet.Fleet;
 import io.cellfleet.simulator.fleet.Operator;
+import io.cellfleet.simulator.fleet.Scenario;
 import io.cellfleet.simulator.messaging.DeletedBytesPurged;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -97,14 +98,12 @@ public final class FaultInjector {
               random.nextLogUniform(100 * Nanos.MILLISECOND, Nanos.DAY)
                   * (random.nextBoolean() ? 1 : -1),
               durationNanos);
-      case STORE_DATE ->
-          clockFaults.startDateFault(
-              random.applyFocus(
-                  Choice.SMALL_DATE_LEAD,
-                  DeletedBytesPurged.PURGE_TIMEOUT_SECONDS,
-                  random.nextLogUniform(1, Nanos.DAY / Nanos.SECOND)
-                      * (random.nextBoolean() ? 1 : -1)),
-              durationNanos);
+      case STORE_DATE -> clockFaults.startDateFault(drawDateOffsetSeconds(), durationNanos);
+      case GATEWAY_DATE -> {
+        if (fleet.getProcesses().size() < Scenario.MAX_NODE_COUNT) {
+          clockFaults.startGatewayFault(fleet::addNode, drawDateOffsetSeconds(), durationNanos);
+        }
+      }
       case ZOMBIE ->
           new ZombieFault(world, fleet, operator, clients, schedule, clockFaults, target)
               .runFault();
@@ -319,6 +318,13 @@ public final class FaultInjector {
       pickProcesses(random.nextInt(fleet.getProcesses().size() + 1))
           .forEach(process -> crashProcess(FaultKind.CRASH, process));
     }
+  }
+
+  private long drawDateOffsetSeconds() {
+    return random.applyFocus(
+        Choice.SMALL_DATE_LEAD,
+        DeletedBytesPurged.PURGE_TIMEOUT_SECONDS,
+        random.nextLogUniform(1, Nanos.DAY / Nanos.SECOND) * (random.nextBoolean() ? 1 : -1));
   }
 
   /** Most durations are around the lease's time to live, where the races are. */

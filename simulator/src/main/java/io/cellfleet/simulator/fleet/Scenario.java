@@ -43,6 +43,8 @@ public record Scenario(
           FaultKind.CLOCK_RATE,
           Choice.ONLY_STORE_DATE,
           FaultKind.STORE_DATE,
+          Choice.ONLY_GATEWAY_DATE,
+          FaultKind.GATEWAY_DATE,
           Choice.ONLY_HOST_PAUSE,
           FaultKind.HOST_PAUSE,
           Choice.ONLY_PEER_LOSS,
