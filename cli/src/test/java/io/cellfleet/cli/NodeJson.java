@@ -1,6 +1,7 @@
 package io.cellfleet.cli;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import tools.jackson.databind.json.JsonMapper;
@@ -18,7 +19,7 @@ final class NodeJson {
                     """
                     {"zone": "a", "startDateSeconds": 1, "ownedShardCount": 16, "residentCellCount": 7000,
                      "residentBytes": 1572864, "memoryLimitBytes": 536870912, "gauges": {}, "counters": {},
-                     "hotCells": [], "recentMoves": []}
+                     "cellUrl": "", "hotCells": [], "recentMoves": []}
                     """);
     return node.put("nodeId", nodeId)
         .put("incarnation", UUID.randomUUID().toString())
@@ -27,6 +28,16 @@ final class NodeJson {
   }
 
   static String encodeFleet(String servedBy, Collection<ObjectNode> nodes) {
-    return JsonMapper.shared().writeValueAsString(Map.of("servedBy", servedBy, "nodes", nodes));
+    return JsonMapper.shared()
+        .writeValueAsString(
+            Map.of(
+                "servedBy",
+                servedBy,
+                "nodes",
+                nodes,
+                "failures",
+                List.of(),
+                "problems",
+                List.of()));
   }
 }

@@ -1,5 +1,6 @@
 package io.cellfleet.cli;
 
+import static com.google.common.base.Strings.nullToEmpty;
 import static io.cellfleet.cli.CommandResult.runCommand;
 import static io.cellfleet.cli.NodeJson.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +18,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs {@code status} and {@code drain} against a stub of the admin API. */
 class OperatorCommandsTest {
@@ -71,14 +74,67 @@ class OperatorCommandsTest {
     assertThat(damaged.stdout()).contains("Damaged shards: 2");
   }
 
-  @Test
-  void statusFailsForNodeOfEarlierReleaseThatHasNoLease() {
-    addRoute("/v1/fleet", 200, NodeJson.encodeFleet("", List.of(createNode("", "starting", ""))));
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          2 | true  |      |      | 2 (finalized)
+          1 | false | "n2" | "n1" | 1 (not finalized: the previous release runs on n2)
+          1 | false |      | "n1" | 1 (not finalized: postponed by n1)
+          1 | false |      |      | 1 (not finalized: that happens in about 420 s
+          """)
+  void statusShowsClusterVersion(
+      int version, boolean finalized, String olderNodes, String postponingNodes, String expected) {
+    addFleetWithClusterVersion(
+        version, finalized, nullToEmpty(olderNodes), nullToEmpty(postponingNodes));
+    addRoute("/v1/fleet/rollout-gate", 200, OPEN_GATE);
 
-    CommandResult result = runCommand(environment, "status");
+    assertThat(runCommand(environment, "status").stdout()).contains("Cluster version: " + expected);
+  }
+
+  @Test
+  void finalizeOverridesPostponement() {
+    addFleetWithClusterVersion(1, false, "", "\"n1\"");
+    addRoute("/v1/cluster-version/finalize", 200, encodeClusterVersion(2, true, "", ""));
+
+    CommandResult result = runCommand(environment, "finalize");
+
+    assertThat(result.exitCode()).isZero();
+    assertThat(result.stdout()).contains("Cluster version: 2 (finalized)");
+  }
+
+  @Test
+  void finalizeNamesNodeOfPreviousReleaseThatAnswers() {
+    addRoute(
+        "/v1/fleet", 200, NodeJson.encodeFleet("n1", List.of(createNode("n1", "ready", "v1"))));
+
+    CommandResult result = runCommand(environment, "finalize");
 
     assertThat(result.exitCode()).isEqualTo(1);
-    assertThat(result.stderr()).contains("has not joined the fleet");
+    assertThat(result.stderr()).hasLineCount(1).contains("the previous release runs on n1");
+  }
+
+  private void addFleetWithClusterVersion(
+      int version, boolean finalized, String olderNodes, String postponingNodes) {
+    addRoute(
+        "/v1/fleet",
+        200,
+        """
+        {"servedBy": "n1", "nodes": [%s], "failures": [], "problems": [], "clusterVersion": %s}
+        """
+            .formatted(
+                createNode("n1", "ready", "v1"),
+                encodeClusterVersion(version, finalized, olderNodes, postponingNodes)));
+  }
+
+  private static String encodeClusterVersion(
+      int version, boolean finalized, String olderNodes, String postponingNodes) {
+    return """
+    {"version": %d, "finalized": %b, "previousReleaseNodes": [%s], "postponingNodes": [%s],
+     "remainingSeconds": 420}
+    """
+        .formatted(version, finalized, olderNodes, postponingNodes);
   }
 
   @Test
@@ -91,7 +147,7 @@ class OperatorCommandsTest {
         "/v1/fleet",
         200,
         """
-        {"servedBy": "n1", "nodes": [%s], "failures": [
+        {"servedBy": "n1", "nodes": [%s], "problems": [], "failures": [
           {"nodeId": "n2", "incarnation": "i2", "appVersion": "v1", "zone": "b",
            "startDateSeconds": 1, "failureDateSeconds": 90, "rejoined": true}]}
         """

@@ -44,9 +44,8 @@ class RolloutCommandTest {
   private final Set<String> gateQueries = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean nextPollFails = new AtomicBoolean();
   private volatile boolean gateOpen = true;
-  private volatile boolean previousRelease;
   private volatile boolean checksLastNode;
-  private volatile String cellUrl;
+  private volatile String cellUrl = "";
   private volatile String servedBy = "n0";
   private volatile Runnable gateListener = () -> {};
   private final List<String> actions = new CopyOnWriteArrayList<>();
@@ -78,9 +77,6 @@ class RolloutCommandTest {
           String query = exchange.getRequestURI().getQuery();
           gateQueries.add(query);
           gateListener.run();
-          if (previousRelease && query.contains("&")) {
-            return new StubServer.Response(400, "{}");
-          }
           if (query.contains("toVersion=faulty&allowRegressions=false")
               && listVersions().contains("faulty")) {
             return new StubServer.Response(
@@ -274,14 +270,11 @@ class RolloutCommandTest {
   }
 
   @Test
-  void restartsSingleNodeAlsoThroughGateOfPreviousRelease() {
+  void restartsSingleNodeIfDowntimeIsAllowed() {
     nodes.keySet().retainAll(Set.of("n0"));
-    previousRelease = true;
 
     assertThat(runRollout(createCommand(), "--allow-downtime").exitCode()).isZero();
-    assertThat(gateQueries)
-        .contains("maxUnavailable=1")
-        .anyMatch(query -> query.endsWith("allowDowntime=true"));
+    assertThat(gateQueries).anyMatch(query -> query.endsWith("allowDowntime=true"));
   }
 
   @Test

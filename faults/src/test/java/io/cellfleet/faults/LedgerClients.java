@@ -48,9 +48,6 @@ final class LedgerClients implements CheckedClients {
 
   private record Request(int cellIndex, Command command, int payloadBytes, long startUs) {}
 
-  /** False if a node of the first release takes part, which records only writes. */
-  boolean recordsAllAnswers = true;
-
   /** Every eighth payload has up to this size. A change above 32 KiB has its own object. */
   int maxPayloadBytes = 100_000;
 
@@ -123,7 +120,7 @@ final class LedgerClients implements CheckedClients {
       LedgerHistory history = histories.get(index);
       history.listAnswers().forEach(answer -> outcomes.add(answer.outcome()));
       history
-          .findViolations(names.names(), recordsAllAnswers)
+          .findViolations(names.names())
           .forEach(violation -> violations.add(cellId + ": " + violation));
     }
     Results results = scenario.results;

@@ -64,12 +64,8 @@ final class LedgerHistory {
     maxVersion.accumulateAndGet(version, Math::max);
   }
 
-  /**
-   * Describes each response that contradicts the cell's final {@code names}.
-   *
-   * @param recordsAllAnswers whether an answer without a write also binds the other attempts
-   */
-  List<String> findViolations(List<String> names, boolean recordsAllAnswers) {
+  /** Describes each response that contradicts the cell's final {@code names}. */
+  List<String> findViolations(List<String> names) {
     var violations = new ArrayList<String>();
     var versions = new HashMap<String, Long>();
     for (int index = 0; index < names.size(); index++) {
@@ -84,7 +80,7 @@ final class LedgerHistory {
           long version = versions.getOrDefault(command.name(), NO_VERSION);
           if (!attempts.stream().allMatch(answer -> isPossible(answer, version))
               || (version != NO_VERSION && attempts.stream().noneMatch(this::mayHaveAppended))
-              || (recordsAllAnswers && !hasSingleResult(attempts, version))) {
+              || !hasSingleResult(attempts, version)) {
             violations.add("stored at version=%d, but got %s".formatted(version, attempts));
           }
         });

@@ -28,13 +28,13 @@ class LedgerHistoryTest {
     history.recordAnswer(history.recordCommand("b", ""), Outcome.APPENDED, 2);
     history.recordAnswer(history.recordCommand("refused", ""), Outcome.REFUSED, NO_VERSION);
     history.recordRead(1, 2, new Summary(2, "b", 0));
-    assertThat(history.findViolations(NAMES, true)).isEmpty();
+    assertThat(history.findViolations(NAMES)).isEmpty();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"a", "b a", "a b b", "a b unsent", "a b refused", "a b rejected"})
   void detectsWrongFinalState(String names) {
-    assertThat(history.findViolations(List.of(names.split(" ", 0)), true)).isNotEmpty();
+    assertThat(history.findViolations(List.of(names.split(" ", 0)))).isNotEmpty();
   }
 
   @ParameterizedTest
@@ -42,14 +42,13 @@ class LedgerHistoryTest {
   void detectsStaleOrWrongRead(long minVersion, long version, String lastName, int hashSum) {
     history.recordRead(minVersion, version, new Summary(version, lastName, hashSum));
 
-    assertThat(history.findViolations(NAMES, false)).isNotEmpty();
+    assertThat(history.findViolations(NAMES)).isNotEmpty();
   }
 
   @Test
   void detectsRejectionThatRanAgainOnlyIfAllAnswersAreRecorded() {
     history.recordAnswer(rejected, Outcome.REJECTED, 2);
 
-    assertThat(history.findViolations(NAMES, true)).hasSize(1);
-    assertThat(history.findViolations(NAMES, false)).isEmpty();
+    assertThat(history.findViolations(NAMES)).hasSize(1);
   }
 }

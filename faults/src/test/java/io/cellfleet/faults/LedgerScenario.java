@@ -2,6 +2,7 @@ package io.cellfleet.faults;
 
 import io.cellfleet.faults.LedgerClients.Transport;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,10 +22,15 @@ abstract class LedgerScenario extends FleetScenario {
 
   /** Starts a node that gets no load. Its peer port follows {@code port}. */
   Process startUnmonitoredNode(String bucketPath, String nodeId, int port) throws IOException {
+    return startUnmonitoredNode(Host.LAUNCHER, bucketPath, nodeId, port);
+  }
+
+  Process startUnmonitoredNode(Path launcher, String bucketPath, String nodeId, int port)
+      throws IOException {
     var command =
         new ArrayList<>(
             List.of(
-                Host.LAUNCHER.toString(),
+                launcher.toString(),
                 "node",
                 "--bucket=s3://" + bucketPath,
                 "--endpoint=http://127.0.0.1:" + bucket.getPort(),

@@ -1,21 +1,28 @@
 package io.cellfleet.faults;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Splitter;
+import com.google.protobuf.Parser;
 import io.cellfleet.bench.fleet.NodeMonitor;
-import io.cellfleet.bench.history.EventType;
+import io.cellfleet.bench.fleet.Polling;
+import io.cellfleet.core.cluster.membership.Releases;
+import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.storage.lease.LeaseStore;
+import io.cellfleet.core.storage.ownership.OwnershipStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
-/** A fleet of each previous release is upgraded and rolled back under load. */
+/** A fleet of the previous release is upgraded, rolled back and finalized under load. */
 @Tag("promises")
 @Tag("upgrade")
 class UpgradeScenarios extends LedgerScenario {
@@ -23,41 +30,20 @@ class UpgradeScenarios extends LedgerScenario {
   private static final String PREVIOUS = "v1";
 
   private static final String CURRENT = "v2";
-  private static final int CURRENT_PROTOCOL_REVISION = 1;
+  private Path previousCheckout;
 
-  /** The releases that {@code bin/test-faults} builds. */
-  enum Release {
-    FIRST("9fe86a9", 0),
-    SECOND("83c3b02", 1);
-
-    final String commit;
-    final int protocolRevision;
-
-    Release(String commit, int protocolRevision) {
-      this.commit = commit;
-      this.protocolRevision = protocolRevision;
-    }
-  }
-
-  private record Build(Path jar, int protocolRevision) {
-    static Build ofCheckout(Path checkout, int protocolRevision) throws IOException {
-      return new Build(checkout.toRealPath().resolve("cli/target/cellfleet.jar"), protocolRevision);
-    }
-  }
-
-  private Build previousBuild;
-
-  @ParameterizedTest
-  @EnumSource
+  @Test
   @Tag("ci")
-  void upgradesWithCrashesAndPausesInMixedFleet(Release release) throws Exception {
+  void upgradesWithCrashesAndPausesInMixedFleet() throws Exception {
     runFault(
-        startPreviousRelease(release),
+        startPreviousRelease(),
         () -> {
           List<NodeMonitor> nodes = fleet.getNodes();
           permitFencing(List.of(nodes.get(1), nodes.get(3)));
           deployNodes(nodes.subList(0, 2), CURRENT);
           expectVersions(CURRENT, CURRENT, PREVIOUS, PREVIOUS);
+          expectRefusedFinalization(nodes.get(0));
+          expectRefusedFinalization(nodes.get(2));
           for (int index : List.of(0, 2)) {
             crashNodes(List.of(nodes.get(index)));
             pauseNode(nodes.get(index + 1), 5_000);
@@ -67,18 +53,10 @@ class UpgradeScenarios extends LedgerScenario {
         });
   }
 
-  /** Only the previous release confirms reads through witnesses, which upgraded nodes refuse. */
   @Test
-  void upgradesFleetWithWitnessReads() throws Exception {
-    settings.nodeArguments.add("--read-check=witness");
-    upgradesWithCrashesAndPausesInMixedFleet(Release.SECOND);
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void rollsBackHalfwayThroughUpgrade(Release release) throws Exception {
+  void rollsBackHalfwayThroughUpgrade() throws Exception {
     runFault(
-        startPreviousRelease(release),
+        startPreviousRelease(),
         () -> {
           List<NodeMonitor> upgradedNodes = fleet.getNodes().subList(0, 2);
           deployNodes(upgradedNodes, CURRENT);
@@ -90,12 +68,11 @@ class UpgradeScenarios extends LedgerScenario {
         });
   }
 
-  @ParameterizedTest
-  @EnumSource
+  @Test
   @Tag("ci")
-  void opensCrashedBucketOfPreviousReleaseAndRollsBack(Release release) throws Exception {
+  void opensCrashedBucketOfPreviousReleaseAndRollsBack() throws Exception {
     runFault(
-        startPreviousRelease(release),
+        startPreviousRelease(),
         () -> {
           runSteps("steady:10s");
           replaceAfterCrash(fleet.getNodes(), CURRENT);
@@ -106,13 +83,93 @@ class UpgradeScenarios extends LedgerScenario {
         });
   }
 
-  /** Each release recovers nodes of the other, whose batches are spread over several logs. */
-  @ParameterizedTest
-  @EnumSource
-  void survivesLogWriterFaultsDuringUpgradeAndRollback(Release release) throws Exception {
-    List<LedgerClients> ledgers = startPreviousRelease(release);
+  @Test
+  void rollsBackAfterCrashOfAllUpgradedNodes() throws Exception {
     runFault(
-        ledgers,
+        startPreviousRelease(),
+        () -> {
+          deployNodes(fleet.getNodes(), CURRENT);
+          expectVersions(CURRENT, CURRENT, CURRENT, CURRENT);
+          runSteps("steady:10s");
+          replaceAfterCrash(fleet.getNodes(), PREVIOUS);
+          expectVersions(PREVIOUS, PREVIOUS, PREVIOUS, PREVIOUS);
+        });
+  }
+
+  @Test
+  void finalizesWithoutFailover() throws Exception {
+    runFault(
+        startPreviousRelease(),
+        () -> {
+          deployNodes(fleet.getNodes(), CURRENT);
+          runSteps("steady:10s");
+          finalizeClusterVersion(fleet.getNodes().getFirst());
+          expectFormat2();
+          runSteps("steady:10s");
+          expectPreviousReleaseDoesNotStart();
+        });
+  }
+
+  /** The node that finalizes is killed before it has upgraded its shards, and a peer is paused. */
+  @Test
+  @Tag("ci")
+  void finalizesDuringPauseAndCrash() throws Exception {
+    runFault(
+        startPreviousRelease(),
+        () -> {
+          replaceAfterCrash(fleet.getNodes(), CURRENT);
+          runSteps("steady:10s");
+          NodeMonitor paused = inspector.findLogWriter(fleet.getNodes());
+          NodeMonitor finalizing = findLargestOwner(listOtherNodes(List.of(paused)));
+          permitFencing(List.of(paused));
+          runDuringPause(
+              paused,
+              () -> {
+                finalizeClusterVersion(finalizing);
+                fleet.getProcesses().killNodes(List.of(finalizing));
+                Thread.sleep(5_000);
+              });
+          startNodes(List.of(finalizing), CURRENT);
+          fleet.waitUntilReady(fleet.getNodes());
+          expectFormat2();
+        });
+  }
+
+  /** The process does not read the schema again, so it rejoins until it is stopped. */
+  @Test
+  @Tag("ci")
+  void fencesPreviousReleaseThatResumesAfterFinalization() throws Exception {
+    runFault(
+        startPreviousRelease(),
+        () -> {
+          NodeMonitor older = fleet.getNodes().getLast();
+          List<NodeMonitor> upgraded = listOtherNodes(List.of(older));
+          permitFencing(List.of(older));
+          deployNodes(upgraded, CURRENT);
+          String incarnation = older.getStatus().incarnation();
+          runDuringPause(
+              older,
+              () -> {
+                Polling.waitUntil(
+                    "the paused node is recovered",
+                    Duration.ofMinutes(1),
+                    () -> LeaseStore.hasFinalRecords(bucket.readLease(incarnation)));
+                finalizeClusterVersion(upgraded.getFirst());
+              });
+          Polling.waitUntil(
+              "three later incarnations of the resumed node are fenced",
+              Duration.ofMinutes(2),
+              () -> countFencedLeases(older) >= 4);
+          expectFormat2();
+          replaceAfterCrash(List.of(older), CURRENT);
+        });
+  }
+
+  /** Each release recovers nodes of the other, whose batches are spread over several logs. */
+  @Test
+  void survivesLogWriterFaultsDuringUpgradeAndRollback() throws Exception {
+    runFault(
+        startPreviousRelease(),
         () -> {
           List<NodeMonitor> nodes = fleet.getNodes();
           var faults = new LogWriterFaults(this);
@@ -129,25 +186,18 @@ class UpgradeScenarios extends LedgerScenario {
           faults.killDuringPause(List.of(writer), 300, clients);
           fleet.getProcesses().killNodes(List.of(writer));
           startNodes(nodes, PREVIOUS);
-          if (release == Release.SECOND) {
-            // This release cannot confirm its bucket, so docs/java-client.md requires a new client.
-            ledgers.forEach(LedgerClients::createClient);
-          }
           expectVersions(PREVIOUS, PREVIOUS, PREVIOUS, PREVIOUS);
         });
   }
 
-  private List<LedgerClients> startPreviousRelease(Release release) throws Exception {
+  private List<LedgerClients> startPreviousRelease() throws Exception {
     String releaseDirectory =
         requireNonNull(
             System.getenv("RELEASE_DIRECTORY"), "RELEASE_DIRECTORY is unset; use bin/test-faults");
-    Path checkout = Path.of(releaseDirectory, "release-" + release.commit);
-    previousBuild = Build.ofCheckout(checkout, release.protocolRevision);
+    previousCheckout = Path.of(releaseDirectory, "release-" + Releases.PREVIOUS_RELEASE);
     Files.createSymbolicLink(
-        directory.resolve("previous-cellfleet"), checkout.resolve("bin/cellfleet"));
+        directory.resolve("previous-cellfleet"), previousCheckout.resolve("bin/cellfleet"));
     List<LedgerClients> ledgers = startLedgerFleet();
-    history.recordEvent(EventType.EARLIER_RELEASE_SELECTED, "");
-    ledgers.forEach(ledger -> ledger.recordsAllAnswers = release != Release.FIRST);
     expectVersions(PREVIOUS, PREVIOUS, PREVIOUS, PREVIOUS);
     return ledgers;
   }
@@ -172,26 +222,89 @@ class UpgradeScenarios extends LedgerScenario {
     fleet.waitUntilReady(nodes);
   }
 
-  /** Checks each node's JAR too, because two releases can have the same protocol revision. */
-  private void expectVersions(String... appVersions) throws Exception {
-    var expected = new ArrayList<Build>();
-    var actual = new ArrayList<Build>();
-    for (int index = 0; index < appVersions.length; index++) {
-      expected.add(
-          appVersions[index].equals(PREVIOUS)
-              ? previousBuild
-              : Build.ofCheckout(Host.CHECKOUT, CURRENT_PROTOCOL_REVISION));
-      NodeMonitor node = fleet.getNodes().get(index);
-      List<String> arguments =
-          Splitter.on('\0')
-              .splitToList(
-                  Files.readString(Path.of("/proc", inspector.getProcessId(node), "cmdline")));
-      actual.add(
-          new Build(
-              Path.of(arguments.get(arguments.indexOf("-jar") + 1)),
-              bucket.readLease(node.getStatus().incarnation()).getProtocolRevision()));
+  /** Sends requests straight to {@code node} during its pause and for one second afterwards. */
+  private void runDuringPause(NodeMonitor node, Fault action) throws Exception {
+    var task =
+        new FutureTask<Void>(() -> {
+          action.injectFault();
+          return null;
+        });
+    load.setDirectTarget(node.getAddress());
+    fleet.getProcesses().pauseNodes(List.of(node.getNodeId()), Duration.ZERO, task);
+    task.get();
+    Thread.sleep(1_000);
+    load.setDirectTarget(null);
+  }
+
+  private void finalizeClusterVersion(NodeMonitor node) throws Exception {
+    String output = Host.runCommand(buildFinalizeCommand(node));
+    results.recordCheck("finalize", output.strip(), output.contains("2 (finalized)"));
+  }
+
+  private void expectRefusedFinalization(NodeMonitor node) throws Exception {
+    Process command = new ProcessBuilder(buildFinalizeCommand(node)).start();
+    String error = new String(command.getErrorStream().readAllBytes(), UTF_8).strip();
+    results.recordCheck(
+        "finalize in a mixed fleet",
+        error,
+        command.waitFor() == 1 && error.contains("the previous release runs on"));
+  }
+
+  private static String[] buildFinalizeCommand(NodeMonitor node) {
+    return new String[] {
+      Host.LAUNCHER.toString(), "finalize", "--admin=" + node.getAddress().adminUrl()
+    };
+  }
+
+  private void expectPreviousReleaseDoesNotStart() throws Exception {
+    Process node =
+        startUnmonitoredNode(
+            previousCheckout.resolve("bin/cellfleet"), "cellfleet", "older", Host.allocatePorts());
+    boolean exited = node.waitFor(1, TimeUnit.MINUTES) && node.exitValue() == 1;
+    String log = Files.readString(directory.resolve(UNMONITORED_LOG));
+    results.recordCheck(
+        "start of the previous release",
+        log.lines().toList().getLast(),
+        exited && log.contains("key=schema has format=434c4602"));
+  }
+
+  private void expectFormat2() throws Exception {
+    long startUs = history.getTimeUs();
+    Polling.waitUntil(
+        "every shard has format 2",
+        Duration.ofMinutes(1),
+        () ->
+            readObjects("shards/", OwnershipRecord.parser()).stream()
+                .allMatch(
+                    record -> OwnershipStore.isSplit(record) || record.getFormatVersion() == 2));
+    results.recordValue("ms until every shard has format 2", getElapsedMs(startUs));
+  }
+
+  private long countFencedLeases(NodeMonitor node) throws IOException, InterruptedException {
+    return readObjects("leases/", Lease.parser()).stream()
+        .filter(lease -> lease.getNodeId().equals(node.getNodeId()))
+        .filter(lease -> !lease.getFencedBy().isEmpty())
+        .count();
+  }
+
+  private <T> List<T> readObjects(String prefix, Parser<T> parser)
+      throws IOException, InterruptedException {
+    var messages = new ArrayList<T>();
+    for (String key : bucket.listKeys()) {
+      if (key.startsWith(prefix)) {
+        messages.add(bucket.readMessage(key, parser));
+      }
     }
-    boolean isExpected = actual.equals(expected);
-    results.recordCheck("versions", isExpected ? List.of(appVersions) : actual, isExpected);
+    return messages;
+  }
+
+  /** Checks by its lease which release each node runs. */
+  private void expectVersions(String... appVersions) throws Exception {
+    var actual = new ArrayList<String>();
+    for (NodeMonitor node : fleet.getNodes()) {
+      Lease lease = bucket.readLease(node.getStatus().incarnation());
+      actual.add(Releases.isOlder(lease) ? PREVIOUS : CURRENT);
+    }
+    results.recordCheck("versions", actual, actual.equals(List.of(appVersions)));
   }
 }

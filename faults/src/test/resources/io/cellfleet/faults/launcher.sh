@@ -8,8 +8,6 @@ export AWS_SECRET_ACCESS_KEY=testsecret
 if [[ $* =~ --node-id=(node[0-9]+) ]]; then
   node_id=${BASH_REMATCH[1]}
   echo $$ >"$directory/$node_id.pid"
-  # Previous releases select a witness on another machine.
-  export CELLFLEET_MACHINE_ID=$node_id
   export LD_PRELOAD=$directory/preload.so
   export FAULT_CLOCK_FILE=$directory/$node_id.clock
   if [[ -f $directory/endpoint ]]; then

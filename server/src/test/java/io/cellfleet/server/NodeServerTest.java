@@ -11,6 +11,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.ClusterVersionStatus;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.server.eventloop.NodeEventLoop;
@@ -77,6 +78,21 @@ final class NodeServerTest {
     assertThat(callAdmin("GET /v1/node/drain").headers()).containsEntry("Allow", "POST");
     assertThat(callAdmin("POST /other").status()).isEqualTo(404);
     assertThat(node.state).isEqualTo("ready");
+  }
+
+  @Test
+  void finalizesClusterVersionOnlyForPostWithTokenAndReportsRefusals() throws IOException {
+    String request = "POST /v1/cluster-version/finalize";
+    assertThat(fetchStatus(server.getAdminAddress(), request)).isEqualTo(401);
+    assertThat(callAdmin("GET /v1/cluster-version/finalize").status()).isEqualTo(405);
+    assertThat(callAdmin(request).body()).contains("\"version\":2,\"finalized\":true");
+
+    node.clusterVersion = ClusterVersionStatus.newBuilder().addPreviousReleaseNodeIds("n2").build();
+    assertThat(callAdmin(request).status()).isEqualTo(409);
+    assertThat(callAdmin(request).body()).contains("previous_release_running", "[n2]");
+
+    node.clusterVersion = ClusterVersionStatus.getDefaultInstance();
+    assertThat(callAdmin(request).status()).isEqualTo(503);
   }
 
   @Test

@@ -32,7 +32,6 @@ public final class HistoryChecker {
     var attemptChecker = new AttemptChecker(events, findings);
     boolean expectsReadBack = !events.findAll(EventType.READ_BACK_COMPLETED).isEmpty();
     boolean hasGenerations = events.findAll(EventType.WORKERD_SELECTED).isEmpty();
-    boolean hasExactReplays = events.findAll(EventType.EARLIER_RELEASE_SELECTED).isEmpty();
     var operationCount = new LongAdder();
     var cellCount = new LongAdder();
     reader.forEachCell(operations -> {
@@ -41,9 +40,7 @@ public final class HistoryChecker {
       operations.forEach(attemptChecker::checkAttempts);
       CellHistory history = CellHistory.classifyOperations(operations);
       new OrderChecker(history, findings).checkOrder();
-      if (hasExactReplays) {
-        new ReplayChecker(history, findings).checkReplays();
-      }
+      new ReplayChecker(history, findings).checkReplays();
       if (hasGenerations) {
         new GenerationChecker(history, findings).checkGenerations();
       }

@@ -4,8 +4,6 @@ package io.cellfleet.bench.history;
 public enum EventType {
   /** The nodes run workerd, which exposes no generation and has other deadlines. */
   WORKERD_SELECTED,
-  /** Some nodes run an earlier release, which can mark the reply to a first attempt as replayed. */
-  EARLIER_RELEASE_SELECTED,
   /** All generators of a partitioned run passed the start barrier: time 0 of its report. */
   PARTITIONS_STARTED,
   /** The detail is the step's text; the counters are cumulative. */

@@ -195,8 +195,6 @@ class HistoryCheckerTest {
     assertViolations();
     addStock("b", 7, createError(6, 7, 503), createReplay(8, 9, 2, 12));
     assertViolations(Rule.REFUSAL_NOT_APPLIED);
-    addEvent(0, EventType.EARLIER_RELEASE_SELECTED, "");
-    assertViolations();
   }
 
   @Test

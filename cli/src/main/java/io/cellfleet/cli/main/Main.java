@@ -17,6 +17,7 @@ import io.cellfleet.cli.inspection.InspectCommand;
 import io.cellfleet.cli.inspection.SettingsCommand;
 import io.cellfleet.cli.node.NodeCommand;
 import io.cellfleet.cli.rollout.DrainCommand;
+import io.cellfleet.cli.rollout.FinalizeCommand;
 import io.cellfleet.cli.rollout.RolloutCommand;
 import io.cellfleet.cli.rollout.StatusCommand;
 import io.cellfleet.server.eventloop.HostResolver;
@@ -55,6 +56,7 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       DrainCommand.class,
       RolloutCommand.class,
+      FinalizeCommand.class,
       InspectCommand.class,
       DoctorCommand.class,
       SettingsCommand.class,

@@ -67,14 +67,8 @@ public final class AdminClient {
   }
 
   FleetView getFleet() {
-    FleetView fleet =
-        JsonMapper.shared()
-            .treeToValue(parseResult(sendRequest("GET", "/v1/fleet"), "nodes"), FleetView.class);
-    // A node of an earlier release answers without a name until the store has accepted its lease.
-    if (fleet.servedBy().isEmpty()) {
-      throw new CommandException("the node at %s has not joined the fleet".formatted(baseUrl));
-    }
-    return fleet;
+    return JsonMapper.shared()
+        .treeToValue(parseResult(sendRequest("GET", "/v1/fleet"), "nodes"), FleetView.class);
   }
 
   /** Returns the default instance for a node of 60a4fa4, whose fleet has no restore with locks. */
@@ -85,6 +79,13 @@ public final class AdminClient {
         : parseMessage(parseResult(response, "record").path("record"), RestoreRecord.parser());
   }
 
+  ClusterVersionView finalizeClusterVersion() {
+    return JsonMapper.shared()
+        .treeToValue(
+            parseResult(sendRequest("POST", "/v1/cluster-version/finalize"), "finalized"),
+            ClusterVersionView.class);
+  }
+
   /** Waits until the node owns no shard, and returns its report. */
   public JsonNode drainNode() {
     return parseResult(sendRequest("POST", "/v1/node/drain"), "nodeId");
@@ -92,12 +93,8 @@ public final class AdminClient {
 
   /** {@code parameters} is empty, or further query parameters that each start with an ampersand. */
   RolloutGate getRolloutGate(int maxUnavailable, String parameters) {
-    String path = "/v1/fleet/rollout-gate?maxUnavailable=" + maxUnavailable;
-    HttpResponse<String> response = sendRequest("GET", path + parameters);
-    if (response.statusCode() == 400) {
-      // A node of the previous release, which a rollout upgrades, accepts no further parameter.
-      response = sendRequest("GET", path);
-    }
+    HttpResponse<String> response =
+        sendRequest("GET", "/v1/fleet/rollout-gate?maxUnavailable=" + maxUnavailable + parameters);
     JsonNode reasons = parseBody(response).path("reasons");
     boolean open = response.statusCode() == 200;
     if (!open && reasons.isEmpty()) {

@@ -51,6 +51,18 @@ public final class FleetReader {
     }
   }
 
+  /** Throws {@link CommandException} unless the cluster version is finalized afterwards. */
+  public ClusterVersionView finalizeClusterVersion() {
+    // A node of the previous release does not have the route.
+    List<String> olderNodes = getFleet().clusterVersion().previousReleaseNodes();
+    if (!olderNodes.isEmpty()) {
+      throw new CommandException(
+          "cannot finalize the cluster version: the previous release runs on %s; upgrade or stop every node of that release first"
+              .formatted(String.join(", ", olderNodes)));
+    }
+    return clients.getFirst().finalizeClusterVersion();
+  }
+
   public PortProbe createPortProbe() {
     return clients.getFirst().createPortProbe();
   }

@@ -12,7 +12,11 @@ import tools.jackson.databind.JsonNode;
 
 /** The body of {@code GET /v1/fleet}, with the nodes in the natural order of their ids. */
 public record FleetView(
-    String servedBy, List<Node> nodes, List<Failure> failures, List<String> problems) {
+    String servedBy,
+    List<Node> nodes,
+    List<Failure> failures,
+    List<String> problems,
+    ClusterVersionView clusterVersion) {
   private static final Pattern NUMBER = Pattern.compile("\\d+");
 
   /** One incarnation. After a crash, a node id can have two until the earlier one is fenced. */
@@ -34,9 +38,7 @@ public record FleetView(
       JsonNode hotCells,
       JsonNode recentMoves) {
     public Node {
-      // Earlier releases omit it.
-      cellUrl = Strings.nullToEmpty(cellUrl);
-      // So do unreachable nodes. The gate also substitutes the date of the lease.
+      // An unreachable node has no such date. The gate also substitutes the date of the lease.
       versionStartDateSeconds =
           Objects.requireNonNullElse(versionStartDateSeconds, startDateSeconds);
     }
@@ -78,13 +80,14 @@ public record FleetView(
       boolean rejoined) {}
 
   public FleetView(String servedBy, List<Node> nodes) {
-    this(servedBy, nodes, List.of(), List.of());
+    this(
+        servedBy, nodes, List.of(), List.of(), ClusterVersionView.forPreviousReleaseNode(servedBy));
   }
 
   public FleetView {
-    // A node of the first release sends neither member.
-    failures = Objects.requireNonNullElse(failures, List.of());
-    problems = Objects.requireNonNullElse(problems, List.of());
+    clusterVersion =
+        Objects.requireNonNullElse(
+            clusterVersion, ClusterVersionView.forPreviousReleaseNode(servedBy));
     nodes =
         nodes.stream()
             .sorted(

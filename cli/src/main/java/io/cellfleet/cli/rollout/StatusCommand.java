@@ -3,6 +3,7 @@ package io.cellfleet.cli.rollout;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.TextTable;
 import io.cellfleet.cli.operator.AdminClient.RolloutGate;
+import io.cellfleet.cli.operator.ClusterVersionView;
 import io.cellfleet.cli.operator.FleetOptions;
 import io.cellfleet.cli.operator.FleetReader;
 import io.cellfleet.cli.operator.FleetView;
@@ -29,6 +30,7 @@ public final class StatusCommand implements Runnable {
       List<FleetView.Node> nodes,
       List<FleetView.Failure> failures,
       List<String> problems,
+      ClusterVersionView clusterVersion,
       RolloutGate rolloutGate,
       @Nullable String unfinishedRestore) {}
 
@@ -43,12 +45,20 @@ public final class StatusCommand implements Runnable {
     RolloutGate gate = client.getRolloutGate(1, "");
     Optional<String> restore = client.describeUnfinishedRestore();
     output.printResult(
-        new FleetStatus(nodes, fleet.failures(), fleet.problems(), gate, restore.orElse(null)),
+        new FleetStatus(
+            nodes,
+            fleet.failures(),
+            fleet.problems(),
+            fleet.clusterVersion(),
+            gate,
+            restore.orElse(null)),
         formatNodes(fleet)
             + "\n\n"
             + formatWarnings(fleet)
             + restore.map(text -> "Restore: " + Output.escapeText(text) + "\n").orElse("")
             + formatVersions(nodes)
+            + "\n"
+            + Output.escapeText(fleet.clusterVersion().formatText())
             + "\n"
             + formatRolloutGate(gate, fleet));
 

@@ -96,6 +96,8 @@ public final class AdminApi implements HttpApi {
           RestoreEndpoint.STATUS_PATH,
           RestoreEndpoint.RECORD_PATH ->
           RestoreEndpoint.findRoute(nodeFuture, target);
+      case FinalizationEndpoint.PATH ->
+          createEndpoint(FinalizationEndpoint::finalizeClusterVersion);
       case "/v1/fleet" ->
           createEndpoint(node -> node.describeFleet().thenCompose(this::encodeFleet));
       case "/v1/fleet/rollout-gate" -> routeRolloutGate(target.query());
@@ -115,7 +117,7 @@ public final class AdminApi implements HttpApi {
   private static Route checkMethod(HttpRequest request, String path, Route route) {
     HttpMethod allowed =
         switch (path) {
-          case "/v1/node/drain", RestoreEndpoint.PATH -> HttpMethod.POST;
+          case "/v1/node/drain", FinalizationEndpoint.PATH, RestoreEndpoint.PATH -> HttpMethod.POST;
           case RestoreEndpoint.SCHEMA_PATH, RestoreEndpoint.RECORD_PATH -> HttpMethod.PUT;
           default -> HttpMethod.GET;
         };

@@ -1,9 +1,11 @@
 package io.cellfleet.server.http;
 
+import io.cellfleet.core.proto.ClusterVersionStatus;
 import io.cellfleet.core.proto.HotCell;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.proto.NodeFailure;
 import io.cellfleet.core.proto.ShardMove;
+import io.cellfleet.core.storage.bucket.FormatVersion;
 import java.util.List;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -17,6 +19,7 @@ final class FleetJson {
   static String encodeFleet(List<NodeDescription> nodes) {
     ObjectNode fleet =
         JsonMapper.shared().createObjectNode().put("servedBy", nodes.getFirst().getNodeId());
+    fleet.set("clusterVersion", encodeClusterVersion(nodes.getFirst().getClusterVersion()));
     ArrayNode array = fleet.putArray("nodes");
     nodes.forEach(node -> writeNode(array.addObject(), node));
     FleetHealth.listProblems(nodes).forEach(fleet.putArray("problems")::add);
@@ -35,6 +38,18 @@ final class FleetJson {
               failure.getRejoined() || nodes.stream().anyMatch(node -> isSuccessor(node, failure)));
     }
     return fleet.toString();
+  }
+
+  static ObjectNode encodeClusterVersion(ClusterVersionStatus status) {
+    ObjectNode json =
+        JsonMapper.shared()
+            .createObjectNode()
+            .put("version", status.getFinalized() ? FormatVersion.FORMAT_2 : FormatVersion.FORMAT_1)
+            .put("finalized", status.getFinalized())
+            .put("remainingSeconds", status.getRemainingSeconds());
+    status.getPreviousReleaseNodeIdsList().forEach(json.putArray("previousReleaseNodes")::add);
+    status.getPostponingNodeIdsList().forEach(json.putArray("postponingNodes")::add);
+    return json;
   }
 
   private static boolean isSuccessor(NodeDescription node, NodeFailure failure) {

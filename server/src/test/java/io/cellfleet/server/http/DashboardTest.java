@@ -418,7 +418,7 @@ final class DashboardTest {
               .setResidentBytes((long) index << 20)
               .setMemoryLimitBytes(1L << 30)
               .putGauges("lease_age_milliseconds", 400)
-              .putGauges("owner_command_rate", 250));
+              .putGauges("owner_command_responses", 500));
     }
     modifier.accept(nodes);
     for (AdminListener listener : listeners) {

@@ -84,9 +84,7 @@ public final class PeerObserver {
         .thenApply(PeerResponse::getObservation);
   }
 
-  /**
-   * Returns the answer of {@code peer}, if any. That of a node of revision 0 has default values.
-   */
+  /** Returns the answer of {@code peer}, if any. An answer without a body has default values. */
   public CompletableFuture<Optional<Heartbeat>> sendHeartbeat(
       Member peer, HeartbeatRequest request) {
     return peers

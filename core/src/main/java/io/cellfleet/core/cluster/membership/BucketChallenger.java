@@ -66,11 +66,9 @@ public final class BucketChallenger {
     return tokens.first();
   }
 
-  /** Adds the token of a proven peer, which is empty for a node of an earlier release. */
+  /** Adds the token of a proven peer. */
   public void addToken(String token) {
-    if (!token.isEmpty()) {
-      tokens.add(token);
-    }
+    tokens.add(token);
   }
 
   public CompletableFuture<BucketChallengeResult> answerChallenge(BucketChallenge challenge) {
@@ -100,17 +98,18 @@ public final class BucketChallenger {
         call, () -> scope.limitWait(races.submit(1, raceIfNeeded), TIMEOUT, false));
   }
 
-  /** A node of an earlier release has no token, and only reads can prove it. */
   private CompletableFuture<Boolean> compareTokens(
       Function<BucketChallenge, CompletableFuture<Optional<PeerResponse>>> call,
       Supplier<CompletableFuture<Boolean>> ifDifferent) {
     return call.apply(BucketChallenge.getDefaultInstance())
-        .thenCompose(response ->
-            response.isPresent()
-                    && response.get().hasBucketChallenge()
-                    && !tokens.contains(response.get().getBucketChallenge().getBucketToken())
-                ? ifDifferent.get()
-                : completedFuture(response.isPresent()));
+        .thenCompose(response -> {
+          if (response.filter(PeerResponse::hasBucketChallenge).isEmpty()) {
+            return completedFuture(false);
+          }
+          return tokens.contains(response.get().getBucketChallenge().getBucketToken())
+              ? completedFuture(true)
+              : ifDifferent.get();
+        });
   }
 
   /**

@@ -82,10 +82,7 @@ public final class FleetDiscovery {
   }
 
   private CompletableFuture<Void> queryRandomPeer(List<String> incarnations) {
-    // A node of revision 0 also passes on the leases of nodes that use a copy of the bucket.
-    List<Member> candidates =
-        membership.listMembers(
-            member -> member.isReachable() && member.getLease().getProtocolRevision() > 0);
+    List<Member> candidates = membership.listMembers(Member::isReachable);
     if (candidates.isEmpty()) {
       return completedFuture(null);
     }

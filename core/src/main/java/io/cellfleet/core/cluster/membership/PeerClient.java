@@ -9,7 +9,6 @@ import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.proto.BucketChallenge;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseQuery;
-import io.cellfleet.core.proto.NodeStatus;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.PeerResponse;
 import io.cellfleet.core.spi.PeerResult;
@@ -33,7 +32,6 @@ public final class PeerClient {
   public static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(1);
 
   private static final long MIN_BULK_BYTES_PER_MILLISECOND = 10_000;
-  private static final Duration LEASE_READ_DELAY = Duration.ofMillis(300);
 
   /**
    * The outcome of a call.
@@ -185,21 +183,9 @@ public final class PeerClient {
 
   /** Asks {@code target} for this node's own lease. */
   private CompletableFuture<PeerResult> requestProof(Member target) {
-    // A node of revision 0 reads a caller's lease only after a status, and does not wait for it.
-    CompletableFuture<Void> leaseRead =
-        target.getLease().getProtocolRevision() > 0
-            ? completedFuture(null)
-            : callWithoutProof(
-                    target,
-                    PeerRequest.newBuilder().setStatus(NodeStatus.getDefaultInstance()),
-                    CONTROL_TIMEOUT)
-                .thenCompose(_ -> scope.sleep(LEASE_READ_DELAY));
     LeaseQuery.Builder query =
         LeaseQuery.newBuilder().addIncarnations(membership.getOwnIncarnation());
-    return leaseRead
-        .thenCompose(_ ->
-            callWithoutProof(
-                target, PeerRequest.newBuilder().setLeaseQuery(query), CONTROL_TIMEOUT))
+    return callWithoutProof(target, PeerRequest.newBuilder().setLeaseQuery(query), CONTROL_TIMEOUT)
         .thenCompose(result -> {
           boolean knowsSecret =
               result instanceof PeerResult.Answered(ByteString response)

@@ -123,11 +123,8 @@ public final class MethodSampleFetcher {
   }
 
   private CompletableFuture<VersionSamples> fetchSamples(String version, long windowMillis) {
-    // A node with protocol revision 0 has no samples.
     List<Member> members =
-        membership.listMembers(member ->
-            member.getLease().getProtocolRevision() > 0
-                && member.getLease().getAppVersion().equals(version));
+        membership.listMembers(member -> member.getLease().getAppVersion().equals(version));
     return Futures.mapAll(
             members.stream().filter(Member::isReachable).toList(),
             member ->

@@ -80,9 +80,6 @@ final class RegressionDetector {
      * the baseline's rejects or fails for at most half of the cells for which it has run.
      */
     Optional<String> compareHandlerRejections() {
-      if (!baseline.stream().allMatch(MethodSample::hasHandlerRejectionCount)) {
-        return Optional.empty();
-      }
       String symptom = "rejects an alarm or message";
       ToIntFunction<MethodSample> counter = MethodSample::getHandlerRejectionCount;
       boolean rejectsAllOnlyInCandidate =
@@ -98,11 +95,6 @@ final class RegressionDetector {
      * Only the median counts, because handoffs lengthen the tail of the nodes that receive them.
      */
     Optional<String> compareLatency() {
-      // The latencies of an earlier release include invalid arguments, for which no method ran.
-      if (!baseline.stream().allMatch(MethodSample::hasHandlerRejectionCount)
-          && isMajority(countCells(baseline, MethodSample::getRejectionCount))) {
-        return Optional.empty();
-      }
       int medianBucket = 0;
       while (isMajority(countFromBucket(baseline, medianBucket + 1))) {
         medianBucket++;
@@ -119,7 +111,6 @@ final class RegressionDetector {
     /** Only a majority counts, because a few busy cells or one busy node also cause 429. */
     Optional<String> compareOverload() {
       return isMajority(countOverloads(candidate))
-              && baseline.stream().allMatch(MethodSample::hasOverloadCount)
           ? compareProportions(
               "gets status 429", RegressionDetector::countOverloads, LOAD_DEPENDENT_ODDS_RATIO)
           : Optional.empty();
@@ -128,7 +119,6 @@ final class RegressionDetector {
     /** If the candidate serves the method to any client, its refusals are the clients' mistakes. */
     Optional<String> compareRefusals() {
       return candidate.stream().noneMatch(MethodSample::getServedClient)
-              && baseline.stream().allMatch(MethodSample::hasRefusalCount)
           ? compareProportions(
               "is missing or has another kind",
               RegressionDetector::countRefusals,

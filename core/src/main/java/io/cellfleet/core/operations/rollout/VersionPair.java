@@ -102,7 +102,7 @@ record VersionPair(String candidate, String baseline, Duration candidateAge) {
 
   /**
    * Nodes of the baseline that have just been restarted have too few samples, so a candidate that
-   * often fails waits for more. Those of the first release are not listed, and never have any.
+   * often fails waits for more.
    */
   private GateDecision checkFailuresWithoutBaseline(
       List<MethodSample> candidateSamples, List<MethodSamples> baselineNodes) {
@@ -117,7 +117,10 @@ record VersionPair(String candidate, String baseline, Duration candidateAge) {
                     .formatted(candidate, baseline)));
   }
 
-  /** A join can take longer than the timeout. Earlier releases do not report when it has ended. */
+  /**
+   * A join can take longer than the timeout. A node that has not answered has no {@code
+   * joined_millis}.
+   */
   private boolean hasFirstRequestTimedOut(List<MethodSamples> nodes) {
     return nodes.stream()
             .filter(MethodSamples::hasJoinedMillis)

@@ -14,7 +14,7 @@ public final class StartDates {
   private long processDateSeconds = Long.MAX_VALUE;
   private long versionDateSeconds = Long.MAX_VALUE;
 
-  /** A peer of an earlier release reports no dates, so its lease stands for both. */
+  /** Until a peer has sent a status, the date of its lease stands for both of its dates. */
   public static long getProcessDateSeconds(Member peer) {
     return peer.getStatus().hasProcessStartDateSeconds()
         ? peer.getStatus().getProcessStartDateSeconds()

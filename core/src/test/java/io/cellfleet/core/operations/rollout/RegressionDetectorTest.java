@@ -203,20 +203,8 @@ class RegressionDetectorTest {
         .isEmpty();
   }
 
-  @ParameterizedTest(name = "{0} rejections")
-  @CsvSource({"0, 1", "100, 1", "101, 0"})
-  void comparesLatencyWithEarlierReleaseUnlessItRejectsMostCells(
-      int rejectionCount, int expectedCount) {
-    MethodSample baseline =
-        buildLatencies(1, 200).toBuilder().setRejectionCount(rejectionCount).build();
-
-    assertThat(
-            RegressionDetector.findRegressions(List.of(buildLatencies(10, 200)), List.of(baseline)))
-        .hasSize(expectedCount);
-  }
-
   @Test
-  void reportsRejectedAlarmsUnlessBaselineRejectsFailsOrDoesNotCountThem() {
+  void reportsRejectedAlarmsUnlessBaselineRejectsThemOrFails() {
     CellRequest.Builder alarm = CellRequest.newBuilder().setAlarmName("expiry");
     List<MethodSample> rejections = List.of(sampleWarmNode(alarm, buildReply(true), 1));
     MethodSample successes = sampleWarmNode(alarm, buildReply(false), 1);
@@ -226,10 +214,7 @@ class RegressionDetectorTest {
         .asString()
         .startsWith("cart.addItem rejects an alarm or message for 200 of 200");
     for (MethodSample baseline :
-        List.of(
-            rejections.getFirst(),
-            successes.toBuilder().setFailureCount(200).build(),
-            successes.toBuilder().clearHandlerRejectionCount().build())) {
+        List.of(rejections.getFirst(), successes.toBuilder().setFailureCount(200).build())) {
       assertThat(RegressionDetector.findRegressions(rejections, List.of(baseline))).isEmpty();
     }
   }

@@ -40,9 +40,7 @@ async function fetchFromNode(baseUrl, timeoutMs) {
     fetchJson(`${baseUrl}v1/fleet/rollout-gate`, timeoutMs),
   ]);
   if (!fleet.nodes || !gate.reasons) throw new Error(fleet.detail ?? gate.detail);
-  // A node of an earlier release answers without a name before it has joined.
-  if (!fleet.servedBy) throw new Error("The node has not joined");
-  return { failures: [], problems: [], ...fleet, gate, baseUrl };
+  return { ...fleet, gate, baseUrl };
 }
 
 async function fetchJson(url, timeoutMs) {

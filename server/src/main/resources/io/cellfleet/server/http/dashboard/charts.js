@@ -31,9 +31,9 @@ function computeRate(node, name) {
   return (1000 * (node.counters[name] - first.counters.get(node.incarnation)[name])) / (last.timeMs - first.timeMs);
 }
 
-/** The rate gauge is rounded down, which hides light traffic. Earlier releases report no count. */
+/** The rate gauge is rounded down, which hides light traffic. */
 export const computeRequestRate = (node, kind) =>
-  (node.gauges[`owner_${kind}_responses`] / GAUGE_WINDOW_SECONDS || node.gauges[`owner_${kind}_rate`]) ?? 0;
+  (node.gauges[`owner_${kind}_responses`] ?? 0) / GAUGE_WINDOW_SECONDS;
 
 /** Errors count at the node that the client called, because a request may reach no owner. */
 export const computeErrorRate = (node) => sumValues(ERROR_STATUSES, (status) => computeRate(node, `responses_${status}`));
