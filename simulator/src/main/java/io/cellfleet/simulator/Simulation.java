@@ -152,7 +152,12 @@ public final class Simulation {
     } else if (mode == Scenario.Mode.RESTORE) {
       runRestorePhases();
     } else {
-      runActions();
+      // In a long run, replies expire while the faults go on.
+      long endNanos =
+          world.random().nextBoolean(0.15) ? world.queue().getNowNanos() + 6 * Nanos.MINUTE : 0;
+      do {
+        runActions();
+      } while (world.queue().getNowNanos() < endNanos);
       checkConvergence();
     }
     checkDurability();
@@ -276,6 +281,9 @@ public final class Simulation {
       corruption.damageObject();
     }
     startNodes(world.random().nextInt(1, 4));
+    convergence.waitUntilFleetServes(Operation.Kind.QUERY);
+    clients.repeatOldCommands();
+    world.queue().runFor(3 * Nanos.SECOND);
     convergence.waitUntilFleetServes(Operation.Kind.QUERY);
   }
 

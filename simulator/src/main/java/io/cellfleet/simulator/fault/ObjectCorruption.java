@@ -12,7 +12,7 @@ import java.util.Optional;
 /** Deletes, truncates or flips a bit of one object per simulation. */
 public final class ObjectCorruption {
   private static final List<String> PREFIXES =
-      List.of("leases/", "members/", "shards/", "logs/", "marks/", "layers/", "records/");
+      List.of("leases/", "members/", "shards/", "logs/", "marks/", "layers/", "records/", "keys/");
 
   private enum Damage {
     DELETE,

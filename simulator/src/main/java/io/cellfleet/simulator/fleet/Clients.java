@@ -14,6 +14,8 @@ import io.cellfleet.simulator.history.CellName;
 import io.cellfleet.simulator.history.HistoryChecker;
 import io.cellfleet.simulator.history.Operation;
 import io.cellfleet.simulator.history.TestCell;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -28,13 +30,17 @@ import java.util.function.Supplier;
  * the node answers. That is the strictest interval for real-time order.
  */
 public final class Clients {
-  /** The deduplication window of 2 minutes, less the 10 s for which an attempt may run. */
+  /** The window of replays, 2 minutes, less the 10 s for which an attempt may run. */
   private static final long MAX_OPERATION_AGE_NANOS = 110 * Nanos.SECOND;
+
+  /** The default retention of keys, less the time for which an attempt may run. */
+  private static final long MAX_KEY_AGE_NANOS = 24 * 60 * Nanos.MINUTE - 10 * Nanos.SECOND;
 
   /** After a longer pause, the server closes its connections without reading them. */
   private static final long MAX_SOCKET_PAUSE_NANOS = 20 * Nanos.SECOND;
 
   private static final int MAX_RETRY_COUNT = 4;
+  private static final int FINAL_REPEAT_COUNT = 60;
   private static final int WRITE_BURST_SIZE = 200;
   private static final int SMALL_BURST_SIZE = 40;
 
@@ -45,6 +51,11 @@ public final class Clients {
   private final OperationGenerator generator;
   private final HistoryChecker history;
   private final List<FleetInvariant> invariants;
+
+  /** Oldest first. */
+  private final List<Operation> keyedCommands = new ArrayList<>();
+
+  private final Set<Integer> recordedOperationIds = new HashSet<>();
   private Scheduler.Timer nextBurst = () -> {};
   private Consumer<NodeProcess> attemptListener = _ -> {};
 
@@ -83,12 +94,20 @@ public final class Clients {
                         .schedule(
                             random.nextLong(world.maxStoreLatencyNanos()), this::startOperation);
                   }
+                  repeatOldCommand();
                   startTraffic();
                 });
   }
 
   public void stopTraffic() {
     nextBurst.cancel();
+  }
+
+  /** Repeats some commands whose replies may have expired, within the next second. */
+  public void repeatOldCommands() {
+    for (int index = 0; index < FINAL_REPEAT_COUNT; index++) {
+      world.queue().schedule(random.nextLong(Nanos.SECOND), this::repeatOldCommand);
+    }
   }
 
   /** Keeps the log of {@code process} busy for {@code durationNanos}, after {@code delayNanos}. */
@@ -175,6 +194,9 @@ public final class Clients {
     if (operation.kind() == Operation.Kind.VERSIONED_WRITE) {
       operation = operation.withExpectedVersion(history.getLatestVersion(operation.cell()));
     }
+    if (!operation.idempotencyKey().isEmpty() && operation.kind() != Operation.Kind.QUERY) {
+      keyedCommands.add(operation);
+    }
     boolean repeatable =
         operation.kind() == Operation.Kind.QUERY || !operation.idempotencyKey().isEmpty();
     sendWithRetries(operation, repeatable ? random.nextInt(MAX_RETRY_COUNT + 1) : 0);
@@ -198,6 +220,9 @@ public final class Clients {
                   if (!HistoryChecker.isRetryable(response)) {
                     retry.cancel();
                   }
+                  if (response.getReply().getRecorded() || response.getError().getRecorded()) {
+                    recordedOperationIds.add(operation.id());
+                  }
                   if ((response.hasReply() || response.getError().getRecorded())
                       && !operation.idempotencyKey().isEmpty()
                       && random.nextBoolean(0.2)) {
@@ -210,15 +235,34 @@ public final class Clients {
                 }));
   }
 
+  /** Acts as a phone that was offline, or as a proxy that held an attempt for minutes. */
+  private void repeatOldCommand() {
+    if (keyedCommands.isEmpty() || !history.remembersKeys()) {
+      return;
+    }
+    Operation command = random.pickElement(keyedCommands);
+    if (getAgeNanos(command) > MAX_OPERATION_AGE_NANOS) {
+      boolean reuseKey =
+          random.nextBoolean(0.1)
+              && recordedOperationIds.contains(command.id())
+              && getAgeNanos(command) < MAX_KEY_AGE_NANOS - MAX_SOCKET_PAUSE_NANOS;
+      sendRepeat(command, reuseKey);
+    }
+  }
+
   private void repeatKey(Operation answered) {
     boolean reuseKey =
         random.nextBoolean(0.1)
             && getAgeNanos(answered) < MAX_OPERATION_AGE_NANOS - MAX_SOCKET_PAUSE_NANOS;
+    sendRepeat(answered, reuseKey);
+  }
+
+  private void sendRepeat(Operation command, boolean reuseKey) {
     sendWithRetries(
         reuseKey
             ? generator.createOperation(
-                answered.cell(), Operation.Kind.KEY_REUSE, answered.idempotencyKey())
-            : answered,
+                command.cell(), Operation.Kind.KEY_REUSE, command.idempotencyKey())
+            : command,
         0);
   }
 
@@ -253,7 +297,8 @@ public final class Clients {
       boolean closedByServer =
           (waitsInSocket && pauseNanos > MAX_SOCKET_PAUSE_NANOS)
               || process.getPhase() == NodeProcess.Phase.STOPPING;
-      if (!closedByServer && getAgeNanos(operation) <= MAX_OPERATION_AGE_NANOS) {
+      long maxAgeNanos = history.remembersKeys() ? MAX_KEY_AGE_NANOS : MAX_OPERATION_AGE_NANOS;
+      if (!closedByServer && getAgeNanos(operation) <= maxAgeNanos) {
         deliverAttempt(process, operation, callback);
         attemptListener.accept(process);
       }
@@ -262,7 +307,8 @@ public final class Clients {
 
   private void deliverAttempt(
       NodeProcess process, Operation operation, Consumer<CellResponse> callback) {
-    Attempt attempt = history.startAttempt(operation);
+    Attempt attempt =
+        history.startAttempt(operation, getAgeNanos(operation) > MAX_OPERATION_AGE_NANOS);
     world.trace().recordEvent(process.toString(), operation.id(), () -> "client " + attempt);
     invariants.forEach(invariant -> invariant.recordAttempt(process, attempt));
     process

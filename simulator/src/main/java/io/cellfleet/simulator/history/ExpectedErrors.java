@@ -27,6 +27,7 @@ final class ExpectedErrors implements HistoryInvariant {
     if (actual != expected
         && (actual == null || actual != permitted)
         && actual != ErrorKind.DATA_CORRUPT
+        && (actual != ErrorKind.OUTCOME_EXPIRED || expected == ErrorKind.KEY_REUSED)
         && !HistoryChecker.isRetryable(response)) {
       throw new InvariantViolation(
           getClass(),

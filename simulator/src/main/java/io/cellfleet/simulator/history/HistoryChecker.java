@@ -34,9 +34,14 @@ public final class HistoryChecker {
 
   /** Records that a node receives {@code operation} now. */
   public Attempt startAttempt(Operation operation) {
+    return startAttempt(operation, /* isLate= */ false);
+  }
+
+  public Attempt startAttempt(Operation operation, boolean isLate) {
     testCell.registerOperation(operation);
     CellHistory history = getHistory(operation.cell());
-    var attempt = new Attempt(attemptCount++, operation, history.maxVersion, history.maxGeneration);
+    var attempt =
+        new Attempt(attemptCount++, operation, history.maxVersion, history.maxGeneration, isLate);
     history.invariants.forEach(invariant -> invariant.recordAttempt(attempt));
     return attempt;
   }
@@ -47,6 +52,11 @@ public final class HistoryChecker {
     history.invariants.forEach(invariant -> invariant.checkResponse(attempt, response));
     history.maxVersion = Math.max(history.maxVersion, response.getReply().getVersion());
     history.maxGeneration = Math.max(history.maxGeneration, response.getReply().getGeneration());
+  }
+
+  /** Returns whether every shard remembers idempotency keys after their replies have expired. */
+  public boolean remembersKeys() {
+    return isFinalized;
   }
 
   /** Returns the highest version of {@code cell} in any reply so far. */
@@ -72,6 +82,7 @@ public final class HistoryChecker {
       invariants.add(new RefusalsNeverApplied());
       invariants.add(new FailuresAreFinal(isFinalized));
       invariants.add(new PreconditionsHold());
+      invariants.add(new LateRepeats());
       invariants.add(new MonotonicGenerations());
     }
   }

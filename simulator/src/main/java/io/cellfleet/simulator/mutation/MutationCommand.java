@@ -44,6 +44,7 @@ final class MutationCommand implements Callable<Integer> {
           "StateMatchesModel",
           "ExactlyOnce",
           "RefusalsNeverApplied",
+          "LateRepeats",
           "MonotonicGenerations",
           "AccurateCorruptionErrors",
           "CommittedHistory",
