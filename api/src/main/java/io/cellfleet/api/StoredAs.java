@@ -7,8 +7,8 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Declares the rename of a record component, enum constant, command or handler, and keeps its data:
- * {@code record Balance(@StoredAs("cents") long amountCents)}.
+ * Declares the rename of a record component, enum constant, record of a sealed interface, command
+ * or handler, and keeps its data: {@code record Balance(@StoredAs("cents") long amountCents)}.
  *
  * <p>Stored values, alarms and messages are read and written under the stored name, so versions
  * from before and after the rename can share a fleet. Clients see the Java name.
@@ -18,7 +18,7 @@ import java.lang.annotation.Target;
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)
-@Target({ElementType.RECORD_COMPONENT, ElementType.FIELD, ElementType.METHOD})
+@Target({ElementType.RECORD_COMPONENT, ElementType.FIELD, ElementType.METHOD, ElementType.TYPE})
 public @interface StoredAs {
   /** The name in stored data, which is a Java identifier. */
   String value();

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -81,9 +82,14 @@ public final class CellRequest {
   /** Creates a query. */
   public static CellRequest createQuery(
       String type, String id, String method, Map<String, String> parameters) {
+    return createQuery(type, id, method, List.copyOf(parameters.entrySet()));
+  }
+
+  static CellRequest createQuery(
+      String type, String id, String method, List<Map.Entry<String, String>> parameters) {
     var target = new StringBuilder(formatPath(type, id, method));
     char separator = '?';
-    for (var parameter : parameters.entrySet()) {
+    for (var parameter : parameters) {
       target.append(separator).append(encodeComponent("argument", parameter.getKey()));
       target.append('=').append(encodeComponent("argument", parameter.getValue()));
       separator = '&';

@@ -5,6 +5,12 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.util.Base64;
 import java.util.UUID;
 import java.util.function.Function;
 import tools.jackson.core.JsonParser;
@@ -15,7 +21,7 @@ import tools.jackson.databind.module.SimpleModule;
 
 /**
  * Reads the scalar types that Jackson converts lossily whatever its settings: it rounds a number to
- * a {@code double}, takes a number for a time, and an empty string for null.
+ * a {@code double}, takes a number for a time, moves a time to UTC, and an empty string for null.
  */
 final class ExactScalars {
   private ExactScalars() {}
@@ -24,6 +30,12 @@ final class ExactScalars {
     var module = new SimpleModule();
     addTextType(module, Instant.class, Instant::parse);
     addTextType(module, LocalDate.class, LocalDate::parse);
+    addTextType(module, LocalTime.class, LocalTime::parse);
+    addTextType(module, LocalDateTime.class, LocalDateTime::parse);
+    addTextType(module, OffsetDateTime.class, OffsetDateTime::parse);
+    addTextType(module, ZonedDateTime.class, ZonedDateTime::parse);
+    addTextType(module, ZoneId.class, ZoneId::of);
+    addTextType(module, byte[].class, Base64.getDecoder()::decode);
     addTextType(module, Duration.class, Duration::parse);
     addTextType(module, UUID.class, UUID::fromString);
     addNumberType(module, Double.class, Double::valueOf);

@@ -1,7 +1,8 @@
 package io.cellfleet.client;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
@@ -29,11 +30,14 @@ final class Json {
       JsonMapper.builder(FACTORY)
           .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
           .disable(DateTimeFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
+          .enable(DateTimeFeature.WRITE_DATES_WITH_ZONE_ID)
           .disable(EnumFeature.READ_ENUMS_USING_TO_STRING, EnumFeature.WRITE_ENUMS_USING_TO_STRING)
           // A repeated idempotency key needs the same body, also from another process.
           .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
           .changeDefaultPropertyInclusion(
               inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_ABSENT))
+          .addModule(SealedTypes.createModule())
+          .addModule(SortedSetSerializer.createModule())
           .build();
 
   /** Accepts only the JSON type that a node writes for a Java type, and rounds no number. */
@@ -62,20 +66,28 @@ final class Json {
     return MAPPER.writeValueAsString(convertToObject(argument));
   }
 
-  static Map<String, String> encodeParameters(Object argument) {
-    Map<String, String> parameters = new LinkedHashMap<>();
+  /** Returns the names and values. A list or set repeats its name for each element. */
+  static List<Map.Entry<String, String>> encodeParameters(Object argument) {
+    List<Map.Entry<String, String>> parameters = new ArrayList<>();
     convertToObject(argument)
         .forEachEntry((name, value) -> {
-          if (value.isContainer()) {
-            throw new IllegalArgumentException(
-                "Query parameter '%s' has type %s, expected a scalar"
-                    .formatted(name, value.getNodeType()));
-          }
-          if (!value.isNull()) {
-            parameters.put(name, value.asString());
+          if (value.isArray()) {
+            value.forEach(
+                element -> parameters.add(Map.entry(name, formatParameter(name, element))));
+          } else if (!value.isNull()) {
+            parameters.add(Map.entry(name, formatParameter(name, value)));
           }
         });
     return parameters;
+  }
+
+  private static String formatParameter(String name, JsonNode value) {
+    if (value.isContainer() || value.isNull()) {
+      throw new IllegalArgumentException(
+          "Query parameter '%s' has type %s, expected a scalar, or a list or set of scalars"
+              .formatted(name, value.getNodeType()));
+    }
+    return value.asString();
   }
 
   private static JsonNode convertToObject(Object argument) {

@@ -68,8 +68,10 @@ class FleetClientTest {
     assertThat(node.requests.getFirst().target())
         .isEqualTo(
             "/v1/cells/cart/a%2Fb/getItem?sku=a%26b&price=1.50&time=1970-01-01T00%3A00%3A00Z&ttl=PT1M");
-    assertThatThrownBy(() -> cart.sendQuery("getItem", Map.of("sku", List.of()), Void.class))
-        .hasMessage("Query parameter 'sku' has type ARRAY, expected a scalar");
+    assertThatThrownBy(
+            () -> cart.sendQuery("getItem", Map.of("sku", List.of(List.of())), Void.class))
+        .hasMessage(
+            "Query parameter 'sku' has type ARRAY, expected a scalar, or a list or set of scalars");
   }
 
   @ParameterizedTest

@@ -94,8 +94,10 @@ public final class CellMethod {
         "expected void as the return type of a @Handler, got %s",
         result.getName());
     checkArgument(
-        result.isRecord() || (result == void.class && kind != MethodKind.QUERY),
-        "expected a record as the return type, got %s",
+        result.isRecord()
+            || (result.isInterface() && result.isSealed())
+            || (result == void.class && kind != MethodKind.QUERY),
+        "expected a record as the return type, or a sealed interface of records, got %s",
         result.getName());
   }
 

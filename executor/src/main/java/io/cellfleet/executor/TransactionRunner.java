@@ -118,7 +118,8 @@ public final class TransactionRunner {
   /** An ambiguous write needs an operator, so the listener gets its stack trace. */
   private ExecutionResult reportRefusal(
       CellRequest request, TransactionContext context, ExecutionResult refusal) {
-    if (context.findAmbiguousWrite() instanceof Throwable ambiguity) {
+    Throwable ambiguity = context.findAmbiguousWrite();
+    if (ambiguity != null) {
       exceptionListener.accept(request, ambiguity);
     }
     return refusal;

@@ -22,8 +22,6 @@ class ApplicationTest {
 
   record Untyped(Object payload) {}
 
-  record Tree(List<Tree> children) {}
-
   record Nested(Count inner) {}
 
   @Cell("a")
@@ -36,12 +34,6 @@ class ApplicationTest {
   record UnsupportedComponent(CellContext context) {
     @Command
     public void setData(Untyped data) {}
-  }
-
-  @Cell("a")
-  record Recursive(CellContext context) {
-    @Command
-    public void setTree(Tree tree) {}
   }
 
   @Cell("a")
@@ -122,7 +114,6 @@ class ApplicationTest {
           """
           PlainParameter       | method setName: expected one record parameter
           UnsupportedComponent | method setData: Untyped.payload: unsupported type java.lang.Object
-          Recursive            | method setTree: Tree.children: record
           NestedQuery          | method getCount: query parameter inner
           VoidQuery            | method getCount: expected a record as the return type
           NonPublic            | method resetCount: expected a public instance method

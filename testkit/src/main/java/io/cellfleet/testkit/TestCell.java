@@ -19,12 +19,12 @@ import java.io.Serializable;
 public final class TestCell<C> {
   /** Names a method that returns a record. */
   @FunctionalInterface
-  public interface ResultReference<C, A extends Record, R extends Record> extends Serializable {
+  public interface ResultReference<C, A extends Record, R> extends Serializable {
     R invokeMethod(C cell, A argument) throws Exception;
 
     /** Names a method without a parameter. */
     @FunctionalInterface
-    interface WithoutArgument<C, R extends Record> extends Serializable {
+    interface WithoutArgument<C, R> extends Serializable {
       R invokeMethod(C cell) throws Exception;
     }
   }
@@ -52,13 +52,12 @@ public final class TestCell<C> {
   }
 
   @SuppressWarnings("unchecked") // R is the return type of the method.
-  public <A extends Record, R extends Record> R callMethod(
-      ResultReference<C, A, R> method, A argument) {
+  public <A extends Record, R> R callMethod(ResultReference<C, A, R> method, A argument) {
     return (R) fleet.callMethod(cellId, idempotencyKey, method, argument);
   }
 
   @SuppressWarnings("unchecked") // R is the return type of the method.
-  public <R extends Record> R callMethod(ResultReference.WithoutArgument<C, R> method) {
+  public <R> R callMethod(ResultReference.WithoutArgument<C, R> method) {
     return (R) fleet.callMethod(cellId, idempotencyKey, method, new Empty());
   }
 

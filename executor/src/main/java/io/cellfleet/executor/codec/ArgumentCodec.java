@@ -4,16 +4,16 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import io.cellfleet.api.InvalidArgumentException;
 import java.net.URLEncoder;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import java.util.StringJoiner;
 import java.util.random.RandomGenerator;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
 /**
  * Decodes and validates a method's argument record. Immutable and thread-safe.
@@ -30,7 +30,7 @@ public final class ArgumentCodec {
     codec = new RecordCodec(recordType, CodecScope.createRoot(naming));
     this.queryString = queryString;
     if (queryString) {
-      codec.checkMembersAreScalar();
+      codec.checkMembersAreParameters();
     }
   }
 
@@ -99,7 +99,7 @@ public final class ArgumentCodec {
 
   private Object readBody(JsonParser parser, TypeCodec.Source source) {
     if (!parser.hasCurrentToken()) {
-      return codec.readParameters(List.of());
+      return codec.readEmptyBody();
     }
     Object argument = codec.readValue(parser, source);
     if (parser.nextToken() != null) {
@@ -108,13 +108,13 @@ public final class ArgumentCodec {
     return argument;
   }
 
-  private static List<Map.Entry<String, String>> parseQueryString(String query) {
-    List<Map.Entry<String, String>> parameters = new ArrayList<>();
+  private static ListMultimap<String, String> parseQueryString(String query) {
+    ListMultimap<String, String> parameters = LinkedListMultimap.create();
     for (String parameter : Splitter.on('&').omitEmptyStrings().split(query)) {
       String[] parts = parameter.split("=", 2);
       try {
         String value = parts.length == 2 ? PercentEncoding.decodeParameter(parts[1]) : "";
-        parameters.add(Map.entry(PercentEncoding.decodeParameter(parts[0]), value));
+        parameters.put(PercentEncoding.decodeParameter(parts[0]), value);
       } catch (IllegalArgumentException _) {
         throw DecodingException.forText("valid percent-encoding of UTF-8", parameter);
       }
@@ -135,11 +135,16 @@ public final class ArgumentCodec {
     StringJoiner query = new StringJoiner("&");
     Json.forEachMember(
         parser,
-        name ->
-            query.add(
-                URLEncoder.encode(name, UTF_8)
-                    + "="
-                    + URLEncoder.encode(parser.getString(), UTF_8)));
+        name -> {
+          String prefix = URLEncoder.encode(name, UTF_8) + "=";
+          if (parser.isExpectedStartArrayToken()) {
+            while (parser.nextToken() != JsonToken.END_ARRAY) {
+              query.add(prefix + URLEncoder.encode(parser.getString(), UTF_8));
+            }
+          } else {
+            query.add(prefix + URLEncoder.encode(parser.getString(), UTF_8));
+          }
+        });
     return ByteString.copyFromUtf8(query.toString());
   }
 }

@@ -1,7 +1,5 @@
 package io.cellfleet.executor.codec;
 
-import com.google.common.collect.Streams;
-import com.google.common.graph.Traverser;
 import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -49,8 +47,7 @@ public final class DecimalQuoter {
   }
 
   private static boolean containsDecimal(TypeCodec rootCodec) {
-    return Streams.stream(Traverser.forGraph(TypeCodec::listChildren).breadthFirst(rootCodec))
-        .anyMatch(DecimalQuoter::isDecimal);
+    return TypeCodecs.streamCodecs(rootCodec).anyMatch(DecimalQuoter::isDecimal);
   }
 
   private static boolean isDecimal(@Nullable TypeCodec codec) {
@@ -104,6 +101,7 @@ public final class DecimalQuoter {
                 RecordMember member = record.findMember(name);
                 visitDecimals(parser, member == null ? null : member.getCodec(), visitor);
               });
+      case SealedCodec sealed -> visitDecimals(parser, sealed.findAlternative(parser), visitor);
       case MapCodec map when token == JsonToken.START_OBJECT ->
           Json.forEachMember(parser, _ -> visitDecimals(parser, map.valueCodec(), visitor));
       case ListCodec list when token == JsonToken.START_ARRAY -> {
@@ -138,7 +136,7 @@ public final class DecimalQuoter {
 
     void removeQuote(int offset) {
       copyUntil(offset);
-      remaining.nextByte();
+      var _ = remaining.nextByte();
       copiedBytes++;
     }
 

@@ -9,6 +9,7 @@ import tools.jackson.core.JsonParser;
 final class DecodingException extends RuntimeException {
   private static final long serialVersionUID = 1;
   private static final int MAX_QUOTED_LENGTH = 64;
+  private static final int MAX_PATH_LENGTH = 500;
 
   private final String path;
   private final String problem;
@@ -40,8 +41,9 @@ final class DecodingException extends RuntimeException {
 
   /** Returns the same problem, located within the member or array index {@code segment}. */
   DecodingException prependPath(String segment) {
-    return new DecodingException(
-        abbreviateText(segment) + (path.isEmpty() ? "" : "." + path), problem);
+    String longerPath = abbreviateText(segment) + (path.isEmpty() ? "" : "." + path);
+    // A response truncates its detail, which must still have the problem.
+    return new DecodingException(Ascii.truncate(longerPath, MAX_PATH_LENGTH, "..."), problem);
   }
 
   private static String abbreviateText(String text) {

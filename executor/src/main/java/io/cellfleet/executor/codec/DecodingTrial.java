@@ -69,7 +69,7 @@ final class DecodingTrial {
     return json.size() > maxElementCount && Json.estimateElementCount(json) > maxElementCount;
   }
 
-  private void visitValue(TypeCodec codec, JsonParser parser) {
+  private void visitValue(@Nullable TypeCodec codec, JsonParser parser) {
     int startOffset = Json.getTokenOffset(parser);
     switch (codec) {
       case RecordCodec record when parser.isExpectedStartObjectToken() ->
@@ -77,15 +77,15 @@ final class DecodingTrial {
               parser,
               name -> {
                 RecordMember member = record.findMember(name);
-                if (member == null) {
-                  parser.skipChildren();
-                } else {
-                  visitValue(member.getCodec(), parser);
-                }
+                visitValue(member == null ? null : member.getCodec(), parser);
               });
+      case SealedCodec sealed -> visitValue(sealed.findAlternative(parser), parser);
       case ListCodec list when parser.isExpectedStartArrayToken() -> {
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          decodeElement(list.elementCodec(), parser, LIST_ENTRY_BYTES);
+          decodeElement(
+              list.elementCodec(),
+              parser,
+              list.isSet() ? LIST_ENTRY_BYTES + MAP_ENTRY_BYTES : LIST_ENTRY_BYTES);
         }
         collectionJsonBytes += Json.getTokenOffset(parser) - startOffset;
       }
@@ -93,7 +93,7 @@ final class DecodingTrial {
         Json.forEachMember(parser, _ -> decodeElement(map.valueCodec(), parser, MAP_ENTRY_BYTES));
         collectionJsonBytes += Json.getTokenOffset(parser) - startOffset;
       }
-      default -> parser.skipChildren();
+      case null, default -> parser.skipChildren();
     }
   }
 

@@ -2,6 +2,7 @@ package io.cellfleet.executor.codec;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import io.cellfleet.executor.WorkerThread;
 import io.cellfleet.executor.codec.DecodedValue.RecordSource;
 import io.cellfleet.executor.codec.RecordSources.StateView;
@@ -39,7 +40,7 @@ final class ElementMatcher {
     int storedCount;
   }
 
-  private final RecordCodec codec;
+  private final ListCodec codec;
   private final List<Object> elements;
   private final UnknownData.InList stored;
   private final StateView state;
@@ -53,12 +54,12 @@ final class ElementMatcher {
 
   /** {@code ambiguityListener} may throw. Otherwise the ambiguous elements have no predecessor. */
   ElementMatcher(
-      ListCodec listCodec,
+      ListCodec codec,
       List<Object> elements,
       UnknownData.InList stored,
       StateView state,
       Consumer<UnknownMember> ambiguityListener) {
-    codec = (RecordCodec) listCodec.elementCodec();
+    this.codec = codec;
     this.elements = elements;
     this.stored = stored;
     this.state = state;
@@ -71,7 +72,10 @@ final class ElementMatcher {
     }
     // An append or a removal needs no keys.
     if (matchCount < Math.min(elements.size(), storedMatched.length)) {
-      matchByKey(stored.decodeElements(codec));
+      matchByKey(stored.decodeElements(codec.elementCodec()));
+    }
+    if (codec.isSet() && matchCount < storedMatched.length) {
+      checkMergedElements(stored.decodeElements(codec.elementCodec()));
     }
   }
 
@@ -111,13 +115,12 @@ final class ElementMatcher {
     for (int index = 0; index < elements.size(); index++) {
       if (!hasPredecessor(index)) {
         WorkerThread.checkCancellation();
-        KeyGroup group =
-            groups.computeIfAbsent(codec.getKey(elements.get(index)), _ -> new KeyGroup());
+        KeyGroup group = groups.computeIfAbsent(getKey(elements.get(index)), _ -> new KeyGroup());
         (findSource(index) == null ? group.newIndexes : group.decodedIndexes).add(index);
       }
     }
     for (int storedIndex = 0; storedIndex < storedValues.size(); storedIndex++) {
-      KeyGroup group = groups.get(codec.getKey(storedValues.get(storedIndex)));
+      KeyGroup group = groups.get(getKey(storedValues.get(storedIndex)));
       if (group != null) {
         group.storedCount++;
         if (!storedMatched[storedIndex]) {
@@ -193,6 +196,18 @@ final class ElementMatcher {
     }
   }
 
+  /** Elements that differ only in unknown members are one element of this version's set. */
+  private void checkMergedElements(List<Object> storedValues) {
+    Multiset<Object> storedCounts = HashMultiset.create(storedValues);
+    if (elements.stream().anyMatch(element -> storedCounts.count(element) > 1)) {
+      ambiguityListener.accept(stored.strictestMember());
+    }
+  }
+
+  private Object getKey(Object element) {
+    return codec.getRecordCodec(element).getKey(element);
+  }
+
   private boolean isReordered(List<Integer> indexes, List<Object> storedValues) {
     List<Object> newValues = Lists.transform(indexes, elements::get);
     List<Object> oldValues = Lists.transform(indexes, storedValues::get);
@@ -209,7 +224,9 @@ final class ElementMatcher {
   /** Returns null unless the element at {@code index} keeps its own unknown data. */
   private @Nullable RecordSource findSource(int index) {
     RecordSource source = state.findSource(elements.get(index));
-    return source != null && state.isApplicable(source, codec) ? source : null;
+    return source != null && state.isApplicable(source, codec.getRecordCodec(elements.get(index)))
+        ? source
+        : null;
   }
 
   private @Nullable UnknownData findSourceData(int index) {

@@ -181,6 +181,11 @@ public final class Json {
     return Math.toIntExact(((ParserBase) parser).getTokenCharacterOffset() - 1);
   }
 
+  /** Returns the parser's document from the start of the current token. */
+  static ByteString sliceRemainder(JsonParser parser) {
+    return ((ReadContext) parser.objectReadContext()).document.substring(getTokenOffset(parser));
+  }
+
   /** Returns the parser's document from {@code startOffset} to the end of the current token. */
   static ByteString sliceFrom(JsonParser parser, int startOffset) {
     int endOffset = Math.toIntExact(parser.currentLocation().getByteOffset());

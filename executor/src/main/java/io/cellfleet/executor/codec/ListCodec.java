@@ -1,21 +1,25 @@
 package io.cellfleet.executor.codec;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkNotNull;
 
 import io.cellfleet.executor.WorkerThread;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
-/** A {@code List}, as a JSON array. */
-record ListCodec(TypeCodec elementCodec) implements TypeCodec {
+/** A {@code List} or {@code Set}, as a JSON array in iteration order. */
+record ListCodec(TypeCodec elementCodec, boolean isSet) implements TypeCodec {
   @Override
   public Object readValue(JsonParser parser, Source source) {
     if (!parser.isExpectedStartArrayToken()) {
@@ -31,14 +35,21 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
         throw e.prependPath(Integer.toString(elements.size()));
       }
     }
-    return Collections.unmodifiableList(elements);
+    return createCollection(elements);
+  }
+
+  /** Returns an unmodifiable collection. A set keeps the first of equal {@code elements}. */
+  Collection<Object> createCollection(List<Object> elements) {
+    return isSet
+        ? Collections.unmodifiableSet(new LinkedHashSet<>(elements))
+        : Collections.unmodifiableList(elements);
   }
 
   @Override
   public void writeValue(JsonGenerator generator, Object value) {
     generator.writeStartArray();
     // A copy of the list would precede the reservation for its JSON.
-    for (Object element : (List<?>) value) {
+    for (Object element : (Collection<?>) value) {
       elementCodec.writeValue(generator, checkElement(element));
     }
     generator.writeEndArray();
@@ -68,17 +79,38 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
   }
 
   static Object checkElement(@Nullable Object element) {
-    return checkNotNull(element, "A list element is null");
+    return checkNotNull(element, "An element of a List or Set is null");
   }
 
-  @Override
-  public void checkStorable(int listDistance) {
-    elementCodec.checkStorable(listDistance + 1);
+  /** Throws if {@link ElementMatcher} could not find the predecessor of an element. */
+  void checkStorable() {
+    Class<?> recordType = findRecordType();
+    if (recordType == null) {
+      return;
+    }
+    checkArgument(
+        elementCodec instanceof RecordCodec || elementCodec instanceof SealedCodec,
+        "a stored List or Set has a collection of %s as its element; wrap that element in a record with an @ElementKey",
+        recordType.getName());
+    for (TypeCodec codec :
+        elementCodec instanceof SealedCodec ? elementCodec.listChildren() : listChildren()) {
+      checkArgument(
+          isSet || ((RecordCodec) codec).isIdentifiable(),
+          "record %s is an element of a stored List and has no @ElementKey; annotate the components that identify an element",
+          ((RecordCodec) codec).findRecordType().getName());
+    }
+  }
+
+  /** Returns the codec of {@code element}, which is a record. */
+  RecordCodec getRecordCodec(Object element) {
+    return elementCodec instanceof SealedCodec sealed
+        ? sealed.getAlternative(element)
+        : (RecordCodec) elementCodec;
   }
 
   @Override
   public Optional<Object> findZeroValue() {
-    return Optional.of(List.of());
+    return Optional.of(isSet ? Set.of() : List.of());
   }
 
   @Override
@@ -90,6 +122,9 @@ record ListCodec(TypeCodec elementCodec) implements TypeCodec {
 
   @Override
   public Map<String, Object> describeSchema(SchemaRegistry schemas) {
-    return Map.of("type", "array", "items", elementCodec.describeSchema(schemas));
+    Map<String, Object> items = elementCodec.describeSchema(schemas);
+    return isSet
+        ? Map.of("type", "array", "items", items, "uniqueItems", true)
+        : Map.of("type", "array", "items", items);
   }
 }

@@ -72,11 +72,6 @@ record MapCodec(TypeCodec valueCodec) implements TypeCodec {
   }
 
   @Override
-  public void checkStorable(int listDistance) {
-    valueCodec.checkStorable(listDistance == 0 ? 0 : listDistance + 1);
-  }
-
-  @Override
   public Optional<Object> findZeroValue() {
     return Optional.of(Map.of());
   }

@@ -6,7 +6,7 @@ import io.cellfleet.api.StoredAs;
 import java.lang.reflect.AnnotatedElement;
 import java.util.regex.Pattern;
 
-/** Which name a record component, enum constant or method has. */
+/** Which name a record component, enum constant, sealed alternative or method has. */
 public enum Naming {
   /** The name in the source code, which clients see. */
   JAVA,

@@ -1,12 +1,13 @@
 package io.cellfleet.executor.codec;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkNotNull;
 
+import com.google.common.collect.ListMultimap;
 import io.cellfleet.executor.WorkerThread;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -22,7 +24,14 @@ import tools.jackson.core.io.SerializedString;
 
 /** A record, as a JSON object with one member per component. */
 final class RecordCodec implements TypeCodec {
+  /** In levels of JSON objects and arrays. It bounds the stack that a recursive type needs. */
+  static final int MAX_NESTING_DEPTH = 200;
+
   private final Class<?> type;
+
+  /** The value of {@link SealedCodec#TYPE_MEMBER}, if this codec belongs to a sealed interface. */
+  private final @Nullable String alternativeName;
+
   private final String path;
   private final Map<String, RecordMember> members = new LinkedHashMap<>();
   private final List<RecordMember> memberList;
@@ -33,10 +42,11 @@ final class RecordCodec implements TypeCodec {
   private final MethodHandle constructor;
 
   RecordCodec(Class<?> type, CodecScope scope) {
-    checkArgument(
-        scope.enclosingCodecs().stream().noneMatch(codec -> codec.type.equals(type)),
-        "record %s contains itself",
-        type.getName());
+    this(type, scope, null);
+  }
+
+  RecordCodec(Class<?> type, CodecScope scope, @Nullable String alternativeName) {
+    this.alternativeName = alternativeName;
     this.type = type;
     path = scope.path();
     RecordComponent[] components = type.getRecordComponents();
@@ -51,7 +61,12 @@ final class RecordCodec implements TypeCodec {
       parameterTypes[index] = components[index].getType();
     }
     memberList = List.copyOf(members.values());
-    memberNames = members.keySet().stream().<SerializableString>map(SerializedString::new).toList();
+    memberNames =
+        Stream.concat(
+                isAlternative() ? Stream.of(SealedCodec.TYPE_MEMBER) : Stream.empty(),
+                members.keySet().stream())
+            .<SerializableString>map(SerializedString::new)
+            .toList();
     keyMembers = members.values().stream().filter(RecordMember::isKey).toList();
     try {
       constructor =
@@ -66,6 +81,15 @@ final class RecordCodec implements TypeCodec {
   /** See {@link CodecScope#path}. */
   String getPath() {
     return path;
+  }
+
+  boolean isAlternative() {
+    return alternativeName != null;
+  }
+
+  /** Returns whether {@code name} is the member that selects this alternative. */
+  boolean isTypeMember(String name) {
+    return isAlternative() && name.equals(SealedCodec.TYPE_MEMBER);
   }
 
   List<RecordMember> getMembers() {
@@ -90,16 +114,20 @@ final class RecordCodec implements TypeCodec {
     return type;
   }
 
-  void checkMembersAreScalar() {
+  void checkMembersAreParameters() {
     members.forEach((name, member) ->
         checkArgument(
-            member.isScalar(),
-            "query parameter %s is a record, List or Map; expected a scalar",
+            member.isParameter(),
+            "query parameter %s contains a record or Map; expected a scalar, or a List or Set of scalars",
             name));
   }
 
   @Override
   public Object readValue(JsonParser parser, Source source) {
+    if (parser.streamReadContext().getNestingDepth() > MAX_NESTING_DEPTH) {
+      throw new DecodingException(
+          "expected at most %d levels of nested objects and arrays".formatted(MAX_NESTING_DEPTH));
+    }
     DecodedValue decoding = Json.findDecoding(parser);
     Object[] values = new Object[members.size()];
     Json.forEachMember(
@@ -107,7 +135,11 @@ final class RecordCodec implements TypeCodec {
         // A request's syntax errors keep the messages of the general parser.
         source == Source.STORAGE ? memberNames : List.of(),
         name -> {
-          if (source != Source.STORAGE || members.containsKey(name)) {
+          if (isTypeMember(name)) {
+            if (!parser.getValueAsString("").equals(alternativeName)) {
+              throw new DecodingException("given more than once");
+            }
+          } else if (source != Source.STORAGE || members.containsKey(name)) {
             RecordMember member = getUnsetMember(name, values);
             values[member.getIndex()] = member.readValue(parser, source);
           } else {
@@ -125,17 +157,28 @@ final class RecordCodec implements TypeCodec {
   }
 
   /** Builds the record from the decoded names and values of a query string. */
-  Object readParameters(List<Map.Entry<String, String>> parameters) {
+  Object readParameters(ListMultimap<String, String> parameters) {
     Object[] values = new Object[members.size()];
-    for (Map.Entry<String, String> parameter : parameters) {
+    for (String name : parameters.keySet()) {
       try {
-        RecordMember member = getUnsetMember(parameter.getKey(), values);
-        values[member.getIndex()] = member.parseParameter(parameter.getValue());
+        RecordMember member = getUnsetMember(name, values);
+        values[member.getIndex()] = member.parseParameter(parameters.get(name));
       } catch (DecodingException e) {
-        throw e.prependPath(parameter.getKey());
+        throw e.prependPath(name);
+      }
+    }
+    for (RecordMember member : memberList) {
+      // A query string has no other form for an empty collection.
+      if (values[member.getIndex()] == null && member.isRepeatedParameter()) {
+        values[member.getIndex()] = member.getMissingValue(Source.STORAGE);
       }
     }
     return createRecord(values, Source.REQUEST);
+  }
+
+  /** Builds the record from a body without any member. */
+  Object readEmptyBody() {
+    return createRecord(new Object[members.size()], Source.REQUEST);
   }
 
   private RecordMember getUnsetMember(String name, Object[] values) {
@@ -180,6 +223,14 @@ final class RecordCodec implements TypeCodec {
   /** Writes what precedes the members. */
   void writeStart(JsonGenerator generator) {
     generator.writeStartObject();
+    if (generator.streamWriteContext().getNestingDepth() > MAX_NESTING_DEPTH) {
+      throw new Json.DocumentTooLargeException(
+          "A %s is nested in more than %d levels of JSON objects and arrays"
+              .formatted(type.getSimpleName(), MAX_NESTING_DEPTH));
+    }
+    if (alternativeName != null) {
+      generator.writeStringProperty(SealedCodec.TYPE_MEMBER, alternativeName);
+    }
   }
 
   @Override
@@ -190,24 +241,16 @@ final class RecordCodec implements TypeCodec {
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       parser.nextToken();
       RecordMember member = members.get(name);
-      if (member == null || member.containsUnknownMember(parser)) {
+      if (member == null ? !isTypeMember(name) : member.containsUnknownMember(parser)) {
         return true;
       }
     }
     return false;
   }
 
-  @Override
-  public void checkStorable(int listDistance) {
-    checkArgument(
-        listDistance <= 1,
-        "a stored List has a List or Map of record %s as its element; wrap that element in a record with an @ElementKey",
-        type.getName());
-    checkArgument(
-        listDistance == 0 || members.values().stream().anyMatch(RecordMember::isKey),
-        "record %s is an element of a stored List and has no @ElementKey; annotate the components that identify an element",
-        type.getName());
-    members.values().forEach(RecordMember::checkStorable);
+  /** Returns whether {@link #getKey} identifies an element of a list. */
+  boolean isIdentifiable() {
+    return !keyMembers.isEmpty() || (isAlternative() && members.isEmpty());
   }
 
   @Override
@@ -217,24 +260,33 @@ final class RecordCodec implements TypeCodec {
 
   @Override
   public void writeSample(JsonGenerator generator, RandomGenerator random) {
-    generator.writeStartObject();
+    writeStart(generator);
     members.values().forEach(member -> member.writeSample(generator, random));
     generator.writeEndObject();
   }
 
   @Override
   public Map<String, Object> describeSchema(SchemaRegistry schemas) {
+    return schemas.registerSchema(type, isAlternative(), () -> describeObject(schemas));
+  }
+
+  private Map<String, Object> describeObject(SchemaRegistry schemas) {
     Map<String, Object> properties = new LinkedHashMap<>();
-    members.forEach((name, member) -> properties.put(name, member.describeSchema(schemas)));
-    List<String> required =
-        members.keySet().stream()
-            .filter(name -> !checkNotNull(members.get(name)).isOptional())
-            .toList();
-    return schemas.registerSchema(
-        type,
-        required.isEmpty()
-            ? Map.of("type", "object", "properties", properties)
-            : Map.of("type", "object", "properties", properties, "required", required));
+    List<String> required = new ArrayList<>();
+    if (alternativeName != null) {
+      properties.put(
+          SealedCodec.TYPE_MEMBER, Map.of("type", "string", "enum", List.of(alternativeName)));
+      required.add(SealedCodec.TYPE_MEMBER);
+    }
+    for (RecordMember member : memberList) {
+      properties.put(member.getName(), member.describeSchema(schemas));
+      if (!member.isOptional()) {
+        required.add(member.getName());
+      }
+    }
+    return required.isEmpty()
+        ? Map.of("type", "object", "properties", properties)
+        : Map.of("type", "object", "properties", properties, "required", required);
   }
 
   /** Returns one OpenAPI query parameter per member. */
@@ -248,16 +300,26 @@ final class RecordCodec implements TypeCodec {
                 "in",
                 "query",
                 "required",
-                !member.isOptional(),
+                !member.isOptional() && !member.isRepeatedParameter(),
                 "schema",
                 member.describeSchema(schemas))));
     return parameters;
   }
 
-  /** Returns the values of the {@code @ElementKey} components of {@code record}. */
-  List<Object> getKey(Object record) {
-    List<Object> key = new ArrayList<>(keyMembers.size());
-    keyMembers.forEach(member -> key.add(member.getComponent(record)));
+  /**
+   * Returns the class and the {@code @ElementKey} components of {@code record}. An element of a set
+   * without such components is its own key.
+   */
+  Object getKey(Object record) {
+    if (keyMembers.isEmpty()) {
+      return record;
+    }
+    List<Object> key = new ArrayList<>(keyMembers.size() + 1);
+    key.add(type);
+    for (RecordMember member : keyMembers) {
+      Object component = member.getComponent(record);
+      key.add(component instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : component);
+    }
     return key;
   }
 }

@@ -9,6 +9,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -28,6 +29,7 @@ import tools.jackson.core.io.SerializedString;
  */
 final class RecordMember {
   private final int index;
+  private final RecordComponent component;
   private final SerializedString name;
   private final String path;
   private final String qualifiedName;
@@ -41,6 +43,7 @@ final class RecordMember {
 
   RecordMember(int index, RecordComponent component, RecordCodec parent, CodecScope parentScope) {
     this.index = index;
+    this.component = component;
     name = new SerializedString(parentScope.naming().getName(component, component.getName()));
     CodecScope scope = parentScope.enterMember(parent, name.getValue());
     path = scope.path();
@@ -91,10 +94,6 @@ final class RecordMember {
     return key;
   }
 
-  void checkStorable() {
-    codec.checkStorable(0);
-  }
-
   Object getComponent(Object record) {
     return checkNotNull(
         Handles.invokeUnary(accessor, record),
@@ -106,8 +105,18 @@ final class RecordMember {
     return codec;
   }
 
-  boolean isScalar() {
-    return codec instanceof ScalarCodec;
+  RecordComponent getRecordComponent() {
+    return component;
+  }
+
+  /** Returns whether a query string can hold this member: a scalar, or a list or set of them. */
+  boolean isParameter() {
+    return (codec instanceof ListCodec list ? list.elementCodec() : codec) instanceof ScalarCodec;
+  }
+
+  /** Returns whether a query string has one parameter per element of this member. */
+  boolean isRepeatedParameter() {
+    return codec instanceof ListCodec;
   }
 
   Object readValue(JsonParser parser, TypeCodec.Source source) {
@@ -120,8 +129,19 @@ final class RecordMember {
     return codec.containsUnknownMember(parser);
   }
 
-  Object parseParameter(String text) {
-    return toComponentValue(((ScalarCodec) codec).parseText(text), TypeCodec.Source.REQUEST);
+  /** Returns the component for the values that a query string has under this member's name. */
+  Object parseParameter(List<String> texts) {
+    TypeCodec.Source source = TypeCodec.Source.REQUEST;
+    if (codec instanceof ListCodec list) {
+      var elementCodec = (ScalarCodec) list.elementCodec();
+      List<Object> elements =
+          texts.stream().map(text -> elementCodec.parseText(text, source)).toList();
+      return toComponentValue(list.createCollection(elements), source);
+    }
+    if (texts.size() > 1) {
+      throw new DecodingException("given more than once");
+    }
+    return toComponentValue(((ScalarCodec) codec).parseText(texts.getFirst(), source), source);
   }
 
   private Object toComponentValue(Object value, TypeCodec.Source source) {
@@ -154,8 +174,8 @@ final class RecordMember {
    * Optional} it completes or omits the member, and returns null.
    */
   @Nullable Object startMember(JsonGenerator generator, Object record) {
-    Object component = getComponent(record);
-    Object value = optional ? ((Optional<?>) component).orElse(null) : component;
+    Object declared = getComponent(record);
+    Object value = optional ? ((Optional<?>) declared).orElse(null) : declared;
     if (value != null) {
       generator.writeName(name);
     } else if (Json.getOptions(generator).writesNull(path)) {

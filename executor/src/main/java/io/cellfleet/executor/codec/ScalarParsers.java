@@ -8,10 +8,15 @@ import com.google.common.base.Utf8;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.TemporalAccessor;
+import java.util.Base64;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import tools.jackson.core.StreamReadConstraints;
 
 /**
@@ -27,6 +32,8 @@ final class ScalarParsers {
 
   private static final CharMatcher DECIMAL_CHARACTERS =
       CharMatcher.anyOf("0123456789+-.eE").precomputed();
+
+  private static final Pattern DATE_AND_SPACE = Pattern.compile("^([-+0-9]+) ");
 
   private ScalarParsers() {}
 
@@ -66,8 +73,40 @@ final class ScalarParsers {
       return Instant.from(parsed);
     } catch (DateTimeParseException _) {
       // This format makes the seconds optional, but does not reach Instant.MIN and Instant.MAX.
-      // RFC 3339 permits a space between the date and the time.
-      return OffsetDateTime.parse(text.replace(' ', 'T')).toInstant();
+      return OffsetDateTime.parse(normalizeDateTime(text)).toInstant();
     }
+  }
+
+  /**
+   * RFC 3339 permits a space between the date and the time. A later space is a plus sign that a
+   * query string did not escape.
+   */
+  static String normalizeDateTime(String text) {
+    return DATE_AND_SPACE.matcher(text).replaceFirst("$1T").replace(' ', '+');
+  }
+
+  /** A space is a plus sign that a query string did not escape. */
+  static ZoneId parseZone(String text) {
+    return ZoneId.of(text.replace(' ', '+'));
+  }
+
+  /**
+   * Refuses a {@code text} whose offset its zone does not have at that time. Its parsed {@code
+   * time} has another time of day.
+   */
+  static void checkOffset(ZonedDateTime time, String text) {
+    ZoneOffset offset =
+        DateTimeFormatter.ISO_ZONED_DATE_TIME.parse(normalizeDateTime(text), ZoneOffset::from);
+    // RFC 9557 reads Z as an instant whose local offset is unknown.
+    if (!offset.equals(time.getOffset()) && !text.contains("Z[")) {
+      throw DecodingException.forText(
+          "the offset %s, which %s has at that instant".formatted(time.getOffset(), time.getZone()),
+          text);
+    }
+  }
+
+  /** Accepts both alphabets of RFC 4648, with or without padding, and a space for a plus sign. */
+  static byte[] parseBytes(String text) {
+    return Base64.getDecoder().decode(text.replace('-', '+').replace(' ', '+').replace('_', '/'));
   }
 }

@@ -5,10 +5,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
-/** The named schemas of one OpenAPI document: one per record class. Not thread-safe. */
+/**
+ * The named schemas of one OpenAPI document: one per record or sealed interface. Not thread-safe.
+ */
 public final class SchemaRegistry {
-  private final Map<Class<?>, String> names = new HashMap<>();
+  /** A record has a second schema, with the member that names it, within a sealed interface. */
+  private record SchemaKey(Class<?> type, boolean isAlternative) {}
+
+  private final Map<SchemaKey, String> names = new HashMap<>();
   private final Map<String, Object> schemas = new TreeMap<>();
 
   /** Returns the schema of {@code type}, which for a record is a reference. */
@@ -26,10 +32,17 @@ public final class SchemaRegistry {
     return Collections.unmodifiableMap(schemas);
   }
 
-  /** Returns a reference to {@code schema}. */
-  Map<String, Object> registerSchema(Class<?> type, Map<String, Object> schema) {
-    String name = names.computeIfAbsent(type, this::chooseName);
-    schemas.put(name, schema);
+  /** Returns a reference to the schema of {@code type}, which {@code describer} builds once. */
+  Map<String, Object> registerSchema(
+      Class<?> type, boolean isAlternative, Supplier<Map<String, Object>> describer) {
+    var key = new SchemaKey(type, isAlternative);
+    String name = names.get(key);
+    if (name == null) {
+      name = chooseName(type);
+      // A recursive type finds this name while it is described.
+      names.put(key, name);
+      schemas.put(name, describer.get());
+    }
     return Map.of("$ref", "#/components/schemas/" + name);
   }
 
@@ -40,7 +53,7 @@ public final class SchemaRegistry {
         ((enclosing == null ? "" : enclosing.getSimpleName()) + type.getSimpleName())
             .replaceAll("\\W", "_");
     String name = baseName;
-    for (int suffix = 2; schemas.containsKey(name); suffix++) {
+    for (int suffix = 2; names.containsValue(name); suffix++) {
       name = baseName + suffix;
     }
     return name;

@@ -78,8 +78,21 @@ final class StateRewriter {
               type,
               (Map<?, ?>) value,
               previous instanceof UnknownData.InMap stored ? stored.values() : Map.of());
+      case SealedCodec sealed ->
+          writeAlternative(sealed.getAlternative(value), type, value, previous);
       default -> writeRecord((RecordCodec) codec, type, value, previous, hasPredecessor);
     }
+  }
+
+  /** A stored record of another alternative is no predecessor. */
+  private void writeAlternative(
+      RecordCodec codec, Class<?> type, Object record, @Nullable UnknownData previous) {
+    boolean isSame =
+        previous instanceof UnknownData.InRecord stored && stored.codec().equals(codec);
+    if (previous != null && !isSame) {
+      check.recordRemoval(type, previous.strictestMember());
+    }
+    writeRecord(codec, type, record, isSame ? previous : null, isSame);
   }
 
   private void writeRecord(
@@ -182,7 +195,8 @@ final class StateRewriter {
 
   /** Returns normally if {@code member} may be dropped. */
   private void refuseAmbiguousElements(UnknownMember member) {
-    check.refuseIfNewer(member, "rebuilds list elements that their keys do not identify");
+    check.refuseIfNewer(
+        member, "rewrites elements of a List or Set that their keys do not identify");
     checkState(
         member.kind() != UnknownMember.Kind.OTHER_CLASS,
         "Cannot tell which list element keeps %s, since the command rebuilds elements with equal"

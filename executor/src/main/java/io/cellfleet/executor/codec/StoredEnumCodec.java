@@ -3,6 +3,7 @@ package io.cellfleet.executor.codec;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableBiMap;
+import java.lang.reflect.Field;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -21,19 +22,25 @@ record StoredEnumCodec(ImmutableBiMap<String, Enum<?>> constants) implements Typ
   static StoredEnumCodec forType(Class<?> enumType) {
     Map<String, Enum<?>> constants = new LinkedHashMap<>();
     for (Enum<?> constant : (Enum<?>[]) enumType.getEnumConstants()) {
-      try {
-        String name = Naming.STORED.getName(enumType.getField(constant.name()), constant.name());
-        checkArgument(
-            constants.put(name, constant) == null,
-            "two constants of enum %s are stored as '%s'",
-            enumType.getName(),
-            name);
-      } catch (NoSuchFieldException e) {
-        throw new IllegalArgumentException(
-            "enum %s has no field %s".formatted(enumType.getName(), constant.name()), e);
-      }
+      String name = Naming.STORED.getName(getField(constant), constant.name());
+      checkArgument(
+          constants.put(name, constant) == null,
+          "two constants of enum %s are stored as '%s'",
+          enumType.getName(),
+          name);
     }
     return new StoredEnumCodec(ImmutableBiMap.copyOf(constants));
+  }
+
+  static Field getField(Enum<?> constant) {
+    try {
+      return constant.getDeclaringClass().getField(constant.name());
+    } catch (NoSuchFieldException e) {
+      throw new IllegalArgumentException(
+          "enum %s has no field %s"
+              .formatted(constant.getDeclaringClass().getName(), constant.name()),
+          e);
+    }
   }
 
   boolean hasRenamedConstant() {

@@ -13,7 +13,8 @@ import tools.jackson.core.JsonParser;
  *
  * <p>A parser is passed at the first token of a value, and left at its last token.
  */
-sealed interface TypeCodec permits ScalarCodec, StoredEnumCodec, RecordCodec, ListCodec, MapCodec {
+sealed interface TypeCodec
+    permits ScalarCodec, StoredEnumCodec, RecordCodec, SealedCodec, ListCodec, MapCodec {
   /** Where JSON comes from, which decides how strictly it is read. */
   enum Source {
     /** A client. Unknown, missing and out-of-range members are errors. */
@@ -36,7 +37,9 @@ sealed interface TypeCodec permits ScalarCodec, StoredEnumCodec, RecordCodec, Li
     return List.of();
   }
 
-  /** Returns the outermost record type within this type, or null if it contains no record. */
+  /**
+   * Returns the outermost record or sealed type within this type, or null if it contains no record.
+   */
   default @Nullable Class<?> findRecordType() {
     return null;
   }
@@ -50,18 +53,13 @@ sealed interface TypeCodec permits ScalarCodec, StoredEnumCodec, RecordCodec, Li
     return false;
   }
 
-  /**
-   * Throws if {@link StateRewriter} could not find the predecessor of a record within this type.
-   *
-   * @param listDistance 0 outside a list, 1 for a list's element, and more within an element that
-   *     is a list or map. It restarts at 0 for the components of a record.
-   */
-  default void checkStorable(int listDistance) {}
-
   /** Returns what a member missing from a stored record reads as, if the type has such a value. */
   Optional<Object> findZeroValue();
 
-  /** Writes a plausible request value, without running application code. */
+  /**
+   * Writes a plausible request value, without running application code. The type must not be
+   * recursive.
+   */
   void writeSample(JsonGenerator generator, RandomGenerator random);
 
   /** Returns the type's OpenAPI schema, and adds the records within it to {@code schemas}. */

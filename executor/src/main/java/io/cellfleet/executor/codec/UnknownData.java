@@ -24,6 +24,7 @@ sealed interface UnknownData {
    *
    * @param components by component index; null if no component has unknown data
    */
+  @SuppressWarnings("ArrayRecordComponent") // Instances are compared by hasEqualContent.
   record InRecord(
       RecordCodec codec,
       @Nullable Entry lastEntry,

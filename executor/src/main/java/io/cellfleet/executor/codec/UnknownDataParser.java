@@ -60,16 +60,17 @@ final class UnknownDataParser {
     }
   }
 
-  private @Nullable UnknownData parseNested(TypeCodec codec, int elementIndex) {
+  private @Nullable UnknownData parseNested(@Nullable TypeCodec codec, int elementIndex) {
     WorkerThread.checkCancellation();
     boolean isObject = parser.isExpectedStartObjectToken();
     return switch (codec) {
       case RecordCodec record when isObject -> parseRecord(record, elementIndex);
+      case SealedCodec sealed -> parseNested(sealed.findAlternative(parser), elementIndex);
       case MapCodec map when isObject && map.findRecordType() != null -> parseMap(map);
       case ListCodec list
           when parser.isExpectedStartArrayToken() && list.findRecordType() != null ->
           parseList(list);
-      default -> {
+      case null, default -> {
         parser.skipChildren();
         yield null;
       }
@@ -84,11 +85,17 @@ final class UnknownDataParser {
       String name = parser.currentName();
       parser.nextToken();
       RecordMember member = codec.findMember(name);
+      if (codec.isTypeMember(name)) {
+        continue;
+      }
       if (member == null) {
         UnknownMember unknown = members.classifyMember(codec, name, parser.currentToken());
         lastEntry = new UnknownData.Entry(unknown, Json.sliceValue(parser), lastEntry);
         strictest = selectStricter(strictest, unknown);
-      } else if (parseNested(member.getCodec(), -1) instanceof UnknownData component) {
+        continue;
+      }
+      UnknownData component = parseNested(member.getCodec(), -1);
+      if (component != null) {
         if (components == null) {
           components = new UnknownData[codec.getMembers().size()];
         }

@@ -30,7 +30,12 @@ public final class ValueCodec<T> {
         @Override
         protected TypeCodec computeValue(Class<?> type) {
           TypeCodec codec = TypeCodecs.createCodec(type, CodecScope.createRoot(Naming.STORED));
-          codec.checkStorable(0);
+          TypeCodecs.streamCodecs(codec)
+              .forEach(nested -> {
+                if (nested instanceof ListCodec list) {
+                  list.checkStorable();
+                }
+              });
           return codec;
         }
       };

@@ -89,6 +89,9 @@ public final class StateScanner {
         Stream.of(plain.getRecordComponents())
             .forEach(component -> addDecodedType(component.getGenericType(), decodedTypes));
       }
+    } else if (type instanceof Class<?> plain && plain.isInterface() && plain.isSealed()) {
+      Stream.of(plain.getPermittedSubclasses())
+          .forEach(subtype -> addDecodedType(subtype, decodedTypes));
     }
   }
 
@@ -173,6 +176,8 @@ public final class StateScanner {
       case LdcInsnNode literal
           when literal.cst instanceof Type type && type.getSort() == Type.OBJECT ->
           loadClass(type.getClassName());
+      case LdcInsnNode literal when literal.cst.equals(Type.getType(byte[].class)) ->
+          Optional.of(byte[].class);
       // long.class is compiled to Long.TYPE.
       case FieldInsnNode field
           when field.getOpcode() == Opcodes.GETSTATIC

@@ -1,19 +1,20 @@
 package io.cellfleet.core.storage.schema;
 
 import java.util.List;
-import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Compares the {@code types} of two versions of a schema member. */
 final class SchemaTypes {
-  private static final Set<String> TYPES_WITHOUT_EMPTY_VALUE =
-      Set.of("record", "enum", "UUID", "Instant", "LocalDate", "Duration");
+  private static final Pattern TYPE_WITH_EMPTY_VALUE =
+      Pattern.compile(
+          "(Optional|List|Set|Map)<.*|String|boolean|int|long|double|BigDecimal|byte\\[]");
 
   private SchemaTypes() {}
 
   /** Returns whether a record that lacks a component of these types cannot be read. */
   static boolean lacksEmptyValue(List<String> types) {
-    return types.stream().anyMatch(TYPES_WITHOUT_EMPTY_VALUE::contains);
+    return types.stream().anyMatch(TYPE_WITH_EMPTY_VALUE.asMatchPredicate().negate());
   }
 
   /** Returns whether a member with the {@code recorded} types may now have the {@code declared}. */
