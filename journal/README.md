@@ -82,6 +82,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Deploys behind load balancers](load-balancers.md)
 - [Stopping without losing a request](graceful-stop.md)
 - [Surge deploys](surge.md)
+- [A cluster version gates the storage format](cluster-version.md)
 - [Comparing versions in the rollout gate](version-comparison.md)
 - [Making a Kubernetes rolling update wait for the gate](rolling-update.md)
 - [Operator commands: where each gets its facts](operator-commands.md)
