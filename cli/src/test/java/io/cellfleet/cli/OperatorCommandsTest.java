@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Runs {@code status} and {@code drain} against a stub of the admin API. */
 class OperatorCommandsTest {
@@ -46,6 +47,27 @@ class OperatorCommandsTest {
         .containsIgnoringWhitespaces(
             "node-7 ready v2 a 16 7000 1.5 MiB / 512.0 MiB 0 - node-10 draining v1")
         .contains("Nodes: 1 on v1, 1 on v2", "Rollout gate: closed\n  node-10 is draining");
+  }
+
+  @Test
+  void statusWarnsOnlyOfNodeWhoseKeyMemoryWillRunOut() {
+    ObjectNode growing = createNode("n1", "ready", "v1");
+    growing
+        .putObject("gauges")
+        .put("key_memory_remaining_seconds", 18_000)
+        .put("key_filter_bytes", 100 << 20)
+        .put("key_filter_limit_bytes", 300 << 20);
+    ObjectNode steady = createNode("n2", "ready", "v1");
+    steady.putObject("gauges").put("key_memory_remaining_seconds", -1);
+    addRoute("/v1/fleet", 200, NodeJson.encodeFleet("n1", List.of(growing, steady)));
+    addRoute("/v1/fleet/rollout-gate", 200, OPEN_GATE);
+
+    CommandResult result = runCommand(environment, "status");
+
+    assertThat(result.exitCode()).isZero();
+    assertThat(result.stdout())
+        .contains("n1 may refuse new idempotency keys in 300 minutes", "100.0 MiB of 300.0 MiB")
+        .containsOnlyOnce("may refuse");
   }
 
   @Test

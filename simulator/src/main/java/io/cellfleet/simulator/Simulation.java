@@ -154,7 +154,9 @@ public final class Simulation {
     } else {
       // In a long run, replies expire while the faults go on.
       long endNanos =
-          world.random().nextBoolean(0.15) ? world.queue().getNowNanos() + 6 * Nanos.MINUTE : 0;
+          world.random().drawChoice(Choice.LONG_RUN, 0.15)
+              ? world.queue().getNowNanos() + 6 * Nanos.MINUTE
+              : 0;
       do {
         runActions();
       } while (world.queue().getNowNanos() < endNanos);

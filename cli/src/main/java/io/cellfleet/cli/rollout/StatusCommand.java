@@ -78,6 +78,9 @@ public final class StatusCommand implements Runnable {
   private static String formatWarnings(FleetView fleet) {
     var text = new StringBuilder();
     fleet.problems().forEach(problem -> text.append(Output.escapeText(problem)).append('\n'));
+    for (FleetView.Node node : fleet.nodes()) {
+      text.append(formatKeyMemoryWarning(node));
+    }
     for (FleetView.Failure failure : fleet.failures()) {
       text.append(
           "Node %s failed at %s%s\n"
@@ -87,6 +90,21 @@ public final class StatusCommand implements Runnable {
                   failure.rejoined() ? " and has rejoined" : ""));
     }
     return text.toString();
+  }
+
+  private static String formatKeyMemoryWarning(FleetView.Node node) {
+    // An unreachable node has no gauges.
+    long remainingSeconds =
+        node.isReachable() ? node.gauges().getOrDefault("key_memory_remaining_seconds", -1L) : -1;
+    return remainingSeconds < 0
+        ? ""
+        : ("Node %s may refuse new idempotency keys in %d minutes: their filters use %s of %s. Raise"
+                + " --memory-limit, add nodes, or lower --key-retention with 'cellfleet settings'\n")
+            .formatted(
+                node.nodeId(),
+                remainingSeconds / 60,
+                Output.formatBytes(node.getGauge("key_filter_bytes")),
+                Output.formatBytes(node.getGauge("key_filter_limit_bytes")));
   }
 
   private static String formatNodes(FleetView fleet) {

@@ -21,6 +21,9 @@ public enum Choice {
   ONLY_SLOW_CELL,
   ONLY_ZOMBIE,
 
+  // Simulation
+  LONG_RUN,
+
   // FaultInjector
   LONG_FAULTS,
   SMALL_DATE_LEAD,

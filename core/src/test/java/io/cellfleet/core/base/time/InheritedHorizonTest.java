@@ -62,7 +62,7 @@ class InheritedHorizonTest {
     }
     assertThat(owner.sendRequest(early).getReply().getReplayed()).isTrue();
     owner = replaceNode(owner, 125);
-    assertThat(owner.sendRequest(late).getReply().getVersion()).isEqualTo(3);
+    assertThat(owner.sendRequest(late).getError().getCode()).isEqualTo("outcome_expired");
   }
 
   private TestNode replaceNode(TestNode node, int uptimeSeconds) {
