@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
  * the next one, and the first confirmation counts. Recovery ignores duplicates. A stalled or failed
  * writer therefore costs about one commit, and needs no detection and no write of the lease.
  */
-public final class BatchSender {
+final class BatchSender {
 
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(5);
 
@@ -63,7 +63,7 @@ public final class BatchSender {
   private boolean writerThrottled;
   private CommitTiming latestTiming = CommitTiming.NONE;
 
-  public BatchSender(
+  BatchSender(
       TaskScope scope,
       Bucket bucket,
       LeaseKeeper lease,

@@ -53,7 +53,7 @@ public final class CommitLog {
 
   private long pendingBytes;
 
-  public CommitLog(
+  CommitLog(
       TaskScope scope,
       String incarnation,
       LogSelector selector,

@@ -59,7 +59,7 @@ public final class LogSelector {
   private long recentBytes;
   private long bytesPerSecond;
 
-  public LogSelector(
+  LogSelector(
       TaskScope scope,
       LeaseKeeper lease,
       Membership membership,

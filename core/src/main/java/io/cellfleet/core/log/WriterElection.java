@@ -20,7 +20,7 @@ import java.util.List;
  * from its view of the fleet. Nodes whose views differ merely keep an extra log busy for a moment,
  * so no agreement is needed.
  */
-public final class WriterElection {
+final class WriterElection {
 
   /**
    * With more logs than this, each slows down. The fleet's segments and their deletes then stay
@@ -47,7 +47,7 @@ public final class WriterElection {
   private int logCount = 1;
   private long logCountDateSeconds;
 
-  public WriterElection(
+  WriterElection(
       NodeConfig config, StoreClock clock, Membership membership, StatusExchange statuses) {
     this.statuses = statuses;
     this.commitInterval = config.commitInterval();
@@ -57,7 +57,7 @@ public final class WriterElection {
   }
 
   /** Returns the minimum time between the PUTs of one shared log. */
-  public Duration getMinSegmentInterval() {
+  Duration getMinSegmentInterval() {
     return Duration.ofNanos(
         (long) (Math.max(1, logCount / FULL_RATE_LOG_COUNT) * commitInterval.toNanos()));
   }

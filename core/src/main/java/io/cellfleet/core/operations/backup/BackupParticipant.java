@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
  * therefore revokes an abandoned request by conditional write, which a slow backup cannot miss. The
  * node's event loop owns each instance.
  */
-public final class BackupParticipant {
+final class BackupParticipant {
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(5);
   private static final Duration ACTIVE_POLL_INTERVAL = Duration.ofMillis(500);
 
@@ -32,7 +32,7 @@ public final class BackupParticipant {
   private BackupRequest request = BackupRequest.getDefaultInstance();
   private long changeNanos;
 
-  public BackupParticipant(
+  BackupParticipant(
       TaskScope scope,
       Bucket bucket,
       LeaseKeeper lease,
@@ -46,7 +46,7 @@ public final class BackupParticipant {
   }
 
   /** The incarnation's marker must exist, so that a backup either lists it or is seen by it. */
-  public void startTimers() {
+  void startTimers() {
     scope.spawn(
         pollRequest()
             .thenRun(() ->

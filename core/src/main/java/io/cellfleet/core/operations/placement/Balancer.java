@@ -20,7 +20,7 @@ import java.util.function.BooleanSupplier;
  * <p>{@link PlacementPolicy} chooses the moves, and this class their time: it waits until the
  * imbalance has lasted, skips shards that have just moved, and pauses during a deploy.
  */
-public final class Balancer {
+final class Balancer {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
   private static final Duration MIN_IMBALANCE_DURATION = Duration.ofSeconds(5);
   private static final Duration SHARD_COOLDOWN = Duration.ofSeconds(10);
@@ -52,7 +52,7 @@ public final class Balancer {
 
   private long balancedNanos;
 
-  public Balancer(
+  Balancer(
       TaskScope scope,
       String appVersion,
       Membership membership,
@@ -67,7 +67,7 @@ public final class Balancer {
     this.enabled = enabled;
   }
 
-  public void startTimers() {
+  void startTimers() {
     balancedNanos = scope.readNanos();
     membership.addListener(fullTargets::remove);
     scope.repeat(CHECK_INTERVAL, this::startMoves);

@@ -54,7 +54,7 @@ public final class Drainer {
   private Optional<Successor> successor = Optional.empty();
 
   /** Creates a drainer that runs whenever {@code enabled} is true. */
-  public Drainer(
+  Drainer(
       TaskScope scope,
       Bucket bucket,
       RouteTable routes,

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** Runs {@link PlacementPolicy#planOffload} often enough to move a shard before its queue fills. */
-public final class HotShardOffloader {
+final class HotShardOffloader {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
   private static final Duration STATE_TRANSFER_TIMEOUT = Duration.ofSeconds(5);
 
@@ -19,7 +19,7 @@ public final class HotShardOffloader {
   private final ShardMover mover;
   private final BooleanSupplier enabled;
 
-  public HotShardOffloader(
+  HotShardOffloader(
       TaskScope scope, OwnedShards shards, ShardMover mover, BooleanSupplier enabled) {
     this.scope = scope;
     this.shards = shards;
@@ -27,7 +27,7 @@ public final class HotShardOffloader {
     this.enabled = enabled;
   }
 
-  public void startTimers() {
+  void startTimers() {
     scope.repeat(CHECK_INTERVAL, this::startMove);
   }
 

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
 /**
  * Builds the inputs of {@link PlacementPolicy}, and executes and tracks the moves that it plans.
  */
-public final class ShardMover {
+final class ShardMover {
   /** A shard is not given back to an incarnation that it left less than this long ago. */
   private static final Duration RETURN_INTERVAL = Duration.ofMinutes(6);
 
@@ -55,7 +55,7 @@ public final class ShardMover {
   /** From recent refusals. They count other sources' moves in flight, which no route shows yet. */
   private final Map<Member, Double> reportedShares = new HashMap<>();
 
-  public ShardMover(
+  ShardMover(
       TaskScope scope,
       StoreClock clock,
       Membership membership,

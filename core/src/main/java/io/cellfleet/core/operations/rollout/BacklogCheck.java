@@ -17,7 +17,7 @@ import java.util.List;
  * that period is the fleet's steady state, under throttling for example, and waiting would not
  * reduce it.
  */
-public final class BacklogCheck {
+final class BacklogCheck {
   private static final Duration BACKLOG_PERIOD = Duration.ofSeconds(20);
   private static final int MAX_PENDING_LOADS = 24;
   private static final Duration MAX_COMMIT_LAG = Duration.ofSeconds(1);
@@ -29,7 +29,7 @@ public final class BacklogCheck {
   private final CommitLog commitLog;
   private long shardChangeNanos;
 
-  public BacklogCheck(
+  BacklogCheck(
       TaskScope scope,
       NodeConfig config,
       OwnedShards shards,
@@ -43,7 +43,7 @@ public final class BacklogCheck {
     shards.addListener(_ -> shardChangeNanos = scope.readNanos());
   }
 
-  public List<String> listViolations() {
+  List<String> listViolations() {
     List<String> violations = new ArrayList<>();
     if (!scope.hasElapsed(shardChangeNanos, BACKLOG_PERIOD)) {
       checkBound(violations, "pending loads", loader.getPendingLoadCount(), MAX_PENDING_LOADS);

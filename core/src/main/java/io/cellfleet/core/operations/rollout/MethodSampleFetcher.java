@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Fetches the method samples of a {@link VersionPair}. A fleet of one version costs no call. */
-public final class MethodSampleFetcher {
+final class MethodSampleFetcher {
   /** The samples of one version's nodes, and whether all reachable ones, at least one, answered. */
   private record VersionSamples(List<MethodSamples> nodes, boolean complete) {}
 
@@ -36,7 +36,7 @@ public final class MethodSampleFetcher {
   private final ActivityMonitor activity;
   private final ProcessHistory history;
 
-  public MethodSampleFetcher(
+  MethodSampleFetcher(
       Lease ownLease,
       StoreClock clock,
       Membership membership,
@@ -51,11 +51,11 @@ public final class MethodSampleFetcher {
     this.history = history;
   }
 
-  public String getOwnVersion() {
+  String getOwnVersion() {
     return ownLease.getAppVersion();
   }
 
-  public CompletableFuture<GateDecision> checkVersion(Optional<String> toVersion) {
+  CompletableFuture<GateDecision> checkVersion(Optional<String> toVersion) {
     var ownVersion =
         new NodeVersion(
             ownLease.getNodeId(),

@@ -35,7 +35,7 @@ public final class RolloutGate {
   private CompletableFuture<Void> previousRefresh = completedFuture(null);
   private CompletableFuture<Void> latestRefresh = completedFuture(null);
 
-  public RolloutGate(
+  RolloutGate(
       String nodeId,
       Membership membership,
       StatusExchange statuses,

@@ -24,7 +24,7 @@ import java.util.function.BooleanSupplier;
  * the shards that this node is likely to claim. Nothing is wrong if it does not: a claim is
  * conditional on its record.
  */
-public final class ClaimPrefetcher {
+final class ClaimPrefetcher {
   private static final Duration RETENTION = Duration.ofSeconds(2);
 
   /** When most of the fleet has failed, the claims themselves use all of the store's capacity. */
@@ -43,7 +43,7 @@ public final class ClaimPrefetcher {
   private final long maxBytes;
   private final Map<ShardId, PrefetchedRecord> records = new LinkedHashMap<>();
 
-  public ClaimPrefetcher(
+  ClaimPrefetcher(
       TaskScope scope,
       NodeConfig config,
       OwnershipStore store,
@@ -63,7 +63,7 @@ public final class ClaimPrefetcher {
     membership.addFenceListener(member -> prefetchShards(member.getIncarnation()));
   }
 
-  public void prefetchResult(PendingRecovery recovery) {
+  void prefetchResult(PendingRecovery recovery) {
     records.forEach((shard, record) -> {
       if (record.owner().equals(recovery.getIncarnation())) {
         layers.prefetchRange(recovery.getRecords(), shard.getHashRange(), maxBytes);

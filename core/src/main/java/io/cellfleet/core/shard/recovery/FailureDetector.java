@@ -89,7 +89,7 @@ public final class FailureDetector {
   private final RecoveryFailures failures;
   private final Map<String, Watch> watches = new LinkedHashMap<>();
 
-  public FailureDetector(
+  FailureDetector(
       TaskScope scope,
       StoreClock clock,
       Bucket bucket,

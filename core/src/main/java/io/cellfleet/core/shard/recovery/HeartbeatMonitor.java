@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Lease expiry, in {@code FailureDetector}, covers the failures that no vote decides.
  */
-public final class HeartbeatMonitor {
+final class HeartbeatMonitor {
 
   private static final int MAX_SUBJECT_COUNT = 8;
 
@@ -51,7 +51,7 @@ public final class HeartbeatMonitor {
   private final Counters counters;
   private Map<Member, Subject> subjects = new HashMap<>();
 
-  public HeartbeatMonitor(
+  HeartbeatMonitor(
       TaskScope scope,
       Membership membership,
       PeerObserver observer,
@@ -65,7 +65,7 @@ public final class HeartbeatMonitor {
     this.counters = counters;
   }
 
-  public void startTimers() {
+  void startTimers() {
     // A killed process refuses connections, which need not wait for the next heartbeat.
     membership.addListener(incarnation ->
         Optional.ofNullable(membership.findMember(incarnation))

@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * recovered lease is retired only once no shard with one of its recovered records still names it. A
  * delayed handoff may name it later, but under a generation for which it has no records.
  */
-public final class IncarnationSweeper {
+final class IncarnationSweeper {
   private static final Logger logger = LoggerFactory.getLogger(IncarnationSweeper.class);
 
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(20);
@@ -52,7 +52,7 @@ public final class IncarnationSweeper {
   private final Membership membership;
   private final RouteTable routes;
 
-  public IncarnationSweeper(
+  IncarnationSweeper(
       Bucket bucket,
       LeaseStore leases,
       LayerStore layers,
@@ -67,7 +67,7 @@ public final class IncarnationSweeper {
     this.routes = routes;
   }
 
-  public void startTimers(TaskScope scope) {
+  void startTimers(TaskScope scope) {
     var oneAtATime = new WeightedSemaphore(1);
     scope.repeatSequentially(
         () -> membership.scaleInterval(SWEEP_INTERVAL),

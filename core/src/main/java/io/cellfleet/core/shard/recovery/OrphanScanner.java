@@ -94,7 +94,7 @@ public final class OrphanScanner implements RouteRepair {
   /** When this node last saw a joining peer, within {@link #PEER_JOIN_TIMEOUT}. */
   private long peerJoinNanos;
 
-  public OrphanScanner(
+  OrphanScanner(
       TaskScope scope,
       RouteTable routes,
       Membership membership,

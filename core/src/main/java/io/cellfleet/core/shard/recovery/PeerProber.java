@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Calls suspected peers, and asks other peers to do so. */
-public final class PeerProber {
+final class PeerProber {
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
 
   private final TaskScope scope;
@@ -29,8 +29,7 @@ public final class PeerProber {
   private final Set<String> slowIncarnations = new HashSet<>();
   private final List<Consumer<String>> slowProbeListeners = new ArrayList<>();
 
-  public PeerProber(
-      TaskScope scope, Membership membership, PeerClient peers, StatusExchange statuses) {
+  PeerProber(TaskScope scope, Membership membership, PeerClient peers, StatusExchange statuses) {
     this.scope = scope;
     this.membership = membership;
     this.peers = peers;
@@ -40,7 +39,7 @@ public final class PeerProber {
   /**
    * Answers a peer that asks whether this node, too, finds the process of {@code incarnation} gone.
    */
-  public CompletableFuture<Boolean> checkProcessGone(String incarnation) {
+  CompletableFuture<Boolean> checkProcessGone(String incarnation) {
     Member member = membership.findMember(incarnation);
     return member == null
         ? completedFuture(false)

@@ -55,7 +55,7 @@ public final class ShardClaimer {
   private final WeightedSemaphore limiter = new WeightedSemaphore(MAX_CLAIMING_BYTES);
   private int claimCount;
 
-  public ShardClaimer(
+  ShardClaimer(
       TransferBuilder transfers,
       ClaimPrefetcher prefetcher,
       OwnershipStore store,
