@@ -97,7 +97,7 @@ public final class DoctorCommand implements Runnable {
             damage.isEmpty() ? Status.OK : Status.FAILED,
             "%d cells with %s are intact; %d objects are damaged"
                 .formatted(sizes.getCount(), Output.formatBytes(sizes.getSum()), damage.size())));
-    if (!damage.containsKey(SchemaStore.KEY) && connection.findSchema().isEmpty()) {
+    if (!damage.containsKey(SchemaStore.KEY) && !MetadataVerifier.hasRecordedMembers(connection)) {
       addResult(
           new CheckResult(
               "schema",

@@ -44,8 +44,13 @@ record MetadataVerifier(
         .forEach(this::verifySegments);
   }
 
+  /** A fleet without an application has a schema only for its cluster version. */
+  static boolean hasRecordedMembers(BucketConnection connection) {
+    return connection.findSchema().filter(schema -> schema.getMembersCount() > 0).isPresent();
+  }
+
   private void verifySchema(List<Lease> leases) {
-    if (connection.findSchema().filter(schema -> schema.getMembersCount() > 0).isEmpty()
+    if (!hasRecordedMembers(connection)
         && leases.stream().anyMatch(MissingSchemaCheck::impliesSchema)) {
       throw new CorruptObjectException(SchemaStore.KEY, "is missing");
     }

@@ -159,7 +159,7 @@ final class NodeOptions extends OptionGroup {
         ignoresFleetId ? FleetTokens.NONE : FleetTokens.readEnvironment(System.getenv()));
   }
 
-  private ApplicationSchema describeSchema(Application application, String version) {
+  ApplicationSchema describeSchema(Application application, String version) {
     if (applicationJars.isEmpty()) {
       checkOption(replacedPaths.isEmpty(), "--replaces requires --app");
       return ApplicationSchema.getDefaultInstance();

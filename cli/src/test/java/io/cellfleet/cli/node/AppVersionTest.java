@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.cellfleet.examples.Inventory;
+import io.cellfleet.executor.Application;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +32,19 @@ class AppVersionTest {
 
     options.appVersion = "v2";
     assertThat(options.resolveAppVersion()).isEqualTo("v2");
+  }
+
+  @Test
+  void recordSchemaSkipsCheckOnlyForTheVersionThatItNames() {
+    NodeOptions options = new NodeOptions();
+    options.applicationJars = List.of(Path.of("shop.jar"));
+    Application application = Application.fromClasses(List.of(Inventory.class));
+    assertThat(options.describeSchema(application, "v2").getUnchecked()).isFalse();
+
+    options.uncheckedVersion = "v2";
+
+    assertThat(options.describeSchema(application, "v2").getUnchecked()).isTrue();
+    assertThat(options.describeSchema(application, "v3").getUnchecked()).isFalse();
   }
 
   private static String computeVersion(Path... jars) throws IOException {
