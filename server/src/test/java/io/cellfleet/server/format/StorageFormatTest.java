@@ -17,8 +17,10 @@ import io.cellfleet.core.proto.LogBatch;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.RecordBlock;
+import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.Segment;
 import io.cellfleet.core.storage.bucket.Frames;
+import io.cellfleet.core.storage.schema.SchemaStore;
 import io.cellfleet.server.testing.RawHttpClient.Response;
 import java.io.IOException;
 import java.time.Duration;
@@ -195,9 +197,21 @@ final class StorageFormatTest {
       }
       assertCell(cellId, 5, "claimed=12", "phases=first;", "unclaimed=12");
     }
-    // A node rewrites the schema if it derives other members or another fingerprint.
-    assertThat(fleet.downloadBucket().objects().get("schema"))
-        .isEqualTo(bucket.objects().get("schema"));
+    // A node adds its classes, and must derive the members and fingerprint that the release did.
+    RecordedSchema upgraded = decodeSchema(fleet.downloadBucket());
+    assertThat(upgraded.getClassesList()).isNotEmpty();
+    assertThat(
+            upgraded.toBuilder()
+                .clearClasses()
+                .clearClassFingerprints()
+                .clearFingerprintsWithClasses()
+                .build())
+        .isEqualTo(decodeSchema(bucket));
+  }
+
+  private static RecordedSchema decodeSchema(BucketSnapshot bucket) {
+    return Frames.decode(
+        SchemaStore.KEY, bucket.objects().get(SchemaStore.KEY), RecordedSchema.parser());
   }
 
   @ParameterizedTest
