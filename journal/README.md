@@ -57,6 +57,7 @@ failures follow, as they were written at the time; a note at the top says what a
 
 ## A node under load
 
+- [One memory plan](memory-plan.md)
 - [I/O threads around one protocol loop](threads.md)
 - [Three nodes through a deploy](dense-deploy.md)
 - [One admission queue](admission-queue.md)
@@ -92,6 +93,7 @@ failures follow, as they were written at the time; a note at the top says what a
 
 ## Verification
 
+- [Subsystems and the lifecycle](subsystems.md)
 - [How the simulator checks the core](simulator.md)
 - [Modelling the protocol as built](models.md)
 - [Checking histories by version](history-checker.md)
