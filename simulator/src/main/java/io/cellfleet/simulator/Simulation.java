@@ -13,6 +13,7 @@ import io.cellfleet.simulator.environment.TraceAppender;
 import io.cellfleet.simulator.environment.World;
 import io.cellfleet.simulator.fault.DeliveryFaults;
 import io.cellfleet.simulator.fault.FaultInjector;
+import io.cellfleet.simulator.fault.Finalization;
 import io.cellfleet.simulator.fault.ObjectCorruption;
 import io.cellfleet.simulator.fleet.Clients;
 import io.cellfleet.simulator.fleet.Fleet;
@@ -28,6 +29,7 @@ import io.cellfleet.simulator.invariant.BoundedOwnershipRecords;
 import io.cellfleet.simulator.invariant.Convergence;
 import io.cellfleet.simulator.invariant.DrainDeadline;
 import io.cellfleet.simulator.invariant.FailoverDeadline;
+import io.cellfleet.simulator.invariant.FormatOrder;
 import io.cellfleet.simulator.invariant.HealthyNodeNeverFenced;
 import io.cellfleet.simulator.invariant.InitialDates;
 import io.cellfleet.simulator.invariant.MutableKeysNeverDeleted;
@@ -58,6 +60,7 @@ public final class Simulation {
   private final Operator operator;
   private final FaultInjector faultInjector;
   private final ObjectCorruption corruption;
+  private final Finalization finalization;
   private final Convergence convergence;
   private final BoundedBucketGrowth bucketGrowth;
   private final ScriptCell scriptCell;
@@ -76,6 +79,7 @@ public final class Simulation {
                 new HealthyNodeNeverFenced(),
                 new MutableKeysNeverDeleted(),
                 new BoundedOwnershipRecords(),
+                new FormatOrder(),
                 new AccurateCorruptionErrors(corruption),
                 bucketGrowth,
                 new InitialDates(world)));
@@ -95,6 +99,7 @@ public final class Simulation {
     clients = new Clients(world, scenario, fleet, testCell, invariants);
     operator = new Operator(world, scenario, fleet, invariants);
     faultInjector = new FaultInjector(world, fleet, operator, clients, corruption);
+    finalization = new Finalization(world, fleet, operator, faultInjector);
     convergence = new Convergence(queue, fleet, clients);
   }
 
@@ -231,7 +236,15 @@ public final class Simulation {
 
   private void runActions() {
     List<FaultKind> faultKinds = List.copyOf(scenario.faultKinds());
+    // A fifth of the fleets that postpone their finalization end without it.
+    int finalizationIndex =
+        scenario.startsFinalized()
+            ? -1
+            : world.random().nextInt(scenario.actionCount() * 5 / 4 + 1);
     for (int index = 0; index < scenario.actionCount(); index++) {
+      if (index == finalizationIndex) {
+        finalization.startFinalization(/* addsFaults= */ !faultKinds.isEmpty());
+      }
       world
           .queue()
           .runFor(
@@ -263,6 +276,9 @@ public final class Simulation {
       if (world.random().nextBoolean(0.25)) {
         world.queue().runFor(World.MAX_DELAY_NANOS);
       }
+    }
+    if (corruption.getDamagedKey().isEmpty()) {
+      finalization.waitUntilUpgraded();
     }
     world.trace().printLine("phase", () -> "wait for stable ownership");
     convergence.waitUntilOwnershipIsStable();

@@ -47,7 +47,8 @@ final class FleetRun {
             Set.of(),
             0,
             0,
-            false);
+            /* soak= */ false,
+            /* startsFinalized= */ true);
     queue = new EventQueue(seed);
     world =
         World.create(

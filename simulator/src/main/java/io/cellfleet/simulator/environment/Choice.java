@@ -20,6 +20,10 @@ public enum Choice {
   ONLY_STORE_DELAY,
   ONLY_SLOW_CELL,
   ONLY_ZOMBIE,
+  POSTPONED_FINALIZATION,
+
+  // Finalization
+  DELAYED_LEASE_UPGRADE,
 
   // Simulation
   LONG_RUN,

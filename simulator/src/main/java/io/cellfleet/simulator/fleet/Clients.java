@@ -71,7 +71,7 @@ public final class Clients {
     this.invariants = invariants;
     random = world.random();
     generator = new OperationGenerator(world, scenario);
-    history = new HistoryChecker(testCell);
+    history = new HistoryChecker(testCell, scenario.startsFinalized());
   }
 
   /** Calls {@code listener} in the task in which a node receives an attempt. */

@@ -77,7 +77,7 @@ public final class Fleet {
             scenario.memoryLimitBytes(),
             scenario.commitInterval(),
             scenario.tuning(),
-            /* postponesFinalization= */ false);
+            /* postponesFinalization= */ !scenario.startsFinalized());
     addressCount = fleetIndex * ADDRESSES_PER_FLEET;
   }
 

@@ -104,6 +104,12 @@ public final class Operator {
     }
   }
 
+  /** Asks {@code process} to finalize the cluster version. A fault may prevent that. */
+  public void finalizeClusterVersion(NodeProcess process) {
+    recordAction("finalize", process.toString());
+    callNode(process, Node::finalizeClusterVersion, _ -> {});
+  }
+
   /** Drains a running process, and stops it once it is drained and the delay has elapsed. */
   public void terminateNode(NodeProcess process, long shutdownDelayNanos, boolean restart) {
     EventQueue queue = world.queue();

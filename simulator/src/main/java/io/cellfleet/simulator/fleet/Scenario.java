@@ -21,6 +21,7 @@ import java.util.Set;
  *     together would prevent (swarm testing)
  * @param actionCount the number of faults and operator actions
  * @param soak whether the simulation also checks that the bucket's size levels off
+ * @param startsFinalized if false, every node postpones the finalization of the cluster version
  */
 public record Scenario(
     int nodeCount,
@@ -34,7 +35,8 @@ public record Scenario(
     Set<FaultKind> faultKinds,
     int actionCount,
     long maxActionIntervalNanos,
-    boolean soak) {
+    boolean soak,
+    boolean startsFinalized) {
   public static final int MAX_NODE_COUNT = 7;
 
   private static final ImmutableMap<Choice, FaultKind> SINGLE_FAULTS =
@@ -127,7 +129,8 @@ public record Scenario(
         drawFaultKinds(mode, random),
         random.nextInt(3, targeted ? 10 : 50),
         random.nextLogUniform(2 * Nanos.SECOND, 20 * Nanos.SECOND),
-        !targeted && random.nextBoolean(0.02));
+        !targeted && random.nextBoolean(0.02),
+        mode == Mode.RESTORE || !random.drawChoice(Choice.POSTPONED_FINALIZATION, 0.3));
   }
 
   /** Scripts multiply their messages, so the limit for handlers must stay out of their reach. */
