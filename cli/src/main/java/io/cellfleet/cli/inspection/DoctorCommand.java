@@ -45,11 +45,10 @@ public final class DoctorCommand implements Runnable {
     Map<String, String> damagedObjects = Map.of();
     try (BucketConnection connection = bucket.openConnection()) {
       boolean readable = new StoreChecks(connection, this::addResult).runChecks();
-      if (readable) {
-        var defaults = (EnvironmentDefaults) spec.commandLine().getDefaultValueProvider();
-        new FleetIdCheck(connection, FleetTokens.readEnvironment(defaults.environment()))
-            .runCheck()
-            .ifPresent(this::addResult);
+      var defaults = (EnvironmentDefaults) spec.commandLine().getDefaultValueProvider();
+      FleetTokens tokens = FleetTokens.readEnvironment(defaults.environment());
+      if (readable && !tokens.equals(FleetTokens.NONE)) {
+        addResult(new FleetIdCheck(connection, tokens).runCheck());
       }
       if (readable && !skipData) {
         damagedObjects = verifyData(connection);

@@ -6,6 +6,7 @@ import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.Segment;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.fleet.FleetIdStore;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.reader.BucketReader;
 import io.cellfleet.core.storage.schema.MissingSchemaCheck;
@@ -33,6 +34,8 @@ record MetadataVerifier(
                 (scope, bucket) -> new BackupRequestStore(scope, bucket).findRequest()))
         .ifPresent(damageHandler);
     findDamage(connection::readRestoreRecord).ifPresent(damageHandler);
+    findDamage(() -> connection.callBucket((_, bucket) -> new FleetIdStore(bucket).findId()))
+        .ifPresent(damageHandler);
     leases.stream()
         .map(Lease::getIncarnation)
         .filter(incarnation -> !members.contains(incarnation))

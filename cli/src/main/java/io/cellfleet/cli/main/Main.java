@@ -13,6 +13,7 @@ import io.cellfleet.cli.converter.SocketAddressConverter;
 import io.cellfleet.cli.dev.DevCommand;
 import io.cellfleet.cli.inspection.DoctorCommand;
 import io.cellfleet.cli.inspection.ExportCommand;
+import io.cellfleet.cli.inspection.InitCommand;
 import io.cellfleet.cli.inspection.InspectCommand;
 import io.cellfleet.cli.inspection.SettingsCommand;
 import io.cellfleet.cli.node.NodeCommand;
@@ -52,6 +53,7 @@ import picocli.CommandLine.ScopeType;
     versionProvider = Main.ManifestVersion.class,
     subcommands = {
       DevCommand.class,
+      InitCommand.class,
       NodeCommand.class,
       StatusCommand.class,
       DrainCommand.class,

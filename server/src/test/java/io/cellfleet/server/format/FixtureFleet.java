@@ -197,7 +197,7 @@ final class FixtureFleet implements AutoCloseable {
     S3ObjectStore nodeClient = createStoreClient(loop);
     var environment =
         new NodeEnvironment(
-            clock,
+            shiftWallClock(clock),
             loop,
             new SecureRandom(),
             interceptStore(nodeId, nodeClient),
@@ -220,6 +220,21 @@ final class FixtureFleet implements AutoCloseable {
         stallRules.stream().anyMatch(rule -> rule.test(nodeId, request))
             ? new CompletableFuture<>()
             : delegate.send(request, pool, timeout).thenApply(this::shiftDate);
+  }
+
+  /** Three nodes would otherwise dispute the shifted date. */
+  private Clock shiftWallClock(Clock clock) {
+    return new Clock() {
+      @Override
+      public long readNanos() {
+        return clock.readNanos();
+      }
+
+      @Override
+      public long readWallMillis() {
+        return clock.readWallMillis() + dateOffsetSeconds * 1_000;
+      }
+    };
   }
 
   private StoreResponse shiftDate(StoreResponse response) {
