@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -156,10 +157,15 @@ class UpgradeScenarios extends LedgerScenario {
                     () -> LeaseStore.hasFinalRecords(bucket.readLease(incarnation)));
                 finalizeClusterVersion(upgraded.getFirst());
               });
+          var wasReady = new AtomicBoolean();
           Polling.waitUntil(
               "three later incarnations of the resumed node are fenced",
               Duration.ofMinutes(2),
-              () -> countFencedLeases(older) >= 4);
+              () -> {
+                wasReady.compareAndSet(false, older.isReady());
+                return countFencedLeases(older) >= 4;
+              });
+          results.recordTimingCheck("the resumed node was ready", wasReady, !wasReady.get());
           expectFormat2();
           replaceAfterCrash(List.of(older), CURRENT);
         });
