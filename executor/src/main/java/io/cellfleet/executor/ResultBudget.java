@@ -33,10 +33,6 @@ public final class ResultBudget {
     this(plan.addShare(SHARE));
   }
 
-  public static ResultBudget createForHeap() {
-    return new ResultBudget(ProcessMemory.createDefaultPlan());
-  }
-
   long getLimitBytes() {
     return pool.getCapacityBytes();
   }

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpServer;
 import io.cellfleet.core.base.config.Tuning;
+import io.cellfleet.executor.ProcessMemory;
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.s3.BucketLocation;
@@ -52,7 +53,7 @@ final class FleetNodeFactoryTest {
                     return System.nanoTime();
                   },
                   (_, _, _, _) -> new CompletableFuture<>(),
-                  ResultBudget.createForHeap(),
+                  new ResultBudget(ProcessMemory.createDefaultPlan()),
                   new BoundPorts(1, 2, false));
       var _ = loop.submit(hosted.node()::start);
       await().atMost(Duration.ofSeconds(60)).until(() -> requestCount.get() > 0);

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.proto.NodeFailure;
+import io.cellfleet.executor.ProcessMemory;
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.testing.FakeNode;
@@ -75,7 +76,7 @@ final class DashboardTest {
                   null,
                   api,
                   HttpLimits.DEFAULT,
-                  ResultBudget.createForHeap(),
+                  new ResultBudget(ProcessMemory.createDefaultPlan()),
                   (_, _, _) -> {})
               .getAddress();
     }
