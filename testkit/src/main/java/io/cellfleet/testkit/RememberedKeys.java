@@ -33,7 +33,7 @@ final class RememberedKeys {
     }
     checkArgument(
         entry.fingerprint() == probe.fingerprint(),
-        "idempotencyKey=%s was already used with another method or argument",
+        "idempotencyKey=%s was already used with another method, argument or precondition",
         command.getIdempotencyKey());
     throw new IllegalStateException(
         "outcome_expired: the response to idempotencyKey=%s has expired; applied=%s"

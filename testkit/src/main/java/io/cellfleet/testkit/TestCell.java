@@ -1,8 +1,12 @@
 package io.cellfleet.testkit;
 
 import io.cellfleet.api.MethodReference;
+import io.cellfleet.core.proto.Precondition;
+import io.cellfleet.core.proto.VersionSet;
+import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.executor.Empty;
 import java.io.Serializable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls the commands and queries of one cell of a {@link TestFleet}, as in {@code
@@ -30,42 +34,70 @@ public final class TestCell<C> {
   }
 
   private final TestFleet fleet;
-  private final String cellId;
+  private final CellId cell;
 
   /** Empty for none. */
   private final String idempotencyKey;
 
-  TestCell(TestFleet fleet, String cellId, String idempotencyKey) {
+  private final @Nullable Precondition precondition;
+
+  TestCell(
+      TestFleet fleet, CellId cell, String idempotencyKey, @Nullable Precondition precondition) {
+    this.precondition = precondition;
     this.fleet = fleet;
-    this.cellId = cellId;
+    this.cell = cell;
     this.idempotencyKey = idempotencyKey;
   }
 
   /**
    * Returns a handle whose commands have {@code key}. For 2 minutes of the fleet's time, a repeat
-   * gets the first result or rejection and does not run, and another command throws {@link
+   * gets the first result or exception and does not run, and another command throws {@link
    * IllegalArgumentException}. A later repeat within 24 hours throws {@link IllegalStateException},
    * where a fleet answers 410.
    */
   public TestCell<C> withIdempotencyKey(String key) {
-    return new TestCell<>(fleet, cellId, key);
+    return new TestCell<>(fleet, cell, key, precondition);
+  }
+
+  /** Returns the cell's current {@code Cell-Version}. */
+  public long getVersion() {
+    return fleet.getVersion(cell);
+  }
+
+  /**
+   * Returns a handle whose calls throw {@link PreconditionFailedException} if a command, alarm or
+   * message has written to the cell since {@code version}. This replaces any other precondition.
+   */
+  public TestCell<C> withExpectedVersion(long version) {
+    return withPrecondition(
+        Precondition.newBuilder().setIfMatch(VersionSet.newBuilder().addVersions(version)));
+  }
+
+  /** Like {@link #withExpectedVersion}, but commands require a cell without state and alarms. */
+  public TestCell<C> withExpectedAbsence() {
+    return withPrecondition(
+        Precondition.newBuilder().setIfNoneMatch(VersionSet.newBuilder().setAny(true)));
+  }
+
+  private TestCell<C> withPrecondition(Precondition.Builder newPrecondition) {
+    return new TestCell<>(fleet, cell, idempotencyKey, newPrecondition.build());
   }
 
   @SuppressWarnings("unchecked") // R is the return type of the method.
   public <A extends Record, R> R callMethod(ResultReference<C, A, R> method, A argument) {
-    return (R) fleet.callMethod(cellId, idempotencyKey, method, argument);
+    return (R) fleet.callMethod(cell.id(), idempotencyKey, precondition, method, argument);
   }
 
   @SuppressWarnings("unchecked") // R is the return type of the method.
   public <R> R callMethod(ResultReference.WithoutArgument<C, R> method) {
-    return (R) fleet.callMethod(cellId, idempotencyKey, method, new Empty());
+    return (R) fleet.callMethod(cell.id(), idempotencyKey, precondition, method, new Empty());
   }
 
   public <A extends Record> void callMethod(MethodReference<C, A> method, A argument) {
-    fleet.callMethod(cellId, idempotencyKey, method, argument);
+    fleet.callMethod(cell.id(), idempotencyKey, precondition, method, argument);
   }
 
   public void callMethod(MethodReference.WithoutArgument<C> method) {
-    fleet.callMethod(cellId, idempotencyKey, method, new Empty());
+    fleet.callMethod(cell.id(), idempotencyKey, precondition, method, new Empty());
   }
 }

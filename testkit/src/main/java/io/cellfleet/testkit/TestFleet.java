@@ -3,30 +3,22 @@ package io.cellfleet.testkit;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
-import io.cellfleet.api.RejectionException;
-import io.cellfleet.core.base.config.Tuning;
-import io.cellfleet.core.cell.execution.SystemCommands;
 import io.cellfleet.core.proto.Acknowledgement;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.Delivery;
 import io.cellfleet.core.proto.OutboxEntry;
+import io.cellfleet.core.proto.Precondition;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.StoredClass;
-import io.cellfleet.core.proto.StoredReply;
 import io.cellfleet.core.spi.AcceptedSchema;
 import io.cellfleet.core.spi.CellExecutor;
-import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.schema.ClassHistory;
 import io.cellfleet.core.storage.schema.SchemaHistory;
 import io.cellfleet.core.storage.state.Alarms;
 import io.cellfleet.core.storage.state.CellId;
-import io.cellfleet.core.storage.state.CellLimits;
-import io.cellfleet.core.storage.state.CellState;
-import io.cellfleet.core.storage.state.IdempotencyRecords;
 import io.cellfleet.core.storage.state.Inbox;
 import io.cellfleet.core.storage.state.Outbox;
 import io.cellfleet.core.storage.state.Table;
@@ -42,13 +34,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cells in memory, run by the transaction, JSON, alarm and message code of a node.
@@ -62,14 +53,10 @@ import java.util.concurrent.CompletableFuture;
 public final class TestFleet {
   private static final Instant START_TIME = Instant.parse("2030-01-01T00:00:00Z");
 
-  private static final Duration DEDUPLICATION_WINDOW = Duration.ofMinutes(2);
-
   /** Fails a test whose alarms or messages cause each other without end. */
   private static final int MAX_STEP_COUNT = 100_000;
 
-  private final Map<CellId, CellState> states = new TreeMap<>();
-  private final Map<ByteString, RejectionException> rejectionsByBody = new HashMap<>();
-  private final RememberedKeys rememberedKeys = new RememberedKeys();
+  private final CellStates cells = new CellStates();
   private Application application;
   private SchemaGuard schemaGuard;
   private RecordedSchema recordedSchema;
@@ -119,9 +106,13 @@ public final class TestFleet {
 
   /** Returns a handle to a cell, which need not have been written. */
   public <C> TestCell<C> getCell(Class<C> cellClass, String cellId) {
-    var _ = application.getTypeName(cellClass);
+    String type = application.getTypeName(cellClass);
     Names.checkId("cell id", cellId);
-    return new TestCell<>(this, cellId, /* idempotencyKey= */ "");
+    return new TestCell<>(
+        this,
+        CellStates.getCellId(type, cellId),
+        /* idempotencyKey= */ "",
+        /* precondition= */ null);
   }
 
   /** Returns the clock's time. Cells see it rounded up to a whole second. */
@@ -164,7 +155,16 @@ public final class TestFleet {
     currentTime = endTime;
   }
 
-  Object callMethod(String cellId, String idempotencyKey, Serializable reference, Record argument) {
+  long getVersion(CellId cell) {
+    return cells.getState(cell).version();
+  }
+
+  Object callMethod(
+      String cellId,
+      String idempotencyKey,
+      @Nullable Precondition precondition,
+      Serializable reference,
+      Record argument) {
     CellMethod method = application.resolveReference(reference);
     checkArgument(
         method.getKind() != MethodKind.HANDLER,
@@ -172,6 +172,13 @@ public final class TestFleet {
         method);
     CellRequest.Builder request = method.createRequest(cellId, argument);
     request.setIdempotencyKey(request.getCommand() ? idempotencyKey : "");
+    if (precondition != null) {
+      checkArgument(
+          request.getCommand() || !precondition.hasIfNoneMatch(),
+          "%s is a query, which cannot expect its cell's absence",
+          method);
+      request.setPrecondition(precondition);
+    }
     RequestSizes.checkRequest(request);
     ByteString result = executeRequest(request);
     return new ValueCodec<>(method.getResultType()).decodeValue(result, "result");
@@ -180,8 +187,8 @@ public final class TestFleet {
   /** Delivers the first message of each pair of cells, and returns whether any succeeded. */
   private boolean deliverNextMessages(List<IllegalStateException> failures) {
     boolean delivered = false;
-    for (CellId sender : List.copyOf(states.keySet())) {
-      Table data = getState(sender).data();
+    for (CellId sender : cells.listCells()) {
+      Table data = cells.getState(sender).data();
       for (long hash = Outbox.findReceiverHash(data, 0);
           hash < Long.MAX_VALUE;
           hash = Outbox.findReceiverHash(data, hash + 1)) {
@@ -205,7 +212,7 @@ public final class TestFleet {
             .setIdempotencyKey(Inbox.getMessageKey(sender, message))
             .setDelivery(
                 Delivery.newBuilder()
-                    .setSenderOutboxBytes(Outbox.countBytes(getState(sender).data()))));
+                    .setSenderOutboxBytes(Outbox.countBytes(cells.getState(sender).data()))));
     executeRequest(
         createCommand(message.getType(), message.getId())
             .setIdempotencyKey(Inbox.getMessageKey(sender, message))
@@ -218,9 +225,10 @@ public final class TestFleet {
 
   private boolean fireNextAlarm(Instant endTime) {
     Optional<Map.Entry<CellId, Alarm>> next =
-        states.keySet().stream()
+        cells.listCells().stream()
             .flatMap(cell ->
-                Alarms.listDueAlarms(getState(cell).data(), endTime.getEpochSecond(), 1).stream()
+                Alarms.listDueAlarms(cells.getState(cell).data(), endTime.getEpochSecond(), 1)
+                    .stream()
                     .map(alarm -> Map.entry(cell, alarm)))
             .min(Comparator.comparingLong(entry -> entry.getValue().getDateSeconds()));
     if (next.isEmpty()) {
@@ -250,81 +258,22 @@ public final class TestFleet {
     }
   }
 
-  /** Commits the request's writes and returns its result, or throws what the cell threw. */
   private ByteString executeRequest(CellRequest.Builder builder) {
     CellRequest request =
         builder
             .setEarliestDateSeconds(currentTime.getEpochSecond())
             .setDateSeconds(Alarms.roundUpToSeconds(currentTime))
             .build();
-    var cell =
-        new CellId(
-            CellId.computeHash(request.getType(), request.getId()),
-            request.getType(),
-            request.getId());
-    CellState state =
-        getState(cell).expireReplies(currentTime.minus(DEDUPLICATION_WINDOW).getEpochSecond());
-    boolean hasClientKey =
-        !request.getIdempotencyKey().isEmpty() && !SystemCommands.isSystemCommand(request);
-    Optional<StoredReply> earlierReply = IdempotencyRecords.findReply(state, request);
-    if (hasClientKey && earlierReply.isPresent()) {
-      return replayReply(request, earlierReply.get());
-    }
-    if (hasClientKey) {
-      rememberedKeys.checkKeyIsNew(cell, request);
-    }
-    List<Throwable> thrown = new ArrayList<>(1);
+    return cells.executeRequest(request, this::createExecutor);
+  }
+
+  private CellExecutor createExecutor(Consumer<Throwable> exceptionListener) {
     var runner =
-        new TransactionRunner(application, schemaGuard, (_, exception) -> thrown.add(exception));
-    CellExecutor executor =
-        (call, data) ->
-            schemaGuard.runCall(
-                () -> CompletableFuture.completedFuture(runner.runTransaction(call, data)));
-    ExecutionResult result =
-        SystemCommands.isSystemCommand(request)
-            ? SystemCommands.execute(request, state, executor).join()
-            : executor.execute(request, state.data()).join();
-    if (result instanceof ExecutionResult.Answered answered
-        && (hasClientKey || !answered.mutations().isEmpty())) {
-      CellState newState =
-          state.applyChange(state.createChange(cell, request, answered, request.getDateSeconds()));
-      CellLimits.findViolation(Tuning.DEFAULT, request, state.data(), newState.data())
-          .ifPresent(error -> {
-            throw new IllegalStateException(error.getDetail());
-          });
-      states.put(cell, newState);
-      if (hasClientKey) {
-        rememberedKeys.addKey(
-            cell, request, /* applied= */ result instanceof ExecutionResult.Returned);
-      }
-    }
-    if (result instanceof ExecutionResult.Answered answered
-        && !(result instanceof ExecutionResult.Rejected)) {
-      return answered.body();
-    }
-    if (hasClientKey && result instanceof ExecutionResult.Rejected(ByteString body)) {
-      rejectionsByBody.put(body, (RejectionException) thrown.getFirst());
-    }
-    if (thrown.isEmpty()) {
-      throw new IllegalStateException(((ExecutionResult.Failed) result).error().getDetail());
-    }
-    Throwables.throwIfUnchecked(thrown.getFirst());
-    throw new IllegalStateException(thrown.getFirst());
-  }
-
-  private ByteString replayReply(CellRequest request, StoredReply reply) {
-    checkArgument(
-        reply.getFingerprint() == IdempotencyRecords.computeFingerprint(request),
-        "idempotencyKey=%s was already used with another method or argument",
-        request.getIdempotencyKey());
-    if (reply.getRejected()) {
-      throw Objects.requireNonNull(rejectionsByBody.get(reply.getBody()));
-    }
-    return reply.getBody();
-  }
-
-  private CellState getState(CellId cell) {
-    return states.getOrDefault(cell, CellState.EMPTY);
+        new TransactionRunner(
+            application, schemaGuard, (_, exception) -> exceptionListener.accept(exception));
+    return (call, data) ->
+        schemaGuard.runCall(
+            () -> CompletableFuture.completedFuture(runner.runTransaction(call, data)));
   }
 
   private static CellRequest.Builder createCommand(String type, String cellId) {

@@ -45,6 +45,8 @@ final class MutationCommand implements Callable<Integer> {
           "ExactlyOnce",
           "RefusalsNeverApplied",
           "LateRepeats",
+          "FailuresAreFinal",
+          "PreconditionsHold",
           "MonotonicGenerations",
           "AccurateCorruptionErrors",
           "CommittedHistory",

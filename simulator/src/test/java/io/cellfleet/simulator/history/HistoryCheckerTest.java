@@ -145,11 +145,44 @@ class HistoryCheckerTest {
         () -> checker.checkResponse(startAttempt(Kind.WRITE), createError(ErrorKind.TOO_LARGE)));
   }
 
+  @Test
+  void detectsUnrecordedFinalFailure() {
+    assertViolation(
+        FailuresAreFinal.class,
+        () ->
+            checker.checkResponse(
+                startAttempt(Kind.FAILING_COMMAND), createError(ErrorKind.CELL_FAILED)));
+  }
+
+  @Test
+  void detectsDelayedAttemptThatIsAppliedAfterRecordedFailure() {
+    Attempt delayed = startVersionedWrite(0);
+    CellResponse.Builder failure = createError(ErrorKind.PRECONDITION_FAILED).toBuilder();
+    failure.getErrorBuilder().setRecorded(true);
+    checker.checkResponse(checker.startAttempt(delayed.operation()), failure.build());
+    owner.execute(delayed);
+    assertViolation(FailuresAreFinal.class, () -> owner.serve(Kind.QUERY));
+  }
+
+  @Test
+  void detectsWriteOnAnotherVersionThanExpected() {
+    owner.serve(Kind.WRITE);
+    owner.execute(startVersionedWrite(0));
+    assertViolation(PreconditionsHold.class, () -> owner.serve(Kind.QUERY));
+  }
+
+  private Attempt startVersionedWrite(long expectedVersion) {
+    return checker.startAttempt(createOperation(Kind.WRITE).withExpectedVersion(expectedVersion));
+  }
+
   private Attempt startAttempt(Kind kind) {
+    return checker.startAttempt(createOperation(kind));
+  }
+
+  private Operation createOperation(Kind kind) {
     int id = operationCount++;
     var mutations = Map.of(KEY, Optional.of(ByteString.copyFromUtf8("value" + id)));
-    return checker.startAttempt(
-        new Operation(id, new CellName("a", "c0"), kind, "k" + id, mutations, 0));
+    return new Operation(id, new CellName("a", "c0"), kind, "k" + id, mutations, 0);
   }
 
   private static CellResponse createError(ErrorKind kind) {
