@@ -14,7 +14,7 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 | K6 | The schema check misses renames | **Fixed** for a rename over two deploys, swapped names, reflection, several classes and a deleted `schema`, by [recording each class](schema-enforcement.md): `SchemaCheckTest`, `UnscannedStateTest`, `SchemaStoreTest` |
 | K7 | A node of 9fe86a9 keeps its bugs | **Impossible**: a released binary cannot change, and it cannot replay a recorded rejection. It ends with the upgrade. `KnownFleetIssuesTest.appliesNoCommandAfterItsRejectionBesideNodeOfFirstRelease` gives a current node that release's lease |
 | K8 | Objects that are put back, and other undetected damage | **Fixed** for a [lease or ownership record](bugs/damage/earlier-version.md): `VersionMarksTest`. **Impossible** for an object with its mark, or a whole bucket, which then equals an earlier valid state: `KnownIssuesTest.detectsEarlierVersionOfOwnershipRecordWithoutItsMark`. The seal, checksum and memory cases have no test |
-| K9 | A wrong `Date` fires alarms early | **Impossible** without trusting another clock: a store that stays ahead gives the nodes the same input as clocks of theirs that are behind. `KnownIssuesTest.firesNoAlarmEarlyIfStoreDateStaysAhead` |
+| K9 | A wrong `Date` fires alarms early | **Fixed** from three nodes on, by [a vote of their wall clocks](date-vote.md): `WrongDateTest`. **Impossible** for fewer, where a store that stays ahead gives the same input as clocks that are behind: `KnownIssuesTest.firesNoAlarmEarlyIfStoreDateOfSingleNodeStaysAhead` |
 | K10 | The Java client writes to another fleet | **Fixed** once it has reached its fleet, if its first samples disagree, and for a [copy that lacks a lease renewal which it has seen](bugs/client/client-follows-copy.md): `ForeignFleetTest`. **Impossible** for a later copy, for nodes of earlier releases, or if its URL and token are [those of the other fleet's clients](bugs/client/client-foreign-fleet.md) |
 | K11 | A handoff notice's date is ignored | **Fixed**: `ForwardedRepeatTest.adoptsDateOfHandoffNoticeThatArrivesAfterShardWasReadFromBucket` |
 | K12 | External effects of cell code repeat | **No broken promise**: every promise assumes that cell code has none |
@@ -40,7 +40,7 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 | K32 | Heap growth threw `OutOfMemoryError` with G1 | **Fixed**, and [verified in 10 real joins](bugs/memory/heap-growth-delay.md): `HeapPreallocatorTest` |
 | K33 | A listing can loop without end | **Fixed**: `LastingFailureTest.restartsEndlessListingAndFinishesLongOne`. If every chain of pages is endless, that is a store outage |
 | K34 | Fenced clients and sealed logs stay in memory | **No broken promise**: each is one small entry that ends with the incarnation. The first is needed to refuse that client, the second because the lease indexes logs by number |
-| K35 | A damaged lease stops the deletion of logs; a stopped `Date` keeps repeats | **Open**: `KnownIssuesTest.deletesLogsOfRetiredWriterWhileAnotherLeaseIsDamaged`. The second half is not yet reproduced |
+| K35 | A damaged lease stops the deletion of logs; a stopped `Date` keeps repeats | [**Fixed**](erasure-sweeps.md): `ErasureTest`. The second half is not yet reproduced |
 | K36 | Leases and split records are never deleted | **No broken promise**: they hold no cell data, and a delayed create would revive a deleted one |
 | K37 | Service returns late after a cold start under load | **Open** on a busy machine, [as at 83c3b02](cold-start.md). `RetryBacklogTest` models it. The first node no longer claims nearly all shards: `ColdStartTest`. [Five later runs](one-machine-runs.md#the-whole-fault-suite) passed |
 | K38 | Refusals take seconds under overload | **Fixed** by a [concurrency limit](bugs/http/overload-refusals.md): `HttpOverloadTest`. `OverloadScenarios` passed 5 of 5 runs on a busy machine, at a third of its earlier capacity, and [one later run](one-machine-runs.md) |

@@ -45,7 +45,7 @@ spec:
           envFrom:
             - configMapRef:
                 name: cellfleet
-            # Holds CELLFLEET_API_TOKEN and CELLFLEET_ADMIN_TOKEN.
+            # Holds the tokens that `cellfleet init` prints.
             - secretRef:
                 name: cellfleet-tokens
           env:

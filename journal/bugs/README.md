@@ -177,6 +177,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 ## Rollouts and their gate
 
+- [`status` and the dashboard showed an open gate after the canary had crashed](rollout/gate-crashed-canary-status.md)
 - [A drained node of an earlier version disabled the comparison](rollout/gate-drained-baseline.md)
 - [The gate passes a version whose messages fail in both versions (open)](rollout/gate-failing-messages.md)
 - [The gate passed a version whose handler rejected every message](rollout/gate-handler-rejection.md)

@@ -14,5 +14,4 @@ does not know them.
 
 **Cost.** One GET per sweep that finds such a layer. The bytes stay until the next sweep of that shard, about 5 minutes.
 
-**Still open** for segments. Only a listing of a log from its first slot would find one, and in a versioned bucket that crosses a delete
-marker for each segment of the log's history. `KnownIssuesTest.erasesSegmentThatArrivesAgainAfterItsDeletion` is expected to fail.
+**Segments** stayed open at first, because only a listing of a log from its first slot finds one. A [bounded scan](../../erasure-sweeps.md) now does.
