@@ -56,7 +56,7 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 | K48 | A broken link fails the requests that need it | **Open**, with retryable errors: `KnownFleetIssuesTest.servesRequestThatNeedsBrokenLink`. The takeovers of 7-8.5 s break no promise |
 | K49 | Clients that ignore idle connections lose requests at a stop | **Fixed** before 83c3b02 for pauses of up to 0.5 s, with 0 of 4,604 lost: `NodeServerTest`. A connection that stays idle throughout the stop has to close, and its request has not run |
 | K50 | Deploys fail requests behind some load balancers | **Fixed** for [slow starts](bugs/http/slow-start-refusals.md): `LoadBalancerConfigTest`. The example's deploy failed no request behind nginx, or behind HAProxy with either kind of check. ALB and Docker were not run |
-| K51 | A very late PUT keeps deleted bytes | **Fixed** for layers, which a [sweep](bugs/erasure/late-layer.md) removes: `LayerSweeperTest`. **Open** for segments and roll-ups: `KnownIssuesTest.erasesSegmentThatArrivesAgainAfterItsDeletion` |
+| K51 | A very late PUT keeps deleted bytes | **Fixed** for layers, which a [sweep](bugs/erasure/late-layer.md) removes: `LayerSweeperTest`. [**Fixed**](erasure-sweeps.md) for segments and roll-ups too: `ErasureTest` |
 | K52 | A repeated PUT, or a `Date` that was ahead, delays erasure | **Fixed** for a layer's PUT, with the same test. The `Date` is K9 |
 | K53 | Healthy log writers are flagged as slow | **No broken promise**: on a saturated machine [many nodes are flagged](one-machine-runs.md), which costs moves, but no shard returned |
 | K54 | A drain can return a shard to a recent owner | **No broken promise**: the shard has to leave in any case, so the return adds no move, and a hot shard stops after three owners. `PlacementPolicyTest` has both rules |
