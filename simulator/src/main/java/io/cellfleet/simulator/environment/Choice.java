@@ -28,6 +28,9 @@ public enum Choice {
   // Simulation
   LONG_RUN,
 
+  // ObjectCorruption
+  DAMAGED_KEY_FILE,
+
   // FaultInjector
   LONG_FAULTS,
   SMALL_DATE_LEAD,

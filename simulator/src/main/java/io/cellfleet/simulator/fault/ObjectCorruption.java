@@ -1,7 +1,10 @@
 package io.cellfleet.simulator.fault;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.storage.keyfile.KeyFileFormat;
+import io.cellfleet.simulator.environment.Choice;
 import io.cellfleet.simulator.environment.FaultKind;
+import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.SeededRandom;
 import io.cellfleet.simulator.environment.World;
 import java.util.List;
@@ -12,7 +15,15 @@ import java.util.Optional;
 /** Deletes, truncates or flips a bit of one object per simulation. */
 public final class ObjectCorruption {
   private static final List<String> PREFIXES =
-      List.of("leases/", "members/", "shards/", "logs/", "marks/", "layers/", "records/", "keys/");
+      List.of(
+          "leases/",
+          "members/",
+          "shards/",
+          "logs/",
+          "marks/",
+          "layers/",
+          "records/",
+          KeyFileFormat.PREFIX);
 
   private enum Damage {
     DELETE,
@@ -41,6 +52,14 @@ public final class ObjectCorruption {
       return;
     }
     String prefix = random.pickElement(prefixes);
+    if (random.isForced(Choice.DAMAGED_KEY_FILE)) {
+      // Repeats are late only after some minutes.
+      if (!prefixes.contains(KeyFileFormat.PREFIX)
+          || world.queue().getNowNanos() < 4 * Nanos.MINUTE) {
+        return;
+      }
+      prefix = KeyFileFormat.PREFIX;
+    }
     String key = random.pickElement(findCandidates(prefix, damage));
     ByteString body = Objects.requireNonNull(world.bucket().getObjects(prefix).remove(key)).body();
     switch (damage) {

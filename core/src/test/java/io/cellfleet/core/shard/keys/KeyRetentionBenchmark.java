@@ -9,6 +9,7 @@ import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.base.time.ExpiryHorizon;
 import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.proto.CellChange;
+import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.LayerRun;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.shard.memory.MemoryBudget;
@@ -27,6 +28,7 @@ import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.settings.SettingsPoller;
 import io.cellfleet.core.storage.settings.SettingsStore;
+import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -116,10 +118,29 @@ final class KeyRetentionBenchmark {
     for (int count = Integer.parseInt(arguments[3]); count > 0; count--) {
       benchmark.addShard(Double.parseDouble(arguments[4]));
     }
+    printDigestCost();
     for (int hours = 4; hours <= 28; hours += 4) {
       benchmark.environment.loop.runFor(Duration.ofHours(4));
       benchmark.printCosts(hours);
     }
+  }
+
+  private static void printDigestCost() {
+    var cell = new CellId(0, "inventory", "product-123456");
+    CellRequest command =
+        CellRequest.newBuilder()
+            .setMethod("reserve")
+            .setIdempotencyKey("123e4567-e89b-12d3-a456-426614174000")
+            .setArgument(ByteString.copyFrom(new byte[100]))
+            .build();
+    long checksum = 0;
+    long startNanos = System.nanoTime();
+    for (int round = 0; round < 5 * PROBE_COUNT; round++) {
+      checksum += KeyEntry.create(cell, command, round, /* applied= */ true).key().low();
+    }
+    System.out.printf(
+        "%.2f us per entry's hashes (checksum %x)%n",
+        (System.nanoTime() - startNanos) / 5e3 / PROBE_COUNT, checksum);
   }
 
   private void addShard(double keysPerSecond) {
