@@ -73,6 +73,10 @@ final class DecodedValue {
     return offset + json.size();
   }
 
+  int getInstanceCount() {
+    return instances.size();
+  }
+
   int getByteCount() {
     return json.size();
   }

@@ -25,6 +25,12 @@ public final class Json {
   /** Twice the default cell size limit, so that a query can return a whole cell. */
   private static final int MAX_DOCUMENT_BYTES = 64 << 20;
 
+  /**
+   * The levels of objects and arrays down to the deepest record of an argument or stored value. It
+   * bounds the stack that a recursive type needs.
+   */
+  static final int MAX_NESTING_DEPTH = 200;
+
   private static final JsonFactory FACTORY =
       new Utf8JsonFactory(
           JsonFactory.builder()
@@ -96,6 +102,11 @@ public final class Json {
 
     static WriteOptions forStorage(StateMembers members) {
       return new WriteOptions(ResultFormat.DEFAULT, members);
+    }
+
+    /** A result may be deeper, so that it can contain any stored value. */
+    int getMaxNestingDepth() {
+      return members == null ? 2 * MAX_NESTING_DEPTH : MAX_NESTING_DEPTH;
     }
 
     boolean quotesDecimals() {

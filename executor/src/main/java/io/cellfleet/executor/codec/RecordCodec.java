@@ -24,9 +24,6 @@ import tools.jackson.core.io.SerializedString;
 
 /** A record, as a JSON object with one member per component. */
 final class RecordCodec implements TypeCodec {
-  /** In levels of JSON objects and arrays. It bounds the stack that a recursive type needs. */
-  static final int MAX_NESTING_DEPTH = 200;
-
   private final Class<?> type;
 
   /** The value of {@link SealedCodec#TYPE_MEMBER}, if this codec belongs to a sealed interface. */
@@ -124,9 +121,11 @@ final class RecordCodec implements TypeCodec {
 
   @Override
   public Object readValue(JsonParser parser, Source source) {
-    if (parser.streamReadContext().getNestingDepth() > MAX_NESTING_DEPTH) {
+    if (source != Source.STORAGE
+        && parser.streamReadContext().getNestingDepth() > Json.MAX_NESTING_DEPTH) {
       throw new DecodingException(
-          "expected at most %d levels of nested objects and arrays".formatted(MAX_NESTING_DEPTH));
+          "expected at most %d levels of nested objects and arrays"
+              .formatted(Json.MAX_NESTING_DEPTH));
     }
     DecodedValue decoding = Json.findDecoding(parser);
     Object[] values = new Object[members.size()];
@@ -223,10 +222,11 @@ final class RecordCodec implements TypeCodec {
   /** Writes what precedes the members. */
   void writeStart(JsonGenerator generator) {
     generator.writeStartObject();
-    if (generator.streamWriteContext().getNestingDepth() > MAX_NESTING_DEPTH) {
+    int maxDepth = Json.getOptions(generator).getMaxNestingDepth();
+    if (generator.streamWriteContext().getNestingDepth() > maxDepth) {
       throw new Json.DocumentTooLargeException(
           "A %s is nested in more than %d levels of JSON objects and arrays"
-              .formatted(type.getSimpleName(), MAX_NESTING_DEPTH));
+              .formatted(type.getSimpleName(), maxDepth));
     }
     if (alternativeName != null) {
       generator.writeStringProperty(SealedCodec.TYPE_MEMBER, alternativeName);

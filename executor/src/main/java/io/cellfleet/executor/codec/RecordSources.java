@@ -44,7 +44,7 @@ public final class RecordSources {
   /** By state, oldest first: the {@link #values} that are not in {@link #index}. */
   private final Map<ByteString, Deque<DecodedValue>> unindexedValues = new HashMap<>();
 
-  private final IdentityHashMap<Object, RecordSource> index = new IdentityHashMap<>(2);
+  private IdentityHashMap<Object, RecordSource> index = new IdentityHashMap<>(2);
 
   /** The sources that have left {@link #values}, with weak identity keys. Usually null. */
   private @Nullable Map<Object, RecordSource> weakIndex;
@@ -208,7 +208,12 @@ public final class RecordSources {
     /** The index takes more memory than the values, so a write builds it for its own state only. */
     private void indexValues() {
       while (!getUnindexedValues().isEmpty()) {
-        getUnindexedValues().removeFirst().addToIndex(index);
+        DecodedValue value = getUnindexedValues().removeFirst();
+        if (index.isEmpty()) {
+          // Growing the table for a long list would take longer than filling it.
+          index = new IdentityHashMap<>(value.getInstanceCount());
+        }
+        value.addToIndex(index);
       }
     }
 

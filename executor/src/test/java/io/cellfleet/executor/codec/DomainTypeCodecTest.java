@@ -105,11 +105,16 @@ class DomainTypeCodecTest {
 
   @Test
   void limitsNestingOfArgumentsAndValues() {
-    int limit = RecordCodec.MAX_NESTING_DEPTH;
+    int limit = Json.MAX_NESTING_DEPTH;
     var deepest = (Link) decodeBody(Link.class, createLinks(limit));
+    ValueCodec<Link> codec = ValueCodec.forState(Link.class);
+    var wrapped = new Link(Optional.of(deepest));
 
-    assertThat(encodeResult(deepest)).isEqualTo(createLinks(limit));
-    assertThatThrownBy(() -> encodeResult(new Link(Optional.of(deepest))))
+    assertThat(codec.encodeValue(deepest, null)).isEqualTo(toJson(createLinks(limit)));
+    assertThat(encodeResult(wrapped)).isEqualTo(createLinks(limit + 1));
+    assertThatThrownBy(() -> encodeResult(codec.decodeValue(toJson(createLinks(401)), "a")))
+        .hasMessageContaining("more than 400 levels");
+    assertThatThrownBy(() -> codec.encodeValue(wrapped, null))
         .isInstanceOf(Json.DocumentTooLargeException.class)
         .hasMessageContaining("more than 200 levels");
     for (int depth : new int[] {limit + 1, 100_000}) {
