@@ -65,11 +65,23 @@ Identity only permits writes, so the limit of 1 MiB of remembered values now cau
 classes has no refusal to fall back on, so its evicted sources move to a weak map. A weak map for all states had
 [cost too much](bugs/stored-values/equal-element-keys.md) before.
 
+One append to a stored list whose elements have a removed field, as the first requests of a node with 1 GiB and 3 cores, on a machine with a load average of 50.
+Three alternating runs each:
+
+| Elements, distinct keys | 60a4fa4 | Now | Now, without a removed field |
+| --- | --- | --- | --- |
+| 200,000, 100 | 1.9-2.3 s | 0.9-1.1 s | 0.4-0.6 s |
+| 440,000, 100 | 429 three times | 1.4-1.6 s | 0.8-0.9 s |
+| 440,000, all | 429 three times | 1.4 s, 1.8 s, and one 429 | 0.6-0.8 s |
+
+So the known issue has become a factor of two, which the manual's limits state. Near the largest readable list the heap still runs short. Before the identity
+index was created with its final size, two of six such appends failed, one of them with `cell_timeout`.
+
 Two first attempts failed the existing bounds on allocation. Indexing every remembered value at a write made a small write index a large list of
 another state, so the index is per state. And the overwrite of an unread list allocated 620 bytes per element, against a bound of 500, until the parser stopped copying the document and
 creating location objects.
 
 ## Tests
 
-`NewerStateTest`, `UnknownFieldTest`, `NarrowRecordTest` and `UnknownMemberAllocationTest`. `UnknownFieldTest` now expects a refusal, and an unchanged value,
+`NewerStateTest`, `UnknownFieldTest`, `NarrowRecordTest` and `UnknownMemberAllocationTest`. `ListRewriteModelTest` compares 20,000 random commands of an old version with the new version's result. `UnknownFieldTest` now expects a refusal, and an unchanged value,
 wherever it expected a guess. Many of those guesses were right, which is the price of the design.

@@ -1,6 +1,6 @@
 # After a field's removal, an append to a very large list times out
 
-> Fixed by [the new write path](../../newer-members.md).
+> [The new write path](../../newer-members.md) reduces this to a factor of two.
 
 **Found by** an independent model tester of cell code and memory. It is open. It is no regression: 83c3b02 fails from 100,000 elements.
 
