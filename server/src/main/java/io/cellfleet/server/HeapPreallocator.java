@@ -51,8 +51,9 @@ public final class HeapPreallocator {
    */
   static CompletableFuture<Void> prepareForState(long stateBytes, Future<?> cancellation) {
     Runtime runtime = Runtime.getRuntime();
-    double targetBytes =
-        Math.min(HEAP_BYTES_PER_STATE_BYTE * stateBytes, ProcessMemory.MAX_PREALLOCATED_BYTES);
+    long targetBytes =
+        Math.min(
+            (long) (HEAP_BYTES_PER_STATE_BYTE * stateBytes), ProcessMemory.MAX_PREALLOCATED_BYTES);
     if (runtime.totalMemory() >= targetBytes) {
       return CompletableFuture.completedFuture(null);
     }
