@@ -67,3 +67,8 @@ into a recovery result, and the fallbacks for absent fields. A backup still refu
 
 - `spec/cluster_version.pml`: 195,127 states without a violation, and ten variants that each violate an assertion.
 - `FinalizationTest` fails for each of six removed rules.
+- The simulator detects five mutations, within 1 to 51 seeds. The claim and the handoff need a peer whose lease writes are delayed.
+- On four real nodes at 400 requests/s and a store of 20 to 150 ms, all leases had format 2 within 160 ms of the first, and all shards after 5 s.
+  No request failed. For 3 s, the median latency rose from about 120 ms to at most 200 ms, and p99 from 230 to 530 ms. That is one run, and includes
+  the start of the command's JVM on the same four cores. A large fleet was not measured.
+- A paused process of 60a4fa4 that resumed after the finalization was fenced 0.5 to 2 s after each of three joins, and never reported readiness.
