@@ -36,6 +36,10 @@ Only the last one was built. The others failed on paper.
   lasts until the remaining peer's wall clock agrees.
 - **A handoff passes the source's date on,** and the target refuses deadlines by it for 8 s. An outlier therefore sends the median instead. It
   also stamps records with at least the median, so that a lagging date makes no successor expire them early.
+- **An outlier must not sample its horizon either.** My first version only returned 0 for it. After the gateway was corrected, the node took
+  shards again and refused their commands, because the samples had made every deadline invalid.
+- **Key files need the median even when all nodes see the same `Date`.** The horizon's monotonic window protects 170 s, not 24 hours. While they
+  expired by the plain horizon, a store that was three days ahead for 10 minutes deleted all of them.
 - **A node asks four peers a second,** so in a fleet of 600 a status is up to 150 s old. Only the latest eight samples vote.
 - **When the `Date` jumps for all,** each node is an outlier until it hears its peers' results. It waits 5 s before it gives shards away, except at its join.
 

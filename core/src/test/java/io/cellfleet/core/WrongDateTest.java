@@ -6,9 +6,11 @@ import static io.cellfleet.core.testing.TestFleet.buildQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.storage.state.Alarms;
@@ -16,6 +18,7 @@ import io.cellfleet.core.storage.state.Transaction;
 import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -85,6 +88,23 @@ class WrongDateTest {
   }
 
   @Test
+  void servesEveryCommandWhileDateThatWasAheadForMinutesIsCorrected() {
+    TestNode entry = startNodes(2).getFirst();
+    TestNode corrected = createNode("corrected", 600, /* wallOffsetSeconds= */ 0).start();
+    fleet.runSeconds(900);
+
+    corrected.dateOffsetSeconds = 0;
+
+    for (int round = 0; round < 60; round++) {
+      // New cells, because balancing prefers the shards that have none.
+      String suffix = "-" + round;
+      assertThat(CELL_IDS).allMatch(id -> entry.sendRequest(buildCommand(id + suffix)).hasReply());
+      fleet.runSeconds(1);
+    }
+    assertThat(corrected.node.getReport().ownedShards()).isNotEmpty();
+  }
+
+  @Test
   void wrongDateStaysDisputedWhilePeerRestarts() {
     List<TestNode> nodes = startNodes(2);
     long dueSeconds = setAlarms(nodes.getFirst());
@@ -111,6 +131,28 @@ class WrongDateTest {
     assertThat(CELL_IDS).allMatch(id -> entry.sendRequest(buildCommand(id)).hasReply());
     assertThat(readTime(entry, "cart0").getError().getCode()).isEqualTo("time_unavailable");
     assertAlarmsFireAt(dueSeconds);
+  }
+
+  @Test
+  void keepsIdempotencyKeysWhileStoreDateIsDaysAheadForAllNodes() {
+    TestNode entry = startNodes(3).getFirst();
+    // That many keys get a file of their own.
+    List<CellRequest.Builder> commands =
+        IntStream.range(0, 1_100)
+            .mapToObj(index -> buildCommand("cart0").setIdempotencyKey("key" + index))
+            .toList();
+    environment.loop.awaitResult(
+        Futures.mapAll(commands, command -> entry.node.handleClientRequest(command.build())));
+    fleet.runSeconds(60);
+    List<String> files = List.copyOf(environment.store.objects.subMap("keys/", "keys0").keySet());
+    checkState(!files.isEmpty());
+
+    environment.store.dateOffsetSeconds = Duration.ofDays(3).toSeconds();
+    fleet.runSeconds(600);
+
+    assertThat(environment.store.objects.keySet()).containsAll(files);
+    assertThat(entry.sendRequest(commands.getFirst()).getError().getKind())
+        .isEqualTo(ErrorKind.OUTCOME_EXPIRED);
   }
 
   @ParameterizedTest

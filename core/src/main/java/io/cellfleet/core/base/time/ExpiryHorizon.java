@@ -88,6 +88,14 @@ public final class ExpiryHorizon {
   }
 
   /**
+   * Returns a date that has passed by the horizon and by the members' wall clocks. The monotonic
+   * clock protects only the last {@code RETENTION}, so a longer retention needs this date.
+   */
+  public long getCheckedDateSeconds() {
+    return Math.min(getDateSeconds(), clock.getEarliestSeconds());
+  }
+
+  /**
    * Returns the date before which records are old by the store's date, which alone expires none.
    */
   public long getRetentionStartSeconds() {
@@ -159,6 +167,10 @@ public final class ExpiryHorizon {
   }
 
   private void advanceHorizon() {
+    // A horizon from a Date that is ahead would invalidate all deadlines after its correction.
+    if (clock.isOutlier()) {
+      return;
+    }
     // Without this check, a fast monotonic clock could fill the window in a moment, and one wrong
     // store date would then expire recent records.
     if (!samples.isEmpty()

@@ -45,6 +45,7 @@ public final class StoreClock {
   private Optional<TimeInterval> medianOffset = Optional.empty();
 
   private boolean peersUndisputed;
+  private boolean wasOutlier;
 
   /** The instant that the intervals describe. */
   private ClockReading responseReading;
@@ -114,9 +115,13 @@ public final class StoreClock {
         && !reported.isWithin(TOLERANCE_SECONDS, getMedianAt(responseReading.monotonicMicros()));
   }
 
-  /** Returns whether this node's {@code Date} is disputed, whereas that of most peers is not. */
+  /**
+   * Returns whether this node's {@code Date} is disputed, whereas that of most peers is not. After
+   * a correction, that lasts until {@link #getDateSeconds} has decreased too.
+   */
   public boolean isOutlier() {
-    return peersUndisputed && isDisputed();
+    return peersUndisputed
+        && (isDisputed() || (wasOutlier && dateSeconds > reported.getMaxSeconds()));
   }
 
   /** Returns how far the latest header is ahead of the median wall clock, or 0 without a median. */
@@ -152,6 +157,7 @@ public final class StoreClock {
   public void recountVote() {
     medianOffset = vote.computeMedianOffset(readLocalClocks(), isDisputed());
     peersUndisputed = vote.hasUndisputedMajority();
+    wasOutlier = isOutlier();
   }
 
   /**

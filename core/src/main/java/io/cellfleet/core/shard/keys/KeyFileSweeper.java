@@ -35,7 +35,7 @@ record KeyFileSweeper(
             keys.stream()
                 .filter(key ->
                     KeyFileFormat.parseExpirySeconds(key).orElse(Long.MAX_VALUE)
-                        < horizon.getDateSeconds())
+                        < horizon.getCheckedDateSeconds())
                 .forEach(deletions::enqueueLayer));
   }
 }

@@ -19,7 +19,7 @@ record RetentionClock(SettingsPoller settings, ExpiryHorizon horizon, StoreClock
             .map(SettingsStore::getKeyRetention)
             .orElse(SettingsStore.MAX_KEY_RETENTION)
             .toSeconds(),
-        horizon.getDateSeconds());
+        horizon.getCheckedDateSeconds());
   }
 
   boolean isRetentionKnown() {
