@@ -17,7 +17,7 @@ groups:
           summary: "{{ $labels.instance }} runs but is not ready."
 
       - alert: CellfleetDataDamaged
-        expr: cellfleet_damaged_shards + cellfleet_failed_recoveries > 0
+        expr: cellfleet_damaged_shards + cellfleet_failed_recoveries > 0 or cellfleet_damaged_key_files > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} found a damaged object. Run cellfleet doctor."

@@ -44,6 +44,7 @@ final class FleetHealth {
               .formatted(disputed.size(), nodes.size(), formatNodeIds(disputed)));
     }
     addDamage(problems, nodes, "damaged_shards", "Damaged shards");
+    addDamage(problems, nodes, "damaged_key_files", "Damaged files of idempotency keys");
     addDamage(problems, nodes, "failed_recoveries", "Recoveries blocked by damaged objects");
     return problems;
   }

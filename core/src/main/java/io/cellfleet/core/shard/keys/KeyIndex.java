@@ -66,6 +66,7 @@ public final class KeyIndex {
 
   private final Map<Shard, OwnedFilters> owned = new LinkedHashMap<>();
   private final Map<ShardId, Preload> preloads = new LinkedHashMap<>();
+  private final DamagedKeyFiles damagedFiles;
   private long ownedBytes;
   private long loadedBytes;
 
@@ -83,6 +84,7 @@ public final class KeyIndex {
     this.clock = clock;
     this.memory = memory;
     this.counters = counters;
+    this.damagedFiles = new DamagedKeyFiles(scope);
     this.budgetBytes = budgetBytes;
     this.maxLoadedBytes = budgetBytes + budgetBytes / 4;
     shards.addListener(_ -> adoptShards());
@@ -128,7 +130,7 @@ public final class KeyIndex {
     return CorruptObjectException.recoverWith(
         read,
         corruption ->
-            isServedFrom(shard, corruption.getKey())
+            recordIfListed(shard, corruption)
                 ? CompletableFuture.failedFuture(corruption)
                 : completedFuture(KeyLookup.UNDECIDED));
   }
@@ -161,6 +163,10 @@ public final class KeyIndex {
   /** Returns the size of the filters that the owned shards require. */
   public long getFilterBytes() {
     return ownedBytes;
+  }
+
+  int countDamagedFiles() {
+    return damagedFiles.countFiles();
   }
 
   public long getBudgetBytes() {
@@ -228,6 +234,8 @@ public final class KeyIndex {
     List<ShardFilters> all = shards.listShards().stream().map(this::getFilters).toList();
     recountBytes();
     all.forEach(this::tryStartLoads);
+    owned.forEach((shard, entry) ->
+        entry.filters.listFailures().forEach(failure -> recordIfListed(shard, failure)));
   }
 
   private void recountBytes() {
@@ -280,13 +288,21 @@ public final class KeyIndex {
                 .orElse(KeyLookup.ABSENT));
   }
 
-  /** A file may have been deleted after a merge, by this node or by the shard's next owner. */
-  private boolean isServedFrom(Shard shard, String fileKey) {
-    return shards.contains(shard)
-        && !shard.isFrozen()
-        && shard.getRecord().value().getKeys().getRunsList().stream()
-            .flatMap(run -> run.getFilesList().stream())
-            .anyMatch(file -> file.getKey().equals(fileKey));
+  /**
+   * Returns whether {@code corruption} is damage. Otherwise the file has been deleted after a
+   * merge, by this node or by the shard's next owner.
+   */
+  private boolean recordIfListed(Shard shard, CorruptObjectException corruption) {
+    boolean isListed =
+        shards.contains(shard)
+            && !shard.isFrozen()
+            && shard.getRecord().value().getKeys().getRunsList().stream()
+                .flatMap(run -> run.getFilesList().stream())
+                .anyMatch(file -> file.getKey().equals(corruption.getKey()));
+    if (isListed) {
+      damagedFiles.recordFailure(corruption);
+    }
+    return isListed;
   }
 
   private List<LayerRun> selectUnexpired(List<LayerRun> runs) {

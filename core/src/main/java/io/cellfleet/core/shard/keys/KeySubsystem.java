@@ -42,6 +42,7 @@ public final class KeySubsystem {
     lifecycle.runAfterJoin(monitor::startTimers);
 
     Registry registry = context.registry();
+    registry.addGauge("damaged_key_files", index::countDamagedFiles);
     registry.addGauge("key_filter_bytes", index::getFilterBytes);
     registry.addGauge("key_filter_limit_bytes", index::getBudgetBytes);
     registry.addGauge(

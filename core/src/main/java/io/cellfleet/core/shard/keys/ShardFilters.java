@@ -4,6 +4,7 @@ import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.async.WeightedSemaphore;
 import io.cellfleet.core.proto.LayerRun;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.keyfile.IndexedRun;
 import io.cellfleet.core.storage.keyfile.KeyFileStore;
@@ -125,6 +126,16 @@ final class ShardFilters {
   /** Completes when the loads that have started are done, and fails if a file is damaged. */
   CompletableFuture<Void> awaitLoads() {
     return Futures.runAll(loads.values(), load -> load);
+  }
+
+  /** Returns why the recent loads have failed. */
+  List<CorruptObjectException> listFailures() {
+    return loads.values().stream()
+        .filter(load -> load.state() == Future.State.FAILED)
+        .map(load -> Futures.unwrapFailure(load.exceptionNow()))
+        .filter(CorruptObjectException.class::isInstance)
+        .map(CorruptObjectException.class::cast)
+        .toList();
   }
 
   private List<LayerRun> listUnrequestedRuns() {

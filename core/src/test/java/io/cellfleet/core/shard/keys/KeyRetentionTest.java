@@ -181,8 +181,11 @@ class KeyRetentionTest {
     assertThat(node.sendRequest(buildCommand(0)).getError().getKind())
         .isEqualTo(ErrorKind.DATA_CORRUPT);
 
+    assertThat(node.node.getReport().gauges()).containsEntry("damaged_key_files", 1L);
+
     environment.store.putObject(key, body);
-    fleet.runSeconds(10);
+    fleet.runSeconds(40);
+    assertThat(node.node.getReport().gauges()).containsEntry("damaged_key_files", 0L);
     assertRemembered(0, 10);
   }
 
