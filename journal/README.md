@@ -90,6 +90,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Showing failures to operators](failure-visibility.md)
 - [Dividing a request's time into stages](request-stages.md)
 - [A backup pauses messages, not writes](backup-cut.md)
+- [Restoring in place: locks with a number instead of a wait](restore-in-place.md)
 
 ## Verification
 
