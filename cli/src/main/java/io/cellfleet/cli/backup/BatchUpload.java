@@ -3,7 +3,6 @@ package io.cellfleet.cli.backup;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.ByteString;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.inspection.CellSelection;
 import io.cellfleet.cli.operator.AdminClient;
@@ -29,7 +28,8 @@ import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The attempts to send one batch of a restore. Each attempt repeats the requests without a reply.
+ * The attempts to send one batch of a restore. Each attempt repeats the requests without a final
+ * response.
  *
  * <p>Invariant: a replacement without a lock has a deadline by the store's date, and none of its
  * attempts outlives the idempotency record of an earlier one. Not thread-safe.
@@ -42,7 +42,7 @@ final class BatchUpload {
       Sets.immutableEnumSet(ErrorKind.OUTCOME_UNKNOWN, ErrorKind.OVERLOADED, ErrorKind.UNAVAILABLE);
 
   /**
-   * Why an attempt has left requests without a reply.
+   * Why an attempt has left requests without a final response.
    *
    * @param tooSlow whether the link may have been too slow for the batch
    * @param retryable whether a repeat may succeed without a smaller window
@@ -68,15 +68,15 @@ final class BatchUpload {
   }
 
   /**
-   * Passes on the reply to each request, and repeats retryable errors until the timeout.
+   * Passes on the final response to each request, and repeats retryable errors until the timeout.
    *
    * @param slowUploadHandler blocks until an attempt that the link was too slow for may be repeated
    */
-  void sendBatch(BiConsumer<CellId, ByteString> replyHandler, Runnable slowUploadHandler) {
+  void sendBatch(BiConsumer<CellId, CellResponse> responseHandler, Runnable slowUploadHandler) {
     restartTimeout();
     int slowUploadCount = 0;
     while (true) {
-      Optional<AttemptFailure> result = sendAttempt(replyHandler);
+      Optional<AttemptFailure> result = sendAttempt(responseHandler);
       if (result.isEmpty()) {
         return;
       }
@@ -105,7 +105,7 @@ final class BatchUpload {
     }
   }
 
-  private Optional<AttemptFailure> sendAttempt(BiConsumer<CellId, ByteString> replyHandler) {
+  private Optional<AttemptFailure> sendAttempt(BiConsumer<CellId, CellResponse> responseHandler) {
     RestoreBatch.Builder batch = RestoreBatch.newBuilder().addAllRequests(remainingRequests);
     if (needsDeadline) {
       batch.setDeadlineDateSeconds(
@@ -140,11 +140,11 @@ final class BatchUpload {
               failure, response.statusCode() == 408, RestoreClient.isRetryable(response)));
     }
     return handleResponses(
-        AdminClient.parseMessage(responses, RestoreBatchResponse.parser()), replyHandler);
+        AdminClient.parseMessage(responses, RestoreBatchResponse.parser()), responseHandler);
   }
 
   private Optional<AttemptFailure> handleResponses(
-      RestoreBatchResponse responses, BiConsumer<CellId, ByteString> replyHandler) {
+      RestoreBatchResponse responses, BiConsumer<CellId, CellResponse> responseHandler) {
     List<CellRequest> failedRequests = new ArrayList<>();
     Optional<AttemptFailure> lastFailure = Optional.empty();
     for (int index = 0; index < remainingRequests.size(); index++) {
@@ -155,27 +155,27 @@ final class BatchUpload {
               CellId.computeHash(request.getType(), request.getId()),
               request.getType(),
               request.getId());
-      if (response.hasReply()) {
-        replyHandler.accept(cell, response.getReply().getBody());
-        continue;
-      }
       CellError error = response.getError();
-      var exception =
-          new CommandException(
-              "%s got %s: %s"
-                  .formatted(
-                      CellSelection.formatCellName(cell), error.getCode(), error.getDetail()));
-      if (!RETRYABLE_KINDS.contains(error.getKind())) {
-        throw exception;
+      if (response.hasReply() || !RETRYABLE_KINDS.contains(error.getKind())) {
+        responseHandler.accept(cell, response);
+        continue;
       }
       mayHaveApplied |= error.getKind() == ErrorKind.OUTCOME_UNKNOWN;
       failedRequests.add(request);
       lastFailure =
           Optional.of(
               new AttemptFailure(
-                  exception, error.getCode().equals("request_expired"), /* retryable= */ true));
+                  createException(cell, error),
+                  error.getCode().equals("request_expired"),
+                  /* retryable= */ true));
     }
     remainingRequests = failedRequests;
     return lastFailure;
+  }
+
+  static CommandException createException(CellId cell, CellError error) {
+    return new CommandException(
+        "%s got %s: %s"
+            .formatted(CellSelection.formatCellName(cell), error.getCode(), error.getDetail()));
   }
 }

@@ -2,10 +2,10 @@ package io.cellfleet.cli.backup;
 
 import com.google.common.base.Throwables;
 import com.google.common.base.Ticker;
-import com.google.protobuf.ByteString;
 import io.cellfleet.cli.operator.AdminClient;
 import io.cellfleet.core.operations.restore.RestoreTarget.RequestSource;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.storage.state.CellId;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +29,7 @@ final class BatchUploader {
 
   private final AdminClient admin;
   private final Supplier<Long> recentDateSeconds;
-  private final BiConsumer<CellId, ByteString> replyHandler;
+  private final BiConsumer<CellId, CellResponse> responseHandler;
   private final UploadWindow window = new UploadWindow(Ticker.systemTicker());
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
   private final List<CellRequest> nextBatch = new ArrayList<>();
@@ -38,13 +38,15 @@ final class BatchUploader {
   BatchUploader(
       AdminClient admin,
       Supplier<Long> recentDateSeconds,
-      BiConsumer<CellId, ByteString> replyHandler) {
+      BiConsumer<CellId, CellResponse> responseHandler) {
     this.admin = admin;
     this.recentDateSeconds = recentDateSeconds;
-    this.replyHandler = replyHandler;
+    this.responseHandler = responseHandler;
   }
 
-  /** Returns once every request has its reply. After a failure, it starts no further batch. */
+  /**
+   * Returns once every request has its final response. After a failure, it starts no further batch.
+   */
   void uploadRequests(RequestSource source) {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       source.produceRequests(request -> {
@@ -73,7 +75,7 @@ final class BatchUploader {
     window.acquireBytes(byteCount);
     executor.execute(() -> {
       try {
-        upload.sendBatch(this::handleReply, () -> window.reacquireBytes(byteCount));
+        upload.sendBatch(this::handleResponse, () -> window.reacquireBytes(byteCount));
       } catch (RuntimeException | Error failure) {
         firstFailure.compareAndSet(null, failure);
       } finally {
@@ -82,8 +84,8 @@ final class BatchUploader {
     });
   }
 
-  private synchronized void handleReply(CellId cell, ByteString body) {
-    replyHandler.accept(cell, body);
+  private synchronized void handleResponse(CellId cell, CellResponse response) {
+    responseHandler.accept(cell, response);
   }
 
   private void checkNoFailure() {

@@ -9,8 +9,12 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.operator.AdminClient;
+import io.cellfleet.cli.operator.Output;
+import io.cellfleet.cli.operator.ProgressPrinter;
 import io.cellfleet.core.cell.execution.RequestDeadline;
 import io.cellfleet.core.operations.restore.RestoreTarget;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.RestoreRecord;
 import io.cellfleet.core.proto.RestoreRecordUpdate;
@@ -20,17 +24,18 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The requests of one run of {@code restore} to a node's admin API. Every method blocks, so each
- * future is complete when it is returned. Thread-safe.
+ * The requests of one run of {@code restore} or {@code import} to a node's admin API. Every method
+ * blocks, so each future is complete when it is returned. Thread-safe.
  */
-final class RestoreClient implements RestoreTarget {
+public final class RestoreClient implements RestoreTarget {
   /** Below the time for which a cell remembers an idempotency key. */
-  static final Duration TIMEOUT = Duration.ofSeconds(60);
+  public static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -41,16 +46,18 @@ final class RestoreClient implements RestoreTarget {
   private static final Duration MAX_DATE_AGE = Duration.ofMillis(500);
 
   private final AdminClient admin;
+  private final Output output;
   private final Supplier<Long> recentDateSeconds;
 
-  RestoreClient(AdminClient admin) {
+  public RestoreClient(AdminClient admin, Output output) {
     this.admin = admin;
+    this.output = output;
     this.recentDateSeconds =
         Suppliers.memoizeWithExpiration(
             () -> requestDate("GET", "/v1/restore/date", new byte[0]), MAX_DATE_AGE);
   }
 
-  boolean isFleetFinalized() {
+  public boolean isFleetFinalized() {
     return requestJson("GET", AdminClient.RESTORE_STATUS_PATH, new byte[0], "finalized")
         .path("finalized")
         .asBoolean();
@@ -104,10 +111,41 @@ final class RestoreClient implements RestoreTarget {
   @Override
   public CompletableFuture<Void> sendRequests(
       RequestSource source, BiConsumer<CellId, ByteString> replyHandler) {
+    var progress = new ProgressPrinter(output);
+    var activity = new AtomicReference<>("");
     return captureResult(() -> {
-      new BatchUploader(admin, recentDateSeconds, replyHandler).uploadRequests(source);
+      uploadRequests(
+          sender ->
+              source.produceRequests(request -> {
+                activity.set(describeActivity(request));
+                sender.accept(request);
+              }),
+          (cell, response) -> {
+            if (!response.hasReply()) {
+              throw BatchUpload.createException(cell, response.getError());
+            }
+            replyHandler.accept(cell, response.getReply().getBody());
+            progress.countCell(String.valueOf(activity.get()));
+          });
       return null;
     });
+  }
+
+  /** Like {@link #sendRequests}, but also passes on the errors that a repeat would not resolve. */
+  public void uploadRequests(
+      RequestSource source, BiConsumer<CellId, CellResponse> responseHandler) {
+    new BatchUploader(admin, recentDateSeconds, responseHandler).uploadRequests(source);
+  }
+
+  private static String describeActivity(CellRequest request) {
+    if (!request.hasRestoreStep()) {
+      return request.getCommand() ? "Replacing" : "Comparing";
+    }
+    return switch (request.getRestoreStep().getPhase()) {
+      case RESTORE_LOCKED -> "Locking";
+      case RESTORE_REPLACED -> "Replacing";
+      case RESTORE_UNLOCKED, UNRECOGNIZED -> "Unlocking";
+    };
   }
 
   private CompletableFuture<RestoreRecord> requestRecord(String method, String path, byte[] body) {

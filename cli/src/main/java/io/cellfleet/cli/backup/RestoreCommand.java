@@ -145,7 +145,7 @@ public final class RestoreCommand implements Runnable {
 
   private RestoreClient createClient() {
     return new RestoreClient(
-        options.createClients(List.of(adminUrl), RestoreClient.TIMEOUT).getFirst());
+        options.createClients(List.of(adminUrl), RestoreClient.TIMEOUT).getFirst(), output);
   }
 
   private void checkUsage(boolean condition, String message) {

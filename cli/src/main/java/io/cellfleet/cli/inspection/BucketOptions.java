@@ -61,6 +61,10 @@ public final class BucketOptions {
     }
   }
 
+  public TrustOptions getTrust() {
+    return trust;
+  }
+
   public @Nullable URI getEndpoint() {
     return endpoint;
   }

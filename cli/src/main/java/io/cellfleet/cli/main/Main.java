@@ -8,6 +8,8 @@ import io.cellfleet.cli.backup.RestoreCommand;
 import io.cellfleet.cli.bench.BenchCommand;
 import io.cellfleet.cli.bench.CheckCommand;
 import io.cellfleet.cli.bench.ReportCommand;
+import io.cellfleet.cli.bulk.CallCommand;
+import io.cellfleet.cli.bulk.ImportCommand;
 import io.cellfleet.cli.converter.DurationConverter;
 import io.cellfleet.cli.converter.SocketAddressConverter;
 import io.cellfleet.cli.dev.DevCommand;
@@ -65,6 +67,8 @@ import picocli.CommandLine.ScopeType;
       BackupCommand.class,
       RestoreCommand.class,
       ExportCommand.class,
+      ImportCommand.class,
+      CallCommand.class,
       StoreCommand.class,
       BenchCommand.class,
       CheckCommand.class,

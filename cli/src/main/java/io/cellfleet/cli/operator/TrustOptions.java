@@ -24,6 +24,10 @@ public final class TrustOptions {
           "PEM certificates to trust for https:// URLs. For a bucket, the JDK's apply too.")
   private @Nullable Path certificateFile;
 
+  public Optional<Path> findCertificateFile() {
+    return Optional.ofNullable(certificateFile);
+  }
+
   /** Returns nothing if the JDK's certificate authorities apply. */
   Optional<TrustManagerFactory> loadTrustManagers() {
     return loadTrustManagers(/* includeJdkAuthorities= */ false);

@@ -54,7 +54,21 @@ final class RestoreRequests {
       Invocation command, CellState state, CommandEvaluator evaluator) {
     return evaluator
         .findEarlyOutcome(command, state)
+        .map(outcome -> acceptEqualState(command.request(), state, outcome))
         .orElseGet(() -> executeRequest(command.request(), state, evaluator.usesFormat2()));
+  }
+
+  /** A repeated import reports the cells that it has written as equal, instead of as conflicts. */
+  private static CommandOutcome acceptEqualState(
+      CellRequest request, CellState state, CommandOutcome outcome) {
+    if (outcome instanceof CommandOutcome.Observation(ExecutionResult _, CellResponse response)
+        && response.getError().getKind() == ErrorKind.PRECONDITION_FAILED
+        && ApplicationState.countDifferences(state.data(), request.getArgument())
+            instanceof ExecutionResult.Returned count
+        && ApplicationState.parseDifferenceCount(count.body()) == 0) {
+      return new CommandOutcome.Unevaluated(count);
+    }
+    return outcome;
   }
 
   private static CommandOutcome executeRequest(
@@ -65,8 +79,8 @@ final class RestoreRequests {
               RestoreSteps.executeStep(request.getRestoreStep(), request.getArgument(), state))
           : NOT_FINALIZED;
     }
-    // A restore with locks does not wait for the deadline of this request.
-    return RestoreSteps.hasProgress(state.data())
+    // A restore with locks does not wait for the deadline of this request, but changes the version.
+    return RestoreSteps.hasProgress(state.data()) && !request.getPrecondition().hasIfMatch()
         ? LOCK_REQUIRED
         : new CommandOutcome.Unevaluated(
             ApplicationState.computeReplacement(state.data(), request.getArgument()));

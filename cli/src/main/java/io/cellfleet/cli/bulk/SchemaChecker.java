@@ -1,0 +1,186 @@
+package io.cellfleet.cli.bulk;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.RecordedSchema;
+import io.cellfleet.core.proto.SchemaMember;
+import io.cellfleet.core.storage.schema.SchemaPaths;
+import io.cellfleet.executor.codec.StoredTypes;
+import io.cellfleet.executor.codec.ValueCodec;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Checks imported JSON against the fleet's recorded schema. A node would read a misspelled name as
+ * an absent one, without an error. Every method throws {@link IllegalArgumentException}, with the
+ * member's path, for JSON that no version of the application stores. Immutable.
+ */
+final class SchemaChecker {
+  private static final Pattern CONTAINER_TYPE = Pattern.compile("(Optional|List|Map)<(.*)>");
+
+  private static final Map<String, Class<?>> SCALAR_TYPES =
+      Maps.uniqueIndex(
+          List.of(
+              String.class,
+              Boolean.class,
+              Integer.class,
+              Long.class,
+              Double.class,
+              BigDecimal.class,
+              UUID.class,
+              Instant.class,
+              LocalDate.class,
+              Duration.class),
+          StoredTypes::formatType);
+
+  private final Set<String> paths = new HashSet<>();
+  private final SetMultimap<String, String> typesByPath = LinkedHashMultimap.create();
+  private final SetMultimap<String, String> requiredNamesByPath = LinkedHashMultimap.create();
+
+  /** The states with computed names, by their paths. */
+  private final Map<String, Pattern> statePatterns = new LinkedHashMap<>();
+
+  SchemaChecker(RecordedSchema schema) {
+    schema
+        .getMembersList()
+        .forEach(entry -> {
+          SchemaMember member = entry.getMember();
+          addMember(member.getPath(), member);
+          if (member.getRequired() && !entry.getRemoved() && !member.getPath().contains("()")) {
+            int nameIndex = member.getPath().lastIndexOf('.');
+            requiredNamesByPath.put(
+                member.getPath().substring(0, nameIndex),
+                member.getPath().substring(nameIndex + 1));
+          }
+        });
+    // Only a class records a state that cell code has opened by reflection.
+    schema
+        .getClassesList()
+        .forEach(stored ->
+            stored
+                .getMembersList()
+                .forEach(member -> addMember(stored.getPath() + member.getPath(), member)));
+  }
+
+  private void addMember(String path, SchemaMember member) {
+    paths.add(path);
+    typesByPath.putAll(path, member.getTypesList());
+    if (member.getKind() == SchemaMember.Kind.STATE && path.contains(SchemaPaths.WILDCARD)) {
+      statePatterns.put(
+          path,
+          Pattern.compile(
+              Splitter.on(SchemaPaths.WILDCARD)
+                  .splitToStream(path)
+                  .map(Pattern::quote)
+                  .collect(joining("[^\\[]*"))));
+    }
+  }
+
+  /** A fleet of the example types records no member, so every name passes. */
+  boolean isEmpty() {
+    return paths.isEmpty();
+  }
+
+  void checkPath(String path) {
+    checkArgument(isEmpty() || paths.contains(path), "the fleet's schema has no %s", path);
+  }
+
+  /** {@code statePath} is like {@code cart.note} or {@code cart.items[String]}. */
+  void checkState(String statePath, JsonNode value) {
+    checkMember(
+        paths.contains(statePath)
+            ? statePath
+            : statePatterns.entrySet().stream()
+                .filter(pattern -> pattern.getValue().matcher(statePath).matches())
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(statePath),
+        value);
+  }
+
+  /** {@code methodPath} is like {@code cart.expire()}. */
+  void checkMethodArgument(String methodPath, JsonNode argument) {
+    checkPath(methodPath);
+    checkValue(methodPath, "record", argument);
+  }
+
+  /**
+   * A member has several types if the application has widened it, or has several classes for it.
+   */
+  private void checkMember(String path, JsonNode value) {
+    checkPath(path);
+    IllegalArgumentException lastMismatch = null;
+    for (String type : typesByPath.get(path)) {
+      try {
+        checkValue(path, type, value);
+        return;
+      } catch (IllegalArgumentException mismatch) {
+        lastMismatch = mismatch;
+      }
+    }
+    if (lastMismatch != null) {
+      throw lastMismatch;
+    }
+  }
+
+  private void checkValue(String path, String type, JsonNode value) {
+    Matcher container = CONTAINER_TYPE.matcher(type);
+    String outerType = container.matches() ? container.group(1) : type;
+    switch (outerType) {
+      case "Optional" -> {
+        if (!value.isNull()) {
+          checkValue(path, container.group(2), value);
+        }
+      }
+      case "List", "Map" -> {
+        checkNodeType(
+            outerType.equals("List") ? value.isArray() : value.isObject(), path, type, value);
+        value.forEach(element -> checkValue(path, container.group(2), element));
+      }
+      case "record" -> {
+        checkNodeType(value.isObject(), path, type, value);
+        value.forEachEntry((name, member) -> checkMember(path + "." + name, member));
+        requiredNamesByPath
+            .get(path)
+            .forEach(name -> checkArgument(value.has(name), "%s lacks its member %s", path, name));
+      }
+      case "enum" -> {
+        checkNodeType(value.isString(), path, type, value);
+        checkPath(path + "." + value.asString());
+      }
+      default -> checkScalar(path, type, value);
+    }
+  }
+
+  private static void checkScalar(String path, String type, JsonNode value) {
+    Class<?> scalarType = SCALAR_TYPES.get(type);
+    checkArgument(scalarType != null, "%s has the type %s, which this release lacks", path, type);
+    try {
+      var _ =
+          new ValueCodec<>(scalarType).decodeValue(ByteString.copyFromUtf8(value.toString()), path);
+    } catch (RuntimeException failure) {
+      throw new IllegalArgumentException("%s is no %s".formatted(path, type), failure);
+    }
+  }
+
+  private static void checkNodeType(boolean matches, String path, String type, JsonNode value) {
+    checkArgument(matches, "%s has the JSON type %s, expected %s", path, value.getNodeType(), type);
+  }
+}

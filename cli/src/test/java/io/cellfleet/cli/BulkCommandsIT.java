@@ -1,0 +1,130 @@
+package io.cellfleet.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ObjectArrays;
+import io.cellfleet.cli.NotebookCell.Notes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs {@code import} and {@code call} against a node process. */
+@Timeout(300)
+class BulkCommandsIT {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path directory;
+
+  @AutoClose private NotebookFleet fleet;
+
+  @BeforeEach
+  void startFleet() throws IOException {
+    fleet = new NotebookFleet(directory, 1);
+    fleet.startNodes();
+    assertThat(fleet.addNote("old-a", "thé")).isEqualTo(200);
+    assertThat(fleet.addNote("old-b", "coffee")).isEqualTo(200);
+  }
+
+  @Test
+  void repeatedImportAndItsDelayedRequestUndoNoLaterWrite() throws IOException {
+    String file = writeFile(runSuccessfully("export").stdout().replace("old-", "new-"));
+    var droppedRequest = new CompletableFuture<AdminProxy.Request>();
+    try (var proxy =
+        new AdminProxy(
+            fleet,
+            request ->
+                request.isBatch() && droppedRequest.complete(request)
+                    ? new StubServer.Response(502, "")
+                    : request.forwardRequest())) {
+      assertThat(fleet.runCommand("import", file, proxy.getAdminFlag()).exitCode()).isEqualTo(1);
+    }
+
+    assertThat(runSuccessfully("import", file).stdout()).contains("Imported 2 cells; 0 already");
+    assertThat(runSuccessfully("import", file).stdout()).contains("Imported 0 cells; 2 already");
+    assertThat(fleet.addNote("new-a", "later")).isEqualTo(200);
+    var _ = droppedRequest.resultNow().forwardBatch();
+    CommandResult conflict = fleet.runCommand("import", file);
+
+    assertThat(conflict.exitCode()).isEqualTo(1);
+    assertThat(conflict.stdout()).contains("notebook/new-a: The cell exists");
+    assertThat(listNotes("new-a")).containsExactly("thé", "later");
+    assertThat(listNotes("new-b")).containsExactly("coffee");
+  }
+
+  @Test
+  void updatesOnlyCellsThatAreUnchangedSinceExport() throws IOException {
+    String file = writeFile(runSuccessfully("export").stdout().replace("coffee", "edited"));
+    assertThat(fleet.addNote("old-a", "later")).isEqualTo(200);
+
+    CommandResult result = fleet.runCommand("import", file, "--update");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.stdout()).contains("notebook/old-a: ");
+    assertThat(listNotes("old-a")).containsExactly("thé", "later");
+    assertThat(listNotes("old-b")).containsExactly("edited");
+  }
+
+  @Test
+  void importsNothingFromFileWithInvalidLine() throws IOException {
+    String lines = runSuccessfully("export").stdout().replace("old-", "new-");
+    String file =
+        writeFile(lines + lines.replace("new-", "other-").replace("\"text\"", "\"txet\""));
+
+    assertThat(fleet.runCommand("import", file).stderr())
+        .contains("line 3", "notebook.latest.txet");
+    assertThat(fleet.runCommand("import", writeFile(lines + lines)).stderr()).contains("same cell");
+    assertThat(listNotes("new-a")).isEmpty();
+  }
+
+  @Test
+  void callsEachChosenCellOncePerKey() {
+    assertThat(fleet.addNote("unchosen", "milk")).isEqualTo(200);
+
+    assertThat(runCall("addNote", "--id-prefix=old-a").stdout()).contains("Called 1 cells; 0");
+    assertThat(runCall("addNote", "--id-prefix=old-").stdout()).contains("Called 1 cells; 1");
+    assertThat(runCall("addNote", "notebook/old-b", "--key=again").exitCode()).isZero();
+    CommandResult mistyped = runCall("addNotes", "--type=notebook");
+
+    assertThat(mistyped.exitCode()).isEqualTo(1);
+    assertThat(mistyped.stdout().lines().filter(line -> line.startsWith("notebook/"))).hasSize(1);
+    assertThat(listNotes("old-a")).containsExactly("thé", "migrated");
+    assertThat(listNotes("old-b")).containsExactly("coffee", "migrated", "migrated");
+    assertThat(listNotes("unchosen")).containsExactly("milk");
+  }
+
+  private CommandResult runCall(String method, String... flags) {
+    return fleet.runCommand(
+        ObjectArrays.concat(
+            new String[] {
+              "call",
+              "--url=" + fleet.getCellPort(0),
+              "--method=" + method,
+              "--argument={\"text\": \"migrated\"}"
+            },
+            flags,
+            String.class));
+  }
+
+  private String writeFile(String text) throws IOException {
+    return Files.writeString(directory.resolve("cells.jsonl"), text).toString();
+  }
+
+  private List<String> listNotes(String id) {
+    String body = fleet.retryRequest("notebook/" + id + "/listNotes", "").body();
+    return JsonMapper.shared().readValue(body, Notes.class).texts();
+  }
+
+  private CommandResult runSuccessfully(String... arguments) {
+    CommandResult result = fleet.runCommand(arguments);
+    assertThat(result.exitCode()).as(result.stderr()).isZero();
+    return result;
+  }
+}

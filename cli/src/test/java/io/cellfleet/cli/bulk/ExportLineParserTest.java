@@ -1,0 +1,85 @@
+package io.cellfleet.cli.bulk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cellfleet.core.proto.RecordedSchema;
+import io.cellfleet.core.proto.SchemaMember;
+import io.cellfleet.executor.codec.StoredTypes;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ExportLineParserTest {
+  public enum Status {
+    OPEN
+  }
+
+  public record Line(int quantity, Optional<BigDecimal> price) {}
+
+  public record Order(LocalDate date, Optional<Status> status, List<Line> lines) {}
+
+  private final ExportLineParser parser = new ExportLineParser(new SchemaChecker(buildSchema()));
+
+  @Test
+  void keepsDigitsOfDecimalAndAcceptsComputedName() {
+    ExportLineParser.ExportedCell cell =
+        parseSections(
+            """
+            "values": {"order": {"date": "2027-01-10", "status": "OPEN",
+                                 "lines": [{"quantity": 2, "price": 0.10000000000000000000010}]}},
+            "maps": {"year-2027": {"entries": [{"key": -5, "value": {"quantity": 1}}]}}\
+            """);
+
+    assertThat(cell.run().toStringUtf8()).contains("0.10000000000000000000010", "year-2027");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "value": {}                                                          | members are among
+          "values": {"ordre": {}}                                              | no cart.ordre
+          "values": {"order": {}}                                              | lacks its member date
+          "values": {"order": {"date": "yesterday"}}                           | cart.order.date
+          "values": {"order": {"date": "2027-01-10", "status": "SHUT"}}        | cart.order.status.SHUT
+          "values": {"order": {"date": "2027-01-10", "lines": {}}}             | expected List
+          "values": {"order": {"date": "2027-01-10", "lines": [{"count": 1}]}} | cart.order.lines.count
+          "maps": {"year-1": {"entries": [{"key": "1", "value": {}}]}}         | cart.year-1[String]
+          "maps": {"year-1": {"entries": [{"key": 1, "value": {"quantity": 1.5}}]}} | is no int
+          "maps": {"year-1": {"size": 2, "entries": [{"key": 1, "value": {}}]}} | size=2
+          "maps": {"year-1": {"entries": [{"key": 1, "value": {}}, {"key": 1, "value": {}}]}} | twice
+          "alarms": {"entries": [{"name": "a", "method": "expire"}]}           | no cart.expire()
+          """)
+  void refusesLineThatNodeWouldMisread(String sections, String expectedMessage) {
+    assertThatThrownBy(() -> parseSections(sections)).hasMessageContaining(expectedMessage);
+  }
+
+  private ExportLineParser.ExportedCell parseSections(String sections) {
+    return parser.parseLine("{\"cell\": {\"type\": \"cart\", \"id\": \"a\"}, " + sections + "}");
+  }
+
+  private static RecordedSchema buildSchema() {
+    RecordedSchema.Builder schema = RecordedSchema.newBuilder();
+    schema.addMembersBuilder().getMemberBuilder().setPath("cart");
+    addState(schema, "cart.order", Order.class);
+    addState(schema, "cart.year-*[Long]", Line.class);
+    return schema.build();
+  }
+
+  private static void addState(RecordedSchema.Builder schema, String path, Class<?> type) {
+    schema
+        .addMembersBuilder()
+        .getMemberBuilder()
+        .setPath(path)
+        .setKind(SchemaMember.Kind.STATE)
+        .addTypes(StoredTypes.formatType(type));
+    StoredTypes.listMembers(path, type)
+        .forEach(member -> schema.addMembersBuilder().setMember(member));
+  }
+}
