@@ -50,6 +50,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Refusing an ambiguous write of newer members](newer-members.md)
 - [An empty `Optional` that another version reads as zero](widened-optionals.md)
 - [The owner quotes decimals](decimal-quoting.md)
+- [Ordinary domain types](domain-types.md)
 - [The time that cell code sees](cell-time.md)
 - [Alarms and messages in the cell API](alarms-and-messages-api.md)
 - [Exactly-once messages without unbounded receipts](messages.md)
