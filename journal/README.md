@@ -38,6 +38,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Which store responses count](store-responses.md)
 - [Backing off when the store is slow, not only when it throttles](store-congestion.md)
 - [Paced deletes and bounded sweeps](paced-deletes.md)
+- [Erasure despite repeated PUTs, restarts and a damaged lease](erasure-sweeps.md)
 - [Budgets from a change to its recovery](storage-budgets.md)
 
 ## Cells
@@ -52,6 +53,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [The owner quotes decimals](decimal-quoting.md)
 - [Ordinary domain types](domain-types.md)
 - [The time that cell code sees](cell-time.md)
+- [Checking the store's `Date` against the members' wall clocks](date-vote.md)
 - [Alarms and messages in the cell API](alarms-and-messages-api.md)
 - [Exactly-once messages without unbounded receipts](messages.md)
 - [Limits of messages and wakeups](message-limits.md)
@@ -78,6 +80,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Hedging in the Java client](client-hedging.md)
 - [Missing members of a result](client-result-members.md)
 - [The fleet id that clients check](client-fleet-id.md)
+- [A fleet id in the tokens](token-fleet-id.md)
 
 ## Operations
 
