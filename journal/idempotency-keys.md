@@ -12,7 +12,7 @@ The customer sends 15,000 keyed commands per second, which is 1.3 billion keys a
 
 ## Options
 
-Calculated, except for the last column, which is measured below. A stored reply of a counter has 80 bytes.
+Calculated. The last column follows from the measurements below. A stored reply of a counter has 80 bytes.
 
 | | Keep replies for 24 hours | Resident 8-byte hashes | Files with Bloom filters of 24 bits | **Files with Elias-Fano filters** |
 | --- | --- | --- | --- | --- |
@@ -40,12 +40,35 @@ Beyond the memory budget, a node could drop filters and pay about 15 GETs per co
 
 ## Measurements
 
-`KeyRetentionBenchmark` runs one node's production classes for 28 virtual hours.
+[`KeyRetentionBenchmark`](../core/src/test/java/io/cellfleet/core/shard/keys/KeyRetentionBenchmark.java) runs one node's production classes for 28
+virtual hours at the default retention, and fails if the node would refuse a key or misses a sampled one. It adds each checkpoint's entries
+at once, so it runs no commands. Each column is one run, on busy cores. The memory limits are the defaults of machines with 4 GiB, and 16 GiB for `dense`.
+
+| | Typical node of 60 | Node with the hottest cell | `dense`, with that cell |
+| --- | --- | --- | --- |
+| Keys per second; shards | 249; 17 | 2,208; 17 | 6,120; 21 |
+| Peak of the filters; budget | 57; 721 MB | 505; 721 MB | 1,401; 2,885 MB |
+| After 28 hours: filters; measured heap, with merge buffers | 52; 68 MB | 467; 499 MB | 1,295; 1,330 MB |
+| Bucket; files | 0.6 GB; 237 | 5.2 GB; 920 | 14.5 GB; 2,320 |
+| PUTs; GETs of merges, per second | 0.24; 0.24 | 1.4; 1.7 | 3.9; 4.4 |
+| Bytes written per byte of entries | 4.8 | 7.7 | 7.1 |
+| Lookup of a new key after 24 and 28 hours, on the busiest shard | 2-3 µs | 8-15 µs | 10-12 µs |
+| New keys that need a GET | 0.02% | 0.03% | 0.03% |
+| Largest ownership record | 23 KB | 58 KB | 58 KB |
+
+No node would have refused a key. The fleet of 60 thus adds about 16 PUTs, as many deletes and 20 GETs per second. A command also hashes twice, at 0.44 µs each.
+Both that and the lookup run on a worker thread. Its log record grows by 27 bytes.
+
+A `dense` fleet does not fit machines of 4 GiB: by calculation, the budget would last about 14 hours, and the forecast would warn within the first hour.
+
+Three real nodes on four shared cores served 800 keyed commands per second through a deploy without a refusal, and kept every promise through a kill and a pause.
+The load of 460 MB of filters, before a handoff or after a crash, is not measured. At 1 Gbit/s it takes at least 3.7 s.
 
 ## Failures and wrong guesses
 
 - **Small merges starved.** The policy chose the longest suffix of runs. If that was large and the one large merge was already running, nothing
-  was merged, and the hottest shard reached 65 runs, which is a GET for 0.1% of its commands. It now chooses among the suffixes that it may start.
+  was merged, and the hottest shard reached 65 runs, which is a GET for 0.1% of its commands. It now chooses among the suffixes that it may start, and the peak is 33.
+  The table is from before that change. A second run of its middle column afterwards had the same memory, bucket size and request rates, within 3%.
 - **The simulator's first five failures were correct expiries.** Its pauses can last for over a day. Its clients now stop repeating after 24 hours.
 - **Key files hide an early expiry of replies,** which used to show as a second application. `LateRepeats` therefore fails on a 410 within the window of replays.
 - **Defaults are unsafe while `settings` is unread.** A node would expire after 24 hours what the fleet keeps for a week. Until its first intact read it assumes the maximum.
