@@ -28,7 +28,10 @@ A node omits an empty `Optional`, so a rename looks like an empty value beside a
 | **The owner writes `null` on request** | An absent member is then one that the application does not have |
 
 The entry node confirms `Cell-Nulls: explicit` only in a finalized fleet, and the client applies the rule only with that confirmation. So it stays correct
-against 60a4fa4, and behind a proxy that removes the header; it only misses this rename there. A `Map` result is requested without nulls, as before.
+against 60a4fa4, and behind a proxy that removes the header; it only misses this rename there.
+
+The first version requested nulls for every record, and so gave them to a `Map` or `Object` inside one, where they even threw. A review found that. The client
+now removes them from such parts.
 
 The rule throws needlessly in two cases: a record that is both partial and ahead of its application, and a replay of a reply that another kind of client
 requested without nulls. Both are errors, not wrong values.

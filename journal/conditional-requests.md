@@ -43,7 +43,8 @@ A deleted cell keeps its version, so a tag from before the deletion never matche
 - **304.** A query's result can change without a write, through the time or a deploy. `If-None-Match` on a query therefore gets 400 if it could match. A tag
   of another origin, which a web framework may pass on from a browser, never matches, and the query runs.
 
-A bare number counts as its quoted form, because a shell removes the quotes of `-H "If-Match: "7""`. A weak tag gets 412 as RFC 9110 requires, with a detail that names the cause.
+A bare number counts as its quoted form, because a shell removes the quotes of `-H "If-Match: "7""`. A quoted `"*"` gets 400: as the foreign tag that it formally is, it
+let a creation overwrite an existing cell, which a review found. A weak tag gets 412 as RFC 9110 requires, with a detail that names the cause.
 
 ## Checks
 

@@ -42,8 +42,7 @@ final class Json {
 
   /** Accepts only the JSON type that a node writes for a Java type, and rounds no number. */
   static final JsonMapper RESULT_MAPPER =
-      MAPPER
-          .rebuild()
+      ResultMembers.configureMapper(MAPPER.rebuild())
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
@@ -57,7 +56,6 @@ final class Json {
                           CoercionInputShape.Boolean)
                       .forEach(shape -> config.setCoercion(shape, CoercionAction.Fail)))
           .addModule(ExactScalars.createModule())
-          .addModule(ResultMembers.createModule())
           .build();
 
   private Json() {}

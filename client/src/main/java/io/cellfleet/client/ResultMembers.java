@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
@@ -18,6 +20,7 @@ import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
@@ -25,6 +28,7 @@ import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
 import tools.jackson.databind.introspect.NopAnnotationIntrospector;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.util.TokenBuffer;
 
@@ -34,7 +38,8 @@ import tools.jackson.databind.util.TokenBuffer;
  *
  * <p>A component must be present unless it is an {@code Optional}. A node normally omits an empty
  * one, so the client requests {@code null} instead. An {@code Optional} that is still absent is
- * then unknown to the application, and may be the old name of an unknown member beside it.
+ * then unknown to the application, and may be the old name of an unknown member beside it. Where
+ * the result is read as a map or a tree, those nulls are removed again.
  */
 final class ResultMembers {
   static final String NULLS_HEADER = "Cell-Nulls";
@@ -46,7 +51,7 @@ final class ResultMembers {
 
   private ResultMembers() {}
 
-  /** Returns the request headers for a result of {@code resultType}. A map gets no null values. */
+  /** Returns the request headers for a result of {@code resultType}. */
   static Map<String, String> selectHeaders(Class<?> resultType) {
     return resultType.isRecord() || resultType.isSealed() ? RECORD_HEADERS : Map.of();
   }
@@ -58,14 +63,18 @@ final class ResultMembers {
         .readValue(json);
   }
 
-  static SimpleModule createModule() {
-    return new SimpleModule(ResultMembers.class.getName()) {
-      @Override
-      public void setupModule(SetupContext context) {
-        context.insertAnnotationIntrospector(new RequiredComponents());
-        context.addDeserializerModifier(new RenameCheckInstaller());
-      }
-    };
+  static JsonMapper.Builder configureMapper(JsonMapper.Builder builder) {
+    return builder
+        .disable(JsonNodeFeature.READ_NULL_PROPERTIES)
+        .changeDefaultNullHandling(handling -> handling.withContentNulls(Nulls.SKIP))
+        .addModule(
+            new SimpleModule(ResultMembers.class.getName()) {
+              @Override
+              public void setupModule(SetupContext context) {
+                context.insertAnnotationIntrospector(new RequiredComponents());
+                context.addDeserializerModifier(new WrapperInstaller());
+              }
+            });
   }
 
   /** Treats each component that is no {@code Optional} as if it were annotated as required. */
@@ -78,7 +87,7 @@ final class ResultMembers {
     @Override
     public JsonSetter.Value findSetterInfo(MapperConfig<?> config, Annotated annotated) {
       return annotated instanceof AnnotatedMember member && isRequired(member)
-          ? JsonSetter.Value.forValueNulls(Nulls.FAIL, Nulls.FAIL)
+          ? JsonSetter.Value.forValueNulls(Nulls.FAIL)
           : JsonSetter.Value.empty();
     }
 
@@ -87,12 +96,15 @@ final class ResultMembers {
     }
   }
 
-  private static final class RenameCheckInstaller extends ValueDeserializerModifier {
+  private static final class WrapperInstaller extends ValueDeserializerModifier {
     @Override
     public ValueDeserializer<?> modifyDeserializer(
         DeserializationConfig config,
         BeanDescription.Supplier description,
         ValueDeserializer<?> deserializer) {
+      if (description.getBeanClass() == Object.class) {
+        return new NullRemover(deserializer);
+      }
       if (!description.getBeanClass().isRecord()) {
         return deserializer;
       }
@@ -110,6 +122,34 @@ final class ResultMembers {
       return optionalComponents.isEmpty()
           ? deserializer
           : new RenameCheck(deserializer, componentsByMember, optionalComponents);
+    }
+  }
+
+  /** Removes the null members of a value that is read as {@code Object}, at every depth. */
+  private static final class NullRemover extends DelegatingDeserializer {
+    NullRemover(ValueDeserializer<?> delegate) {
+      super(delegate);
+    }
+
+    @Override
+    protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> delegate) {
+      return new NullRemover(delegate);
+    }
+
+    @Override
+    public Object deserialize(JsonParser parser, DeserializationContext context) {
+      Object value = super.deserialize(parser, context);
+      removeNulls(value);
+      return value;
+    }
+
+    private static void removeNulls(@Nullable Object value) {
+      if (value instanceof Map<?, ?> map) {
+        map.values().removeIf(Objects::isNull);
+        map.values().forEach(NullRemover::removeNulls);
+      } else if (value instanceof List<?> list) {
+        list.forEach(NullRemover::removeNulls);
+      }
     }
   }
 

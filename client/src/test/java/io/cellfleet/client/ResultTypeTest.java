@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 class ResultTypeTest {
   record Result(
@@ -74,7 +75,6 @@ class ResultTypeTest {
         "'id':''",
         "'weight':9007199254740993",
         "'sizes':[0.99]",
-        "'sizes':[null]",
         "'count':null",
         "'ratio':null",
         "'name':null"
@@ -134,6 +134,23 @@ class ResultTypeTest {
   void readsEmptyOptionalThatIsNoRename(String body, boolean hasExplicitNulls) {
     assertThat(decodeResult(body, Balance.class, hasExplicitNulls))
         .isEqualTo(new Balance(5, Optional.empty()));
+  }
+
+  @Test
+  void omitsExplicitNullsFromUntypedParts() {
+    record Untyped(
+        Map<String, String> texts, List<Map<String, Object>> rows, Object any, JsonNode tree) {}
+    String body =
+        "{'texts':{'a':'b','note':null},'rows':[{'note':null,'inner':[{'note':null}]}],"
+            + "'any':{'note':null},'tree':{'note':null}}";
+
+    assertThat(decodeResult(body, Untyped.class))
+        .isEqualTo(
+            new Untyped(
+                Map.of("a", "b"),
+                List.of(Map.of("inner", List.of(Map.of()))),
+                Map.of(),
+                Json.MAPPER.createObjectNode()));
   }
 
   @Test

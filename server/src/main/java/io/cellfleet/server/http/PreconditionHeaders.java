@@ -79,6 +79,9 @@ final class PreconditionHeaders {
           name,
           value);
       String tag = requireNonNullElse(element.group("quoted"), element.group("bare"));
+      // As a foreign tag, it would make If-None-Match true, and a creation would overwrite the
+      // cell.
+      checkArgument(!tag.equals("*"), "Expected * without quotes in %s, got '%s'", name, value);
       Long version = Longs.tryParse(tag);
       if (version != null
           && version >= 0

@@ -62,6 +62,8 @@ final class PreconditionHeadersTest extends HttpServerFixture {
         ",",
         "\"7",
         "abc",
+        "\"*\"",
+        "W/\"*\"",
         "*, \"7\"",
         "\"7\" \"8\"",
         "w/\"7\"",
