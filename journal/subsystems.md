@@ -50,7 +50,8 @@ The steps of the join and the leave stay explicit sequences. Their order is prot
 
 Timers now start in the order of their subsystems. Each draws its jitter from the simulator's one random source, so every trace
 changes, and equal traces could not be expected. With a temporary edit that started the 27 tasks in their former order, 30 seeds
-(5 in each of 6 modes, 1.6 million lines) had the same trace hashes before and after.
+(5 in each of 6 modes, 1.6 million lines) had the same trace hashes before and after. In the new order, all 105
+mutations were detected, the rarest by 1 of 361 seeds.
 
 One unit test failed, and the first guess was a slower cold start. `RestartTest` allowed a restart 1.5 s with one seed of random
 store latencies. Over 40 seeds:
