@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -127,6 +128,29 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void finalizeWaitsUntilEveryShardIsUpgraded() {
+    var format1ShardCount = new AtomicInteger(4);
+    server.addRoute(
+        "/v1/fleet",
+        _ ->
+            new StubServer.Response(
+                200, encodeFinalizedFleet(format1ShardCount.decrementAndGet())));
+    addRoute("/v1/cluster-version/finalize", 200, encodeClusterVersion(2, true, "", ""));
+
+    assertThat(runCommand(environment, "finalize").exitCode()).isZero();
+    assertThat(format1ShardCount).hasValue(0);
+  }
+
+  @Test
+  void statusCountsShardsThatFinalizationHasNotUpgraded() {
+    addRoute("/v1/fleet", 200, encodeFinalizedFleet(57));
+    addRoute("/v1/fleet/rollout-gate", 200, OPEN_GATE);
+
+    assertThat(runCommand(environment, "status").stdout())
+        .contains("Cluster version: 2 (finalized), but 57 shards have yet to be upgraded");
+  }
+
+  @Test
   void finalizeNamesNodeOfPreviousReleaseThatAnswers() {
     addRoute(
         "/v1/fleet", 200, NodeJson.encodeFleet("n1", List.of(createNode("n1", "ready", "v1"))));
@@ -142,12 +166,22 @@ class OperatorCommandsTest {
     addRoute(
         "/v1/fleet",
         200,
-        """
-        {"servedBy": "n1", "nodes": [%s], "failures": [], "problems": [], "clusterVersion": %s}
-        """
-            .formatted(
-                createNode("n1", "ready", "v1"),
-                encodeClusterVersion(version, finalized, olderNodes, postponingNodes)));
+        encodeFleet(
+            createNode("n1", "ready", "v1"),
+            encodeClusterVersion(version, finalized, olderNodes, postponingNodes)));
+  }
+
+  private static String encodeFinalizedFleet(int format1ShardCount) {
+    ObjectNode node = createNode("n1", "ready", "v1");
+    node.putObject("gauges").put("format_1_shards", format1ShardCount);
+    return encodeFleet(node, encodeClusterVersion(2, true, "", ""));
+  }
+
+  private static String encodeFleet(ObjectNode node, String clusterVersion) {
+    return """
+    {"servedBy": "n1", "nodes": [%s], "failures": [], "problems": [], "clusterVersion": %s}
+    """
+        .formatted(node, clusterVersion);
   }
 
   private static String encodeClusterVersion(

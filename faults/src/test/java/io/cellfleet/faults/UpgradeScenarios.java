@@ -256,9 +256,10 @@ class UpgradeScenarios extends LedgerScenario {
         command.waitFor() == 1 && error.contains("the previous release runs on"));
   }
 
+  /** The command does not wait, so that the next fault meets shards of both formats. */
   private static String[] buildFinalizeCommand(NodeMonitor node) {
     return new String[] {
-      Host.LAUNCHER.toString(), "finalize", "--admin=" + node.getAddress().adminUrl()
+      Host.LAUNCHER.toString(), "finalize", "--no-wait", "--admin=" + node.getAddress().adminUrl()
     };
   }
 

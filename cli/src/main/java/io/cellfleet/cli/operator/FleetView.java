@@ -136,6 +136,19 @@ public record FleetView(
     return datesByVersion.values().stream().anyMatch(otherSeconds -> otherSeconds > dateSeconds);
   }
 
+  /** Counts the shards of reachable nodes that still remember idempotency keys for 2 minutes. */
+  public long countFormat1Shards() {
+    return nodes.stream().mapToLong(node -> node.getGauge("format_1_shards")).sum();
+  }
+
+  /** Describes the cluster version, and the shards that a finalization has yet to upgrade. */
+  public String formatClusterVersion() {
+    return clusterVersion.formatText()
+        + (clusterVersion.finalized() && countFormat1Shards() > 0
+            ? ", but %d shards have yet to be upgraded".formatted(countFormat1Shards())
+            : "");
+  }
+
   private static String padNumbers(String nodeId) {
     return NUMBER.matcher(nodeId).replaceAll(number -> Strings.padStart(number.group(), 20, '0'));
   }

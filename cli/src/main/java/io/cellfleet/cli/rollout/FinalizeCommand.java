@@ -1,10 +1,17 @@
 package io.cellfleet.cli.rollout;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.operator.ClusterVersionView;
 import io.cellfleet.cli.operator.FleetOptions;
+import io.cellfleet.cli.operator.FleetReader;
+import io.cellfleet.cli.operator.FleetView;
 import io.cellfleet.cli.operator.Output;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "finalize",
@@ -13,12 +20,43 @@ import picocli.CommandLine.Mixin;
       "Afterwards, the fleet cannot return to the previous release of cellfleet. Fails while a node runs that release."
     })
 public final class FinalizeCommand implements Runnable {
+  private static final Duration UPGRADE_TIMEOUT = Duration.ofMinutes(10);
+
   @Mixin private FleetOptions options;
   @Mixin private Output output;
 
+  @Option(
+      names = "--no-wait",
+      description =
+          "Exit before every shard is upgraded. Until then, a shard lacks those features.")
+  private boolean noWait;
+
   @Override
   public void run() {
-    ClusterVersionView result = options.createClient().finalizeClusterVersion();
+    FleetReader reader = options.createClient();
+    ClusterVersionView result = reader.finalizeClusterVersion();
+    if (!noWait) {
+      waitForUpgradedShards(reader);
+    }
     output.printResult(result, result.formatText());
+  }
+
+  /** The shards of an unreachable node are unknown until it answers or has been fenced. */
+  private static void waitForUpgradedShards(FleetReader reader) {
+    Stopwatch elapsed = Stopwatch.createStarted();
+    while (true) {
+      FleetView fleet = reader.getFleet();
+      long unreachableCount = fleet.nodes().stream().filter(node -> !node.isReachable()).count();
+      if (fleet.countFormat1Shards() == 0 && unreachableCount == 0) {
+        return;
+      }
+      if (elapsed.elapsed().compareTo(UPGRADE_TIMEOUT) > 0) {
+        throw new CommandException(
+            "the cluster version is finalized, but after %d minutes %d shards have yet to be upgraded and %d nodes are unreachable"
+                .formatted(
+                    UPGRADE_TIMEOUT.toMinutes(), fleet.countFormat1Shards(), unreachableCount));
+      }
+      Uninterruptibles.sleepUninterruptibly(Rollout.POLL_INTERVAL);
+    }
   }
 }

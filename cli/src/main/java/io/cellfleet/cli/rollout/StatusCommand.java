@@ -58,7 +58,7 @@ public final class StatusCommand implements Runnable {
             + restore.map(text -> "Restore: " + Output.escapeText(text) + "\n").orElse("")
             + formatVersions(nodes)
             + "\n"
-            + Output.escapeText(fleet.clusterVersion().formatText())
+            + Output.escapeText(fleet.formatClusterVersion())
             + "\n"
             + formatRolloutGate(gate, fleet));
 
