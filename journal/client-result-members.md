@@ -40,3 +40,8 @@ requested without nulls. Both are errors, not wrong values.
 
 Jackson's `FAIL_ON_MISSING_CREATOR_PROPERTIES` does not exempt `Optional`. Instead an annotation introspector marks each other component as required and
 not nullable, so `@JsonAlias` and `@JsonProperty` keep working. Only a record with an `Optional` is buffered to compare its names. `ResultTypeTest` has the cases.
+
+## Independent check
+
+A model that had not written the code found the nulls in nested maps. Missing and renamed members were detected in lists, maps, `Optional`s and sealed types.
+A result class that is no record, which the manual does not offer, still gets default values.

@@ -53,7 +53,7 @@ one node lists every 3 s. That costs 0.9 million LIST requests a month, and can 
 
 It is automatic, because a default that needs a command leaves most fleets with the old bugs. Its conditions, no older or postponing lease for
 10 minutes, only protect the rollback. Safety holds for any moment, so the model finalizes without them. The postponement is in the lease and
-not in the bucket, so it ends with the nodes that ask for it.
+not in the bucket, so it ends with the nodes that ask for it. The command `finalize` [waits for the shards](bugs/idempotency/finalized-before-upgrade.md) too.
 
 A fleet with an application whose `schema` is missing refuses to finalize, because an empty object would conceal the deletion.
 

@@ -50,3 +50,11 @@ let a creation overwrite an existing cell, which a review found. A weak tag gets
 
 A tenth of the simulator's commands name the latest version that a client has seen. `PreconditionsHold` requires that such a write commits only on that
 version, and that no later request finds a version that was refused. `PreconditionTest` and `PreconditionHeadersTest` cover the cases above.
+
+## Independent check
+
+A model that had not written the code tested it on real processes.
+
+- **Held.** Twelve clients raced with 480 guarded commands: 47 succeeded, each on another version, and the counter was 47. No tag matched after a restore or a deletion.
+  A paused node of 60a4fa4 got 20 commands with a stale tag after the finalization, and applied none when it resumed. Commands were checked through nginx with `proxy_cache` and `gzip`.
+- **Broke.** `If-None-Match: "*"` overwrote a cell; see above. nginx with `proxy_cache` removes `If-Match` from a GET, so such a query runs unchecked. No node can detect that.

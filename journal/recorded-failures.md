@@ -59,3 +59,12 @@ check that a 500 settles no other attempt; that operation now fails with `cell_q
 400 or 500 already violates its rules. `RecordedFailureTest`, `MethodRefusalsTest` and `DefiniteFailureTest` cover the rest.
 
 **Not covered.** A proxy at a node's advertised address is taken for the node. Its unrecorded failures count as definite.
+
+## Independent check
+
+A model that had not written the code read it, and tested it on real processes.
+
+- **Held.** 480 guarded commands were each sent three times at once through two nodes. All three attempts always had one outcome, and exactly one was no replay.
+  By reading, only the first command of a batch can fail, and a caught refusal of the time, the schema or the heap stays temporary.
+- **Broke.** Failures were [unrecorded for seconds after the finalization](bugs/idempotency/finalized-before-upgrade.md).
+- **Checkers.** No rule of the simulator or of `bench` has become looser. The simulator would accept a 410 with `applied` false for a late repeat whose earlier attempts were all refused.

@@ -30,6 +30,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 ## Idempotency and time
 
 - [A new owner expired no idempotency record for 3 minutes](idempotency/expiry-after-restart.md)
+- [A fleet was reported as finalized before its shards remembered keys](idempotency/finalized-before-upgrade.md)
 - [A command's only attempt got `Idempotent-Replayed`](idempotency/first-attempt-replayed.md)
 - [A handoff notice's date was ignored after a read of the bucket](idempotency/handoff-notice-date.md)
 - [A command took effect after its 422](idempotency/key-reuse-delayed-forward.md)
