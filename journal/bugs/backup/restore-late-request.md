@@ -1,5 +1,7 @@
 # A delayed request of an interrupted restore erased later writes
 
+**Since replaced** in a finalized fleet by [restore numbers](../../restore-in-place.md).
+
 **Found by** an independent model tester of backups.
 
 **Symptom.** A proxy held one request of `restore`. The command was interrupted and run again, clients wrote 10 times, and the proxy
