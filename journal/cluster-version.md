@@ -72,3 +72,6 @@ into a recovery result, and the fallbacks for absent fields. A backup still refu
   No request failed. For 3 s, the median latency rose from about 120 ms to at most 200 ms, and p99 from 230 to 530 ms. That is one run, and includes
   the start of the command's JVM on the same four cores. A large fleet was not measured.
 - A paused process of 60a4fa4 that resumed after the finalization was fenced 0.5 to 2 s after each of three joins, and never reported readiness.
+- An idle node finalized 607 s after the last node of 60a4fa4 had left. That release then failed in `inspect`, `doctor` and `backup`, and the bucket
+  stayed intact. It opened a backup from before the finalization, and refused one from after it.
+- Beside a running node of 9fe86a9 or 83c3b02 the start failed with that node's id. After a `SIGKILL` of that node, its writes were served.
