@@ -414,9 +414,15 @@ class SchemaCheckTest {
           open(AC.class) => open(ABC.class); open(B.class) | @Replaces("c.x[Long]<AC>")
           open(AC.class) => open(ABC.class); open(B.class) // @Replaces("c.x[Long]<AC>") |
           open(AC.class) => open(ABC.class) => open(ABC.class); open(B.class) |
-          open(AC.class) => open(AC.class); open(B.class) |
+          open(AC.class) => open(AC.class); open(B.class) | c.x[Long].b is new in the added class B
+          open(AC.class) => open(AC.class); open(BC.class) | @Replaces("c.x[Long]<BC>.a")
+          open(AC.class) => open(AC.class); open(BC.class) // @Replaces("c.x[Long]<BC>.a") |
+          open(AC.class) => open(AC.class); open(BC.class) // @Replaces("c.x[Long]<BC>.a") => open(AC.class) => open(AC.class); open(BC.class); open(C.class) |
+          open(AC.class); open(C.class) => open(AC.class); open(C.class); open(BC.class) | @StoredAs("a")
+          open(AC.class) => open(AC.class); open(ABC.class); open(BC.class) |
+          open(AC.class) => open(AC.class); open(A.class) |
           open(AC.class); open(A.class) => open(ABC.class); open(A.class); open(B.class) // @Replaces("c.x[Long]<AC>") |
-          open(AC.class); open(A.class) => open(AC.class) => open(AC.class); open(B.class) |
+          open(AC.class); open(A.class) => open(AC.class) => open(AC.class); open(B.class) // @Replaces({"c.x[Long]<B>.a", "c.x[Long]<B>.c"}) |
           open(AC.class); open(A.class); open(C.class) => open(A.class); open(C.class) => open(A.class); open(C.class); open(BC.class) | c.x[Long].a was removed from class BC
           open(AC.class); open(A.class); open(C.class) => open(ABC.class); open(C.class) |
           open(AC.class); open(A.class) => open(AC.class); open(C.class) | @Replaces("c.x[Long]<A>")
@@ -451,6 +457,24 @@ class SchemaCheckTest {
         SEVERAL_CLASSES_TEMPLATE + "record Copy(long a, long c) {}",
         "open(AC.class); open(A.class) => open(BC.class); open(A.class); open(Copy.class)",
         "c.x[Long].a was removed from class BC");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          long b, long c | c.x[Long].b is new in the added class Copy, which lacks a
+          BigDecimal b, long c | c.x[Long].b is new in the added class Copy, which lacks a
+          @StoredAs("a") long b, long c |
+          String b, long c |
+          """)
+  void checksCopyOfAClassBesideItsOriginal(String components, String expectedError)
+      throws Exception {
+    checkDeploys(
+        SEVERAL_CLASSES_TEMPLATE + "record Copy(" + components + ") {}",
+        "open(AC.class) => open(AC.class); open(Copy.class)",
+        expectedError);
   }
 
   @Test

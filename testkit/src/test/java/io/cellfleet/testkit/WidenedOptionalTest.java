@@ -66,6 +66,52 @@ class WidenedOptionalTest {
     }
   }
 
+  /** One version reads a state with a class whose price is optional, and one whose price is not. */
+  @Cell("product")
+  record ProductWithView(CellContext context) {
+    record Offer(Optional<Long> price) {}
+
+    record View(long price) {}
+
+    @Command
+    public View clearPrice() {
+      var offer = new Offer(Optional.empty());
+      context.openValue("offer", Offer.class, offer).set(offer);
+      return context.openValue("offer", View.class, new View(1)).get();
+    }
+  }
+
+  /** The scan does not find this state. */
+  @SuppressWarnings("unchecked")
+  private static <T> StoredValue<T> openByReflection(CellContext context, T defaultValue)
+      throws ReflectiveOperationException {
+    return (StoredValue<T>)
+        CellContext.class
+            .getMethod("openValue", String.class, Class.class, Object.class)
+            .invoke(context, "offer", defaultValue.getClass(), defaultValue);
+  }
+
+  @Cell("product")
+  record OldUnscannedProduct(CellContext context) {
+    record Offer(long price) {}
+
+    @Command
+    public Offer touchOffer() throws ReflectiveOperationException {
+      return openByReflection(context, new Offer(990)).get();
+    }
+  }
+
+  @Cell("product")
+  record NewUnscannedProduct(CellContext context) {
+    record Offer(Optional<Long> price) {}
+
+    @Command
+    public void touchOffer() throws ReflectiveOperationException {
+      var offer = new Offer(Optional.empty());
+      openByReflection(context, offer).set(offer);
+    }
+  }
+
   private final TestFleet fleet = new TestFleet(OldProduct.class);
 
   @Test
@@ -108,6 +154,34 @@ class WidenedOptionalTest {
     fleet.deliverMessages();
 
     assertThat(getOfferAfterUpgrade()).isEqualTo(createOffer(5, Optional.of(990L)));
+  }
+
+  @Test
+  void oldVersionFailsForEmptyPriceInUnscannedState() {
+    var unscannedFleet = new TestFleet(OldUnscannedProduct.class);
+    TestCell<OldUnscannedProduct> product =
+        unscannedFleet.getCell(OldUnscannedProduct.class, "tea");
+    assertThat(product.callMethod(OldUnscannedProduct::touchOffer).price()).isEqualTo(990);
+    unscannedFleet.deployVersion(NewUnscannedProduct.class);
+    unscannedFleet
+        .getCell(NewUnscannedProduct.class, "tea")
+        .callMethod(NewUnscannedProduct::touchOffer);
+
+    unscannedFleet.deployVersion(OldUnscannedProduct.class);
+
+    assertThatThrownBy(() -> product.callMethod(OldUnscannedProduct::touchOffer))
+        .hasMessageContaining("price: expected a 64-bit integer, got null");
+  }
+
+  @Test
+  void restartDoesNotChangeWhatAClassOfTheSameVersionReads() {
+    var viewFleet = new TestFleet(ProductWithView.class);
+    TestCell<ProductWithView> product = viewFleet.getCell(ProductWithView.class, "tea");
+    assertThat(product.callMethod(ProductWithView::clearPrice).price()).isZero();
+
+    viewFleet.deployVersion(ProductWithView.class);
+
+    assertThat(product.callMethod(ProductWithView::clearPrice).price()).isZero();
   }
 
   private <C> TestCell<C> deployProduct(Class<C> cellClass) {

@@ -72,19 +72,45 @@ final class ClassComparison {
 
   /** Describes each conflict between {@code declared} and a class that it may succeed. */
   List<String> listProblems(StoredClass declared) {
-    List<StoredClass> predecessors =
-        recordedByPath.get(declared.getPath()).stream()
-            .filter(recorded -> listSuccessors(recorded).contains(declared))
-            .toList();
+    List<StoredClass> predecessors = listPredecessors(declared);
     List<StoredClass> namesakes = selectNamesakes(predecessors, declared);
     // The class is unchanged, or has been rolled back, or has only been renamed.
     if ((namesakes.isEmpty() ? predecessors : namesakes)
         .stream().anyMatch(recorded -> hasEqualLayout(recorded, declared))) {
       return List.of();
     }
-    return predecessors.stream()
-        .filter(recorded -> !mayReplace(declared, recorded))
-        .flatMap(recorded -> new LayoutComparison(recorded, declared).listProblems().stream())
+    List<String> problems =
+        predecessors.stream()
+            .filter(recorded -> !mayReplace(declared, recorded))
+            .flatMap(recorded -> new LayoutComparison(recorded, declared).listProblems().stream())
+            .toList();
+    return problems.isEmpty() && namesakes.isEmpty() ? listAdditionProblems(declared) : problems;
+  }
+
+  private List<String> listAdditionProblems(StoredClass added) {
+    List<StoredClass> recorded =
+        recordedByPath.get(added.getPath()).stream().filter(entry -> !isReplaced(entry)).toList();
+    return new AddedClassCheck(
+            recorded,
+            declaredByPath.get(added.getPath()),
+            declared -> !selectNamesakes(recorded, declared).isEmpty())
+        .listProblems(added);
+  }
+
+  /**
+   * Returns the components that are {@code Optional} in exactly one of {@code declared} and a class
+   * that it may succeed. {@link SchemaComparison} finds them if both classes were scanned.
+   */
+  Stream<String> listNonOptionalPaths(StoredClass declared) {
+    return listPredecessors(declared).stream()
+        .filter(
+            recorded -> ClassHistory.isUnscanned(recorded) || ClassHistory.isUnscanned(declared))
+        .flatMap(recorded -> new LayoutComparison(recorded, declared).listNonOptionalPaths());
+  }
+
+  private List<StoredClass> listPredecessors(StoredClass declared) {
+    return recordedByPath.get(declared.getPath()).stream()
+        .filter(recorded -> listSuccessors(recorded).contains(declared))
         .toList();
   }
 

@@ -87,7 +87,7 @@ public final class ClassHistory {
       checkClasses(comparison, added);
     }
     return new AcceptedSchema(
-        declared, setClasses(recorded, Iterables.concat(added, recorded.getClassesList())));
+        declared, addClasses(recorded, comparison, added, recorded.getClassesList()));
   }
 
   /**
@@ -127,7 +127,7 @@ public final class ClassHistory {
             .filter(entry -> !(newClasses && comparison.isSuperseded(entry)))
             .sorted(Comparator.comparing(entry -> !comparison.isDeclared(entry)))
             .toList();
-    return setClasses(recorded, Iterables.concat(added, retained)).toBuilder()
+    return addClasses(recorded, comparison, added, retained).toBuilder()
         .clearClassFingerprints()
         .addAllClassFingerprints(
             SchemaHistory.prependFingerprint(classFingerprint, recorded.getClassFingerprintsList()))
@@ -136,6 +136,16 @@ public final class ClassHistory {
             SchemaHistory.prependFingerprint(
                 fingerprint, recorded.getFingerprintsWithClassesList()))
         .build();
+  }
+
+  private static RecordedSchema addClasses(
+      RecordedSchema recorded,
+      ClassComparison comparison,
+      List<StoredClass> added,
+      List<StoredClass> retained) {
+    return SchemaHistory.addNonOptionalPaths(
+        setClasses(recorded, Iterables.concat(added, retained)),
+        added.stream().flatMap(comparison::listNonOptionalPaths).toList());
   }
 
   /** Returns {@code recorded} with as many of the first {@code classes} as fit. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Decides whether the class {@code later} may replace the class {@code earlier}. Immutable. */
 final class LayoutComparison {
@@ -49,6 +50,18 @@ final class LayoutComparison {
       problems.addAll(listTypeProblems());
     }
     return problems;
+  }
+
+  /**
+   * Returns the paths of the components that are {@code Optional} in exactly one of the classes.
+   */
+  Stream<String> listNonOptionalPaths() {
+    return later.getMembersList().stream()
+        .filter(member ->
+            SchemaTypes.differInOptional(
+                member.getTypesList(),
+                earlierMembers.getOrDefault(member.getPath(), member).getTypesList()))
+        .map(this::formatPath);
   }
 
   private String describeRemoval(SchemaMember member) {

@@ -202,19 +202,15 @@ final class SchemaComparison {
   }
 
   /**
-   * Returns the components whose recorded and declared types are not all alike in being Optional.
+   * Returns the components that this version widens to {@code Optional}, or that a later one has
+   * widened. Classes of one version that have always differed in that do not count.
    */
   Stream<String> listNonOptionalPaths() {
     return declared.values().stream()
         .filter(member -> recorded.containsKey(member.getPath()))
         .filter(member ->
-            Stream.concat(
-                        member.getTypesList().stream(),
-                        getRecordedMember(member.getPath()).getTypesList().stream())
-                    .map(type -> type.startsWith("Optional<"))
-                    .distinct()
-                    .count()
-                > 1)
+            SchemaTypes.differInOptional(
+                member.getTypesList(), getRecordedMember(member.getPath()).getTypesList()))
         .map(SchemaMember::getPath);
   }
 

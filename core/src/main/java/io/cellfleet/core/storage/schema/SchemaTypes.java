@@ -17,6 +17,15 @@ final class SchemaTypes {
     return types.stream().anyMatch(TYPE_WITH_EMPTY_VALUE.asMatchPredicate().negate());
   }
 
+  /** Returns whether exactly one of two members has an {@code Optional} type. */
+  static boolean differInOptional(List<String> first, List<String> second) {
+    return hasOptional(first) != hasOptional(second);
+  }
+
+  private static boolean hasOptional(List<String> types) {
+    return types.stream().anyMatch(type -> type.startsWith("Optional<"));
+  }
+
   /** Returns whether a member with the {@code recorded} types may now have the {@code declared}. */
   static boolean isCompatible(List<String> recorded, List<String> declared) {
     return recorded.containsAll(declared)
