@@ -134,14 +134,13 @@ final class RecordMember {
     TypeCodec.Source source = TypeCodec.Source.REQUEST;
     if (codec instanceof ListCodec list) {
       var elementCodec = (ScalarCodec) list.elementCodec();
-      List<Object> elements =
-          texts.stream().map(text -> elementCodec.parseText(text, source)).toList();
+      List<Object> elements = texts.stream().map(elementCodec::parseParameter).toList();
       return toComponentValue(list.createCollection(elements), source);
     }
     if (texts.size() > 1) {
       throw new DecodingException("given more than once");
     }
-    return toComponentValue(((ScalarCodec) codec).parseText(texts.getFirst(), source), source);
+    return toComponentValue(((ScalarCodec) codec).parseParameter(texts.getFirst()), source);
   }
 
   private Object toComponentValue(Object value, TypeCodec.Source source) {

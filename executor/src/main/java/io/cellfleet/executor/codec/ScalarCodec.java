@@ -37,7 +37,12 @@ record ScalarCodec(
     BOOLEAN
   }
 
-  Object parseText(String text, Source source) {
+  /** A query string reads an unescaped plus sign as a space, which Base64 does not have. */
+  Object parseParameter(String text) {
+    return parseText(zeroValue instanceof byte[] ? text.replace(' ', '+') : text, Source.REQUEST);
+  }
+
+  private Object parseText(String text, Source source) {
     try {
       Object value = textParser.apply(text);
       // A stored offset may predate a change of the zone's rules, and then gives the instant.

@@ -105,8 +105,8 @@ final class ScalarParsers {
     }
   }
 
-  /** Accepts both alphabets of RFC 4648, with or without padding, and a space for a plus sign. */
+  /** Accepts both alphabets of RFC 4648, with or without padding. */
   static byte[] parseBytes(String text) {
-    return Base64.getDecoder().decode(text.replace('-', '+').replace(' ', '+').replace('_', '/'));
+    return Base64.getDecoder().decode(text.replace('-', '+').replace('_', '/'));
   }
 }

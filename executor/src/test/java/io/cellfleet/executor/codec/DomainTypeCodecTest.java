@@ -161,6 +161,7 @@ class DomainTypeCodecTest {
     "zoned, 2027-03-04T09:30[Europe/Paris], with an offset and a time zone",
     "zoned, 2027-07-04T09:30+01:00[Europe/Paris], 'the offset +02:00, which Europe/Paris has'",
     "zone, Europe/Atlantis, such as Europe/Paris",
+    "data, hello world, Base64",
     "data, a!, Base64"
   })
   void refusesMalformedScalar(String name, String text, String expectedMessage) {
