@@ -23,6 +23,72 @@ import org.junit.jupiter.api.Test;
 class DomainTypeUpgradeTest {
   record Text(String text) {}
 
+  @Cell("document")
+  record OldDocument(CellContext context) {
+    record Revision(String text, Optional<Revision> previous) {}
+
+    @Command
+    public void addRevision(Text text) {
+      var head = context.openValue("head", Revision.class, new Revision("", Optional.empty()));
+      head.set(new Revision(text.text(), Optional.of(head.get())));
+    }
+  }
+
+  @Cell("document")
+  record NewDocument(CellContext context) {
+    record Revision(String text, Optional<Revision> previous, String author) {}
+
+    @Command
+    public void addRevision(Text text) {
+      var first = new Revision(text.text(), Optional.empty(), "alice");
+      context.openValue("head", Revision.class, first).set(first);
+    }
+  }
+
+  @Cell("thread")
+  record Discussion(CellContext context) {
+    record Comment(@ElementKey String text, String author, List<Comment> replies) {}
+
+    record Reply(@ElementKey String text) {}
+
+    record Outline(String text, String author, List<Reply> replies) {}
+
+    @Command
+    public Comment replaceFirstReply(Text text) {
+      var replies = List.of(new Comment("a", "bob", List.of()), new Comment("b", "eve", List.of()));
+      var root = new Comment("root", "alice", replies);
+      StoredValue<Comment> comments = context.openValue("root", Comment.class, root);
+      comments.set(root);
+      var outline = context.openValue("root", Outline.class, new Outline("", "", List.of()));
+      Reply second = outline.get().replies().getLast();
+      outline.set(new Outline("root", "alice", List.of(new Reply(text.text()), second)));
+      return comments.get();
+    }
+  }
+
+  @Test
+  void nestedMemberOfAnotherRecursiveClassIsNotNewer() {
+    TestCell<Discussion> thread = new TestFleet(Discussion.class).getCell(Discussion.class, "a");
+
+    assertThat(thread.callMethod(Discussion::replaceFirstReply, new Text("c")).replies())
+        .map(reply -> reply.text() + ":" + reply.author())
+        .containsExactly("c:", "b:eve");
+  }
+
+  /** The new revision would get the author of the one that it wraps. */
+  @Test
+  void refusesNewRecordThatWrapsItsPredecessor() {
+    var documents = new TestFleet(OldDocument.class);
+    documents.deployVersion(NewDocument.class);
+    documents.getCell(NewDocument.class, "a").callMethod(NewDocument::addRevision, new Text("1"));
+    documents.deployVersion(OldDocument.class);
+    TestCell<OldDocument> document = documents.getCell(OldDocument.class, "a");
+
+    assertThatThrownBy(() -> document.callMethod(OldDocument::addRevision, new Text("2")))
+        .isInstanceOf(NewerStateException.class)
+        .hasMessageContaining("document.head.author");
+  }
+
   @Cell("order")
   record OldOrder(CellContext context) {
     sealed interface Status {}

@@ -46,6 +46,9 @@ class NewerStateTest {
     REFUSED_REBUILD_UNDER_NEW_KEY,
     REFUSED_REBUILD_WITHOUT_FIELD_ONTO_OTHER,
     REFUSED_REMOVE_AND_REBUILD,
+    REFUSED_MOVE_INSTANCE_THEN_REUSE_KEY,
+    REFUSED_REUSE_KEY_THEN_MOVE_INSTANCE,
+    REFUSED_MOVE_INSTANCE_ONTO_OTHER_THEN_REUSE_KEY,
     REFUSED_DELETE_CELL_AND_KEEP,
     REFUSED_COPY_TO_OTHER_STATE,
     REFUSED_SEND,
@@ -60,6 +63,11 @@ class NewerStateTest {
     APPEND_AFTER_SECOND_READ,
     REMOVE_ELEMENT,
     MOVE_MAP_INSTANCE,
+    UPDATE_MAP_ENTRY,
+    UPDATE_ELEMENT_IN_TWO_WRITES,
+    REFUSED_MOVE_MAP_INSTANCE_AND_REUSE_KEY,
+    REFUSED_SWAP_REBUILT_MAP_ENTRIES,
+    REFUSED_SWAP_REBUILT_MAP_ENTRIES_WITH_ONE_FIELD,
     REFUSED_CHANGE_ELEMENT_KEY,
     REFUSED_CHANGE_ELEMENT_KEY_IN_TWO_WRITES,
     REFUSED_MOVE_TO_OTHER_COMPONENT,
@@ -122,6 +130,20 @@ class NewerStateTest {
         case REFUSED_REBUILD_UNDER_NEW_KEY -> rebuildBooking(9, 12);
         case REFUSED_REBUILD_WITHOUT_FIELD_ONTO_OTHER -> rebuildBooking(11, 10);
         case REFUSED_REMOVE_AND_REBUILD -> bookings.put(9L, new Booking(9, takeBooking(9).guest()));
+        case REFUSED_MOVE_INSTANCE_THEN_REUSE_KEY -> {
+          bookings.put(12L, getBooking(9));
+          bookings.put(9L, new Booking(9, "dave"));
+        }
+        case REFUSED_REUSE_KEY_THEN_MOVE_INSTANCE -> {
+          Booking booking = getBooking(9);
+          bookings.put(9L, new Booking(9, "dave"));
+          bookings.put(12L, booking);
+        }
+        case REFUSED_MOVE_INSTANCE_ONTO_OTHER_THEN_REUSE_KEY -> {
+          Booking booking = getBooking(9);
+          bookings.put(9L, new Booking(9, "dave"));
+          bookings.put(10L, booking);
+        }
         case REFUSED_DELETE_CELL_AND_KEEP -> {
           Booking booking = getBooking(9);
           context.deleteCell();
@@ -156,6 +178,18 @@ class NewerStateTest {
         case APPEND_AFTER_SECOND_READ -> list.add(new Booking(day.get().list().size(), "dave"));
         case REMOVE_ELEMENT -> list.removeFirst();
         case MOVE_MAP_INSTANCE -> map.put("b", map.remove("a"));
+        case UPDATE_MAP_ENTRY -> map.put("a", new Booking(9, "ann"));
+        case UPDATE_ELEMENT_IN_TWO_WRITES -> {
+          list.set(0, new Booking(9, "anna"));
+          day.set(new Day(list, map, current));
+          list.set(0, new Booking(9, "ann"));
+        }
+        case REFUSED_MOVE_MAP_INSTANCE_AND_REUSE_KEY ->
+            map.put("d", map.put("a", new Booking(9, "dave")));
+        case REFUSED_SWAP_REBUILT_MAP_ENTRIES ->
+            map.putAll(Map.of("a", new Booking(9, "bob"), "b", new Booking(10, "alice")));
+        case REFUSED_SWAP_REBUILT_MAP_ENTRIES_WITH_ONE_FIELD ->
+            map.putAll(Map.of("a", new Booking(9, "carol"), "c", new Booking(11, "alice")));
         case REFUSED_CHANGE_ELEMENT_KEY -> list.set(0, new Booking(12, "alice"));
         case REFUSED_CHANGE_ELEMENT_KEY_IN_TWO_WRITES -> {
           list.removeFirst();
@@ -331,6 +365,8 @@ class NewerStateTest {
     "UPDATE_ELEMENT, ann1 bob2 carol / alice1 bob2 carol",
     "REBUILD_ALL_REVERSED, carol bob2 alice1 / alice1 bob2 carol",
     "APPEND_AFTER_SECOND_READ, alice1 bob2 carol dave / alice1 bob2 carol",
+    "UPDATE_MAP_ENTRY, alice1 bob2 carol / ann1 bob2 carol",
+    "UPDATE_ELEMENT_IN_TWO_WRITES, ann1 bob2 carol / alice1 bob2 carol",
     "REMOVE_ELEMENT, bob2 carol / alice1 bob2 carol",
     "MOVE_MAP_INSTANCE, alice1 bob2 carol / alice1 carol"
   })

@@ -12,11 +12,21 @@ import org.jspecify.annotations.Nullable;
  * for an update in place, and wrong if cell code has rebuilt the instance from another record. The
  * two cannot be told apart, so a new instance is refused if the command has seen another possible
  * origin and either record has a newer member. Possible origins are the values that the command has
- * read under other keys, and the records that it has read and removed.
+ * read under other keys, and the records that it has read and removed. A new instance is also
+ * refused if the record that it replaces may have moved, since both would then have that record's
+ * members.
  *
  * <p>Owned by the transaction's thread.
  */
 public final class AmbiguityCheck {
+  /** How a written record gets an unknown member from outside its own stored position. */
+  enum Transfer {
+    /** A new instance gets it from the record that it replaces. */
+    INHERITED,
+    /** A decoded instance takes it to another key or position. */
+    MOVED
+  }
+
   /** The first key whose record-valued content was decoded. */
   private @Nullable ByteString firstKey;
 
@@ -35,6 +45,9 @@ public final class AmbiguityCheck {
 
   /** The types of the removed records, each with one of their newer members if they have any. */
   private final Map<Class<?>, @Nullable UnknownMember> removedTypes = new HashMap<>();
+
+  /** The first transfer of each newer member. Null until there is one. */
+  private @Nullable Map<UnknownMember, Transfer> transfers;
 
   private @Nullable NewerStateException refusal;
 
@@ -77,6 +90,28 @@ public final class AmbiguityCheck {
       UnknownMember newer = isNewer(strictestMember) ? strictestMember : null;
       removedMember = UnknownMember.selectStricter(removedMember, newer);
       removedTypes.put(type, UnknownMember.selectStricter(removedTypes.get(type), newer));
+    }
+  }
+
+  /** Throws if the command both moves a newer {@code member} and lets a new instance inherit it. */
+  void recordTransfer(UnknownMember member, Transfer transfer) {
+    if (!member.isNewer()) {
+      return;
+    }
+    if (transfers == null) {
+      transfers = new HashMap<>();
+    }
+    Transfer first = transfers.putIfAbsent(member, transfer);
+    if (first != null && first != transfer) {
+      refuseIfNewer(member, "moves a record and replaces one by a new record instance");
+    }
+  }
+
+  /** Throws if several new instances in one {@code Map} could have exchanged {@code member}. */
+  void checkRebuiltEntries(@Nullable UnknownMember member) {
+    // A command that has read no record cannot have copied one.
+    if (firstKey != null) {
+      refuseIfNewer(member, "replaces several entries of a Map by new record instances");
     }
   }
 

@@ -50,10 +50,10 @@ public final class StateMembers {
   }
 
   private UnknownMember.Kind getKind(String path) {
-    if (containsPath(members.getDeclaredPaths(), path)) {
+    if (containsMember(members.getDeclaredPaths(), path)) {
       return UnknownMember.Kind.OTHER_CLASS;
     }
-    return containsPath(members.getReplacedPaths(), path)
+    return containsMember(members.getReplacedPaths(), path)
         ? UnknownMember.Kind.DISPOSABLE
         : UnknownMember.Kind.NEWER;
   }
@@ -78,6 +78,14 @@ public final class StateMembers {
                       .anyMatch(path -> !ownPaths.contains(path.substring(statePath.length()))));
     }
     return hasOtherClass;
+  }
+
+  /** Also finds the members of a recursive class below their outermost position. */
+  private boolean containsMember(Set<String> fullPaths, String relativePath) {
+    return containsPath(fullPaths, relativePath)
+        || getStatePaths().stream()
+            .map(statePath -> members.resolveRecursion(statePath + relativePath))
+            .anyMatch(fullPaths::contains);
   }
 
   private boolean containsPath(Set<String> fullPaths, String relativePath) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.cellfleet.executor.WorkerThread;
+import io.cellfleet.executor.codec.AmbiguityCheck.Transfer;
 import io.cellfleet.executor.codec.DecodedValue.RecordSource;
 import io.cellfleet.executor.codec.RecordSources.StateView;
 import java.util.ArrayList;
@@ -106,6 +107,10 @@ final class StateRewriter {
       if (previous != null && !UnknownData.hasEqualContent(previous, source.data())) {
         check.recordRemoval(type, previous.strictestMember());
       }
+      if (isMoved(source, previous, hasPredecessor)) {
+        UnknownData.forEachEntry(
+            source.data(), entry -> check.recordTransfer(entry.member(), Transfer.MOVED));
+      }
       writeMembers(codec, record, (UnknownData.InRecord) source.data());
       return;
     }
@@ -121,10 +126,21 @@ final class StateRewriter {
         entry != null;
         entry = entry.previous()) {
       inherited = UnknownMember.selectStricter(inherited, entry.member());
+      check.recordTransfer(entry.member(), Transfer.INHERITED);
     }
     newTypes.put(type, inherited);
     addsRecord |= !hasPredecessor;
     writeMembers(codec, record, predecessor);
+  }
+
+  /** Returns false only if the instance of {@code source} certainly replaces itself. */
+  @SuppressWarnings("ReferenceEquality") // Two records can have equal unknown data.
+  private static boolean isMoved(
+      RecordSource source, @Nullable UnknownData previous, boolean hasPredecessor) {
+    // ElementMatcher gives a decoded list element no other predecessor.
+    return (source.elementIndex() >= 0 && hasPredecessor)
+        ? !UnknownData.hasEqualContent(previous, source.data())
+        : previous != source.data();
   }
 
   private void writeMembers(RecordCodec codec, Object record, UnknownData.@Nullable InRecord data) {
@@ -157,18 +173,31 @@ final class StateRewriter {
       Class<?> type,
       Map<?, ?> entries,
       Map<String, @Nullable UnknownData> previous) {
+    int rebuiltCount = 0;
+    UnknownMember inherited = null;
     generator.writeStartObject();
     for (Map.Entry<?, ?> entry : entries.entrySet()) {
       String key = (String) entry.getKey();
       Object value = MapCodec.startEntry(generator, entry);
       writeValue(codec.valueCodec(), value, previous.get(key), previous.containsKey(key));
+      if (previous.containsKey(key) && isNewInstance(value)) {
+        rebuiltCount++;
+        inherited = UnknownMember.selectStricter(inherited, findStrictestMember(previous.get(key)));
+      }
     }
     generator.writeEndObject();
+    if (rebuiltCount > 1) {
+      check.checkRebuiltEntries(inherited);
+    }
     previous.forEach((key, data) -> {
       if (!entries.containsKey(key)) {
         check.recordRemoval(type, findStrictestMember(data));
       }
     });
+  }
+
+  private boolean isNewInstance(Object value) {
+    return value instanceof Record && state.findSource(value) == null;
   }
 
   private void writeList(

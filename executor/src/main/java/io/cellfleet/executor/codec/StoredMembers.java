@@ -8,9 +8,11 @@ import com.google.common.primitives.Primitives;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.RecordedMember;
 import io.cellfleet.core.proto.RecordedSchema;
+import io.cellfleet.core.proto.SchemaMember;
 import io.cellfleet.core.proto.StoredClass;
 import io.cellfleet.executor.schema.StateDeclaration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,14 +34,21 @@ public final class StoredMembers {
   /** The paths of the states with computed names, each with the paths that it stands for. */
   private final Map<String, Pattern> statePatterns = new LinkedHashMap<>();
 
+  /** By the path of a recursive component: the path under which its members are declared. */
+  private final Map<String, String> recursionTargets = new HashMap<>();
+
   /** Indexes the running version's {@code schema}, and the bucket's {@code recorded} one. */
   public StoredMembers(ApplicationSchema schema, RecordedSchema recorded) {
     var declared = ImmutableSet.<String>builder();
     schema.getMembersList().forEach(member -> declared.add(member.getPath()));
     for (StoredClass storedClass : schema.getClassesList()) {
-      storedClass
-          .getMembersList()
-          .forEach(member -> declared.add(storedClass.getPath() + member.getPath()));
+      for (SchemaMember member : storedClass.getMembersList()) {
+        String path = storedClass.getPath() + member.getPath();
+        declared.add(path);
+        member.getTypesList().stream()
+            .flatMap(type -> StoredTypes.findRecursionTarget(path, type).stream())
+            .forEach(target -> recursionTargets.put(path, target));
+      }
     }
     declaredPaths = declared.build();
     var replaced = ImmutableSet.<String>builder().addAll(schema.getReplacedPathsList());
@@ -93,6 +102,16 @@ public final class StoredMembers {
       paths.addFirst(path);
     }
     return paths;
+  }
+
+  /** Returns the path with which a recursive class declares the member {@code path}, or that. */
+  String resolveRecursion(String path) {
+    int separatorIndex = path.lastIndexOf('.');
+    if (separatorIndex < 0) {
+      return path;
+    }
+    String parent = resolveRecursion(path.substring(0, separatorIndex));
+    return recursionTargets.getOrDefault(parent, parent) + path.substring(separatorIndex);
   }
 
   Set<String> getDeclaredPaths() {

@@ -9,12 +9,17 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Describes a supported Java type as the members of a stored schema. The description omits what
  * stored JSON omits: class names and boxing.
  */
 public final class StoredTypes {
+  private static final Pattern RECURSIVE_TYPE = Pattern.compile("recursive\\((\\d+)\\)");
+
   private StoredTypes() {}
 
   /** Returns a name such as {@code Optional<List<record>>}. */
@@ -117,6 +122,19 @@ public final class StoredTypes {
         .setKind(SchemaMember.Kind.ENUM_CONSTANT)
         .setStoredAs(declaration.isAnnotationPresent(StoredAs.class))
         .build();
+  }
+
+  /** If the member {@code path} has a recursive {@code type}, returns the path of its members. */
+  static Optional<String> findRecursionTarget(String path, String type) {
+    Matcher matcher = RECURSIVE_TYPE.matcher(type);
+    if (!matcher.find()) {
+      return Optional.empty();
+    }
+    String target = path;
+    for (int distance = Integer.parseInt(matcher.group(1)); distance > 0; distance--) {
+      target = target.substring(0, target.lastIndexOf('.'));
+    }
+    return Optional.of(target);
   }
 
   /** Returns whether cell code can store a value of {@code type}. */

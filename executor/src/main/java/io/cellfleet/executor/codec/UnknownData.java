@@ -2,8 +2,10 @@ package io.cellfleet.executor.codec;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -79,23 +81,23 @@ sealed interface UnknownData {
   /** Returns the names and values of the unknown members in {@code data}, for comparisons. */
   static List<Object> listContent(@Nullable UnknownData data) {
     List<Object> content = new ArrayList<>();
-    addContent(data, content);
+    forEachEntry(data, entry -> Collections.addAll(content, entry.member().path(), entry.json()));
     return content;
   }
 
-  private static void addContent(@Nullable UnknownData data, List<Object> content) {
+  /** Calls {@code action} with each unknown member in {@code data}, at any depth. */
+  static void forEachEntry(@Nullable UnknownData data, Consumer<Entry> action) {
     switch (data) {
       case null -> {}
-      case InMap map -> map.values().values().forEach(value -> addContent(value, content));
-      case InList list -> list.elements().forEach(element -> addContent(element, content));
+      case InMap map -> map.values().values().forEach(value -> forEachEntry(value, action));
+      case InList list -> list.elements().forEach(element -> forEachEntry(element, action));
       case InRecord record -> {
         for (Entry entry = record.lastEntry(); entry != null; entry = entry.previous()) {
-          content.add(entry.member().path());
-          content.add(entry.json());
+          action.accept(entry);
         }
         if (record.components() != null) {
           for (UnknownData component : record.components()) {
-            addContent(component, content);
+            forEachEntry(component, action);
           }
         }
       }
