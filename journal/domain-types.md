@@ -44,7 +44,7 @@ The Java client sorts a set without a defined order by its elements' JSON. `Set.
 
 - `toString` omits zero seconds, which RFC 3339 requires, so the ISO formatters write these types.
 - `ZonedDateTime.parse` turns `09:30+01:00[Europe/Paris]` in July into 10:30. A request with such an offset is refused. A stored one keeps its instant, because a zone's rules can change.
-- A query string reads `+` as a space. No time, zone or Base64 text has a space there, so it is read as the plus sign, also for `Instant`, which refused it before.
+- A query string reads `+` as a space. No time, zone or Base64 text has a space there, so it is read as the plus sign, also for `Instant`, which refused it before. For Base64 that applies only to a query string.
 - Jackson moves an offset time to UTC and omits a zone's name by default, so the client has its own readers, and writes the name.
 
 ## Descending scans
@@ -55,3 +55,12 @@ a loop that removes the last entry stays linear.
 ## Tests
 
 `DomainTypeCodecTest`, `DomainTypeUpgradeTest`, the client's `DomainTypesTest`, `ReverseScanTest` and `TransactionTest`.
+
+## Independent check
+
+A model that had not written the code sent about 70 unusual values to a real node: ambiguous and skipped local times, extreme years, offsets with seconds, `@type` escaped,
+repeated or last at each of 198 levels, and 23 MB of bytes. 600 random commands that mix writes with the three descending scans matched a sorted set, also after a restart.
+
+**Broke.** The body `{"bytes": "hello world"}` was accepted and stored as other bytes, because a space counted as a plus sign outside query strings too. It now gets 400.
+
+**Left as it is.** A `Set` of 16,000 records that are constructed to have one hash code exceeds the time limit of a call, as any `HashSet` of them would.

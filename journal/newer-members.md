@@ -52,7 +52,7 @@ The second and third kinds never get 503, because no deploy would end it.
 ## What remains
 
 A write to an existing key is an update, as SQL's `UPDATE` is. It keeps that key's newer members even if the application meant a
-replacement, provided that the command has read no other record. The same holds for a map entry, a component or a keyed element that is
+replacement, provided that the command has read no other record. The same holds for a single map entry, a component or a keyed element that is
 rebuilt from a sibling in the same value while nothing is removed, and for the removal of the last element followed by an append with its key.
 
 ## Implementation
@@ -85,3 +85,15 @@ creating location objects.
 
 `NewerStateTest`, `UnknownFieldTest`, `NarrowRecordTest` and `UnknownMemberAllocationTest`. `ListRewriteModelTest` compares 20,000 random commands of an old version with the new version's result. `UnknownFieldTest` now expects a refusal, and an unchanged value,
 wherever it expected a guess. Many of those guesses were right, which is the price of the design.
+
+## Independent check
+
+A model that had not written the code looked for edits that pass every rule.
+
+**Broke.** A new instance [inherited the members of a record that had moved away](bugs/stored-values/moved-predecessor.md), and two rebuilt entries
+of a `Map` exchanged theirs. An application with a single version got `newer_state` for good if a state had a recursive class and a flat one: the schema lists a
+recursive class's members only at their outermost position, so the nested ones looked undeclared. `StoredMembers.resolveRecursion` maps them back.
+
+**Left as it is.** A field that was removed without `@Replaces` looks newer, which concerns 9fe86a9 and unscanned states. A member that is in no recorded
+schema could count as removed, but a node's copy of the schema predates the newer version, so each such member would need a read of the bucket first. `--replaces`
+ends these refusals without a new build. The 500 for rebuilt elements with equal keys in a narrow class stays too, since the alternative is a guess.

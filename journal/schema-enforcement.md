@@ -80,10 +80,29 @@ The slowest read was 336 ms with a first open, and 221 ms on 60a4fa4 (one run). 
 ## Not detected
 
 - A change of meaning, such as cents to euros, or a rename whose old name a new member of that type takes in the same deploy.
-- Code that changes to another class while the previous one still opens the state, or for an unscanned state still exists. That equals adding a class.
+- For an unscanned state or a computed name, code that changes to another class while the previous one remains. That equals adding a class.
 - Another name for an unscanned state, which equals a new state, and any change before a class's first recording.
 
 ## Tests
 
 `SchemaCheckTest` has the scanned cases, of which six were expected to fail before. `UnscannedStateTest` and `SchemaGuardTest` cover first
 opens, `SchemaStoreTest` their races and the deleted object, `SchemaUpgradeTest` the fingerprints of earlier releases, and `SchemaImportTest` backups.
+
+## Independent check
+
+A model that had not written the code read it, reviewed the changed tests, and ran real processes.
+
+**Broke.** [A copy of a class with a renamed component](bugs/schema/renamed-copy-of-class.md) started and read 0. An unchanged application
+[got 500 after the upgrade](bugs/stored-values/widened-optional-classes.md), and an unscanned state still read a widened `Optional` as 0.
+
+**Held,** after those fixes. Two versions of an application with two classes on one state, a removed field and a reflective state went through eleven
+steps: 60a4fa4, mixed fleets, application rollbacks on both runtimes, the return to 60a4fa4, a second upgrade and finalization. Every read and write of 12
+cells was correct, and the default application version was equal on both runtimes.
+
+**Left as it is.**
+
+- *A renamed component whose old name goes to a new one.* Refusing a component that is inserted before one of its type would catch
+  `amount => netAmount, amount`. It would miss `amount => amount, netAmount`, which equals an append, and would demand an annotation for every
+  ordinary insertion, such as a middle name.
+- *A change in the deploy that first records a class.* The earlier release stored no order. Its leases name versions, but an upgrade by `rollout` may change that name for an unchanged JAR.
+- *Another name for an unscanned state.* An unchanged application that computes its names gives the same sequence of first opens.

@@ -1,6 +1,6 @@
 # An empty `Optional` that another version reads as zero
 
-**Decision.** An empty `Optional` is stored as `null` if some accepted version has that component as a plain type. That version then answers 500
+**Decision.** An empty `Optional` is stored as `null` if one accepted version has that component as a plain type only, and another as an `Optional`. That version then answers 500
 when it reads the value, as it does for a number that was widened beyond its range. Every other empty `Optional` is still omitted.
 
 ## The problem
@@ -29,3 +29,7 @@ older version starts on this release.
 ## Test
 
 `WidenedOptionalTest`.
+
+## Independent check
+
+A model that had not written the code found [two faults](bugs/stored-values/widened-optional-classes.md) in how the paths were chosen.

@@ -81,6 +81,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A shared record that implements an interface of the JDK hid a rename](schema/jdk-interface-methods.md)
 - [A logger in a utility class hid a rename from the schema check](schema/logger-hides-rename.md)
 - [The schema check missed a rename in one of the classes that open a state](schema/rename-in-one-class.md)
+- [A copy of a class with a renamed component read 0](schema/renamed-copy-of-class.md)
 - [A removed field could not return in one of a state's classes](schema/returning-field.md)
 - [Three gaps of the strict schema check](schema/schema-check-gaps.md)
 - [A stopped canary let the next version remove a required field](schema/stopped-canary-schema.md)
@@ -95,6 +96,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An old version swapped or dropped the fields of a newer one](stored-values/equal-element-keys.md)
 - [Ordinary map keys made stored values unreadable](stored-values/map-key-collisions.md)
 - [Repeated reads reached the allocation limit sooner than on 83c3b02](stored-values/member-name-allocation.md)
+- [A new record inherited the newer fields of one that had moved](stored-values/moved-predecessor.md)
 - [A write through a narrow record reverted the command's earlier write](stored-values/narrow-record-write.md)
 - [After a field's removal, an append to a very large list times out](stored-values/removed-field-append.md)
 - [After a field's removal, one read of a large list quarantined its cell](stored-values/removed-field-read.md)
@@ -102,6 +104,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A loop that scans and removes took quadratic time](stored-values/scan-after-remove.md)
 - [Elements that were stored in a second list got each other's newer fields](stored-values/shared-list-elements.md)
 - [A value was acknowledged that no call could read](stored-values/unreadable-value.md)
+- [An empty `Optional` was stored as null too often, and too rarely](stored-values/widened-optional-classes.md)
 
 ## Loading and isolating cell code
 
