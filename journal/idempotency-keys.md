@@ -79,3 +79,19 @@ The load of 460 MB of filters, before a handoff or after a crash, is not measure
 - A missing or damaged file fails all keyed commands of its shards once their owner changes, because no filter can exclude a key. The index could be rebuilt from intact data blocks, but is not.
 - A handoff or split discards a running merge. A shard that moves every minute would never finish its largest ones, and would collect runs.
 - If the store's date and most wall clocks are ahead by the same amount for over 170 s, keys expire early by that amount.
+
+## Independent check
+
+A model that had not written the code read it, and found no key that is lost or taken for another on a shard of format 2. Each test ran once.
+
+| Test | Result |
+| --- | --- |
+| 23,000 keyed commands with six kinds of outcome on real processes, across splits, a kill, a drain, deletions and a crash of the whole fleet | Each late repeat got 410 with the right `applied`. None of 2,000 new keys got 410 or 422 |
+| The first 21,000 of them, on a fleet that started on a backup | The same 410s |
+| Both nodes killed at 45 different writes of records and key files, during splits and handoffs, in virtual time | The restarted fleet and its backup knew every acknowledged key. `KeyCrashPointTest` keeps three such points |
+| The Java client of 60a4fa4 | It reports a 410 as an unknown outcome, with a cause at which its documented retry loop stops |
+
+One promise broke: [a fleet was reported as finalized before its shards remembered keys](bugs/idempotency/finalized-before-upgrade.md).
+
+Only read, and not reproduced: if a shard splits while its filters are not loaded, each child counts all of the parent's entries against the memory
+budget, until those runs are merged or expire. That can cause an early 429, but no wrong answer.
