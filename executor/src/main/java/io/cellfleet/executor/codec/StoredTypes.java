@@ -125,7 +125,7 @@ public final class StoredTypes {
   }
 
   /** If the member {@code path} has a recursive {@code type}, returns the path of its members. */
-  static Optional<String> findRecursionTarget(String path, String type) {
+  public static Optional<String> findRecursionTarget(String path, String type) {
     Matcher matcher = RECURSIVE_TYPE.matcher(type);
     if (!matcher.find()) {
       return Optional.empty();
