@@ -40,7 +40,7 @@ Only the last one was built. The others failed on paper.
   shards again and refused their commands, because the samples had made every deadline invalid.
 - **Key files need the median even when all nodes see the same `Date`.** The horizon's monotonic window protects 170 s, not 24 hours. While they
   expired by the plain horizon, a store that was three days ahead for 10 minutes deleted all of them.
-- **A node asks four peers a second,** so in a fleet of 600 a status is up to 150 s old. Only the latest eight samples vote.
+- **A node asks four peers a second,** so in a fleet of 600 a status is up to 150 s old. At first only the latest eight samples voted, which [was wrong](bugs/wakeups/date-vote-minority.md).
 - **When the `Date` jumps for all,** each node is an outlier until it hears its peers' results. It waits 5 s before it gives shards away, except at its join.
 
 ## Tests
@@ -51,6 +51,12 @@ no step of the ownership protocol has changed: an outlier leaves by ordinary han
 
 The tests' `TestFleet` had wall clocks that showed 1970 beside a `Date` of 2027, and the fixture buckets shifted only the `Date`. Nothing
 had compared the two before. Both now set the wall clock too.
+
+## Independent check
+
+A model that had not written the code read it, and ran fleets of 5, 15 and 60 nodes in virtual time. [Three cases broke](bugs/wakeups/date-vote-minority.md), all with
+more than one wrong node. The earlier tests had at most four nodes, and the simulator's fault has one. By reading alone, it found no early expiry through the
+stored samples: their ages are lower bounds, and an older lease only lowers the horizon.
 
 ## What remains
 

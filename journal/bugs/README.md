@@ -45,6 +45,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One alarm that exceeded a limit blocked its cell's later alarms](wakeups/alarm-behind-quarantine.md)
 - [Alarms that read the time after some work never fired](wakeups/alarm-time-livelock.md)
 - [Messages for one receiver stopped all alarms and messages of their node](wakeups/blocked-messages.md)
+- [A minority of wrong clocks won the vote on the `Date`](wakeups/date-vote-minority.md)
 - [A repaired layer stayed damaged, and its alarms did not fire](wakeups/repaired-layer-alarms.md)
 
 ## Erasure and cleanup

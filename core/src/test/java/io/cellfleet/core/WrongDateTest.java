@@ -183,6 +183,75 @@ class WrongDateTest {
     assertThat(entry.node.getReport().gauges()).containsEntry("date_disputed", 0L);
   }
 
+  @Test
+  void disputesNoDateBesideMinorityOfWrongWallClocksInLargeFleet() {
+    List<TestNode> nodes = startNodesTogether(15);
+
+    nodes.subList(0, 6).forEach(node -> node.wallOffsetSeconds = -3_600);
+
+    for (int second = 0; second < 60; second++) {
+      fleet.runSeconds(1);
+      assertThat(nodes).noneMatch(WrongDateTest::isDisputed);
+    }
+  }
+
+  /** The nodes of one machine share its wall clock and its gateway. */
+  @Test
+  void firesNoAlarmEarlyBesideMinorityWithWrongDateAndWallClockInLargeFleet() {
+    List<TestNode> nodes = startNodesTogether(15);
+    setAlarms(nodes.getLast());
+
+    nodes.subList(0, 6).forEach(node -> shiftClocks(node, 600));
+    fleet.runSeconds(60);
+
+    assertThat(alarmTimesSeconds).isEmpty();
+    assertThat(nodes.subList(0, 6)).allMatch(node -> node.node.getReport().ownedShards().isEmpty());
+  }
+
+  @Test
+  void wrongDatesOfTwoAmongFiveNodesStayDisputedAfterPeerCrashes() {
+    List<TestNode> nodes = startNodes(5);
+    long dueSeconds = setAlarms(nodes.get(2));
+    nodes.subList(0, 2).forEach(node -> shiftClocks(node, 600));
+    fleet.runSeconds(3);
+
+    nodes.getLast().kill();
+
+    assertAlarmsFireAt(dueSeconds);
+    assertThat(nodes.subList(0, 2)).noneMatch(node -> node.node.isReady());
+  }
+
+  /** The periodic statuses would take over 5 s to replace half of a node's samples. */
+  @Test
+  void largeFleetStaysReadyIfDateJumpsForAllNodes() {
+    List<TestNode> nodes = startNodesTogether(60);
+
+    environment.store.dateOffsetSeconds = 600;
+
+    for (int second = 0; second < 12; second++) {
+      fleet.runSeconds(1);
+      assertThat(nodes).allMatch(node -> node.node.isReady());
+    }
+  }
+
+  private static boolean isDisputed(TestNode node) {
+    return node.node.getReport().gauges().getOrDefault("date_disputed", 0L) > 0;
+  }
+
+  private static void shiftClocks(TestNode node, long offsetSeconds) {
+    node.dateOffsetSeconds = offsetSeconds;
+    node.wallOffsetSeconds = offsetSeconds;
+  }
+
+  private List<TestNode> startNodesTogether(int count) {
+    List<TestNode> nodes =
+        IntStream.range(0, count)
+            .mapToObj(index -> createNode("node" + index, 0, 0).startFor(Duration.ofMillis(100)))
+            .toList();
+    fleet.runSeconds(30);
+    return nodes;
+  }
+
   private TestNode createNode(String nodeId, long dateOffsetSeconds, long wallOffsetSeconds) {
     TestNode node = fleet.createNode(nodeId, 1L << 30);
     node.dateOffsetSeconds = dateOffsetSeconds;

@@ -16,8 +16,11 @@ import java.util.SequencedMap;
  * <p>Not thread-safe. The node's event loop owns the instance.
  */
 final class WallClockVote {
-  /** Only the latest samples vote, so that they are seconds old in a fleet of any size. */
-  private static final int MAX_PEER_COUNT = 8;
+  /**
+   * Bounds the cost of a recount. A minority of the fleet is often the majority of a small sample,
+   * but a third of it is half of this many samples with a probability below 0.01%.
+   */
+  private static final int MAX_PEER_COUNT = 128;
 
   private static final int MIN_VOTER_COUNT = 3;
 
@@ -60,15 +63,18 @@ final class WallClockVote {
    * voters, the interval spans both middle values.
    *
    * <p>Fewer than three voters have no median. But a dispute must not end merely because a peer
-   * restarts, so while {@code dateDisputed} is set, the remaining peer decides, or else this node.
+   * restarts. So while {@code dateDisputed} is set, this node abstains if it could cause a tie, and
+   * a single voter decides.
    */
   Optional<TimeInterval> computeMedianOffset(ClockReading now, boolean dateDisputed) {
     List<TimeInterval> offsets = new ArrayList<>();
     samples.values().forEach(sample -> offsets.add(sample.offset()));
-    long ownOffsetMicros = now.wallMicros() - now.monotonicMicros();
-    offsets.add(new TimeInterval(ownOffsetMicros, ownOffsetMicros + 1_000));
-    if (offsets.size() < MIN_VOTER_COUNT) {
-      return dateDisputed ? Optional.of(offsets.getFirst()) : Optional.empty();
+    if (!dateDisputed || offsets.size() % 2 == 0) {
+      long ownOffsetMicros = now.wallMicros() - now.monotonicMicros();
+      offsets.add(new TimeInterval(ownOffsetMicros, ownOffsetMicros + 1_000));
+    }
+    if (offsets.size() < MIN_VOTER_COUNT && !dateDisputed) {
+      return Optional.empty();
     }
     long[] minMicros = offsets.stream().mapToLong(TimeInterval::minMicros).sorted().toArray();
     long[] maxMicros = offsets.stream().mapToLong(TimeInterval::maxMicros).sorted().toArray();

@@ -108,7 +108,8 @@ public final class DateMonitor {
     if (wrongDate) {
       wrongDateSeconds = clock.getLatestSeconds();
     }
-    if (wrongDate != previous) {
+    // The periodic statuses replace too few samples of a large fleet within MIN_OUTLIER_DURATION.
+    if (wrongDate != previous || (clock.isOutlier() && !wrongDate)) {
       statuses.announceChange();
     }
   }
