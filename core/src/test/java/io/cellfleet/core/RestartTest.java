@@ -36,13 +36,14 @@ class RestartTest {
     assertThat(response.getError().getCode()).isEqualTo("owner_unavailable");
   }
 
-  /** The store's latencies are random, so the bound applies to the median of several seeds. */
+  /** The store's latencies are random, so the tighter bound applies to the median of the seeds. */
   @Test
   void coldStartLoadsTheRangesAroundLargeCellTogether() {
     List<Duration> durations =
         LongStream.rangeClosed(1, 9).mapToObj(this::measureRestartWithLargeCell).sorted().toList();
 
     assertThat(durations.get(durations.size() / 2)).isLessThan(Duration.ofMillis(1_500));
+    assertThat(durations.getLast()).isLessThan(Duration.ofSeconds(2));
   }
 
   private Duration measureRestartWithLargeCell(long seed) {
