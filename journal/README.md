@@ -107,6 +107,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Bugs, and the layer that found each](bugs.md)
 - [Final audit](final-audit.md)
 - [Design review](design-review.md)
+- [Areas of `core`](core-areas.md)
 - [A trial from the release archive](new-user-trial.md)
 
 ## Measurement

@@ -1,5 +1,8 @@
 # Where the time of the main job goes
 
+**Result.** The fleet waits. Its machines are 71% idle, and 94% of a write is the wait for two store round trips in sequence. The
+deploy has no long tail: it is 60 equal steps, each spent mostly on starting and joining. Both need another coordination, not less work.
+
 ## The question
 
 On one machine of 32 cores, the nodes of `rumbold` use 25 of them, and its write p99.9 was twice that of `tenth`
@@ -8,3 +11,65 @@ core, and it has no per-machine figures. No run at full size and full rate has h
 
 With one machine per node: how long do the deploy and its writes take beside their limits, what do the machines do meanwhile, and
 why are the last ones last?
+
+## The table
+
+One run of 2df3d871, whose commit path is that of 60a4fa4, with key files added. It had the full size: 60 nodes, 400,000 cells of
+4.4 GB, and 30,000 requests/s from a plain client. Each node had a VM of 4 AMD EPYC cores and a heap of 4 GiB; the store had 8 cores, and
+five generators 4 each. The VMs are behind user-space tunnels, and their speeds can differ by a factor of two.
+[`bench/timeline`](../docs/benchmarking.md#where-a-deploys-time-goes) recorded the machines.
+
+| | Half, or typical | 90% | Last, or slowest | Limit | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| **The deploy: machines finished after, s** | 267 | 463 | **514** | 198 | Waiting for others: the last 10% took 10% of the time |
+| One machine's turn, s | 8.4 | 9.3 | 13.6 | 3.3 | The following rows |
+| - The gate opens | 0.1 | 0.2 | 5.6 | 0 | The second node waits while the canary is observed |
+| - SIGTERM until it owns nothing | 2.1 | 2.6 | 3.0 | 0.2 | Not traced. Some slow nodes had given their shards away, and took 0.1-0.2 |
+| - Until it exits | 0.5 | 1.2 | 2.5 | 0.1 | The shutdown delay of 2 s, after such a short drain |
+| - The JVM starts, until the admin API answers | 1.9 | 2.7 | 4.6 | 1.9 | A slower machine: the last had 34% steal. The second last had 4% |
+| - It warms up and joins, until it is ready | 3.6 | 4.1 | 4.4 | 1.1 | None stands out |
+| **A write, ms: p50; p99; p99.9** | **152** | p99: **294** | p99.9: **381**; 1,133 | 50; 79; 89 | Waiting for the log's writer and the store |
+| - The store: a segment, then its mark | 145 | 265 | 273 | | It had the largest excess in 75% of the slowest 1%, and 54% of the slowest 0.1% |
+| - Hops: forward and log | 6.7 | 24 | 59 | 4 | The network probe took 3; 31; 93 |
+| - Handoffs | 0.1 | 6.7 | 34 | 0 | 0.08% of requests met one, and took 272 at p50. It led in 15% of the slowest 0.1% |
+| - Entry, queue and cell code | 1.9 | 5.5 | 17 | | |
+| - Between the generator and the fleet | | 22 | 27 | 2 | The network, and the generator's lag of 7 at p99 |
+| **A read, ms: p50; p99; p99.9** | **90** | p99: **235** | p99.9: **318**; 1,130 | 31; 49; 55 | 95% of a mean read is its barrier in the log |
+| **A machine's 4 cores until 90% had finished, %** | Median | 90% | Highest | | |
+| - Computing: the node's process | 12 | 14 | 21 | | The highest is the log's writer |
+| - Sending: other processes and the kernel, mostly tunnels | About 11 | | | | 1.4 MB/s; the writer sent 53 MB/s, and was 49% idle |
+| - On disk | 0 | 0 | 0 | | A node has no disk |
+| - Stolen by the host | 5 | 15 | 37 | | |
+| - Idle, waiting for the store and for requests | 71 | 77 | 82 | | |
+
+The stage rows are means: of all writes, of the slowest 1% and of the slowest 0.1%. The row "Sending" is user and kernel time minus the
+node's. No request was refused, and no promise was broken in 18.7 million operations, which ended with SIGKILL to every node and a
+read-back. A cell moved 1.24 times. The store got 666 writes and 323 reads a second, for $299 a day. The generators had 14% steal.
+
+**The limits** are calculated, not measured. A request's is the simulated latency of one round trip with two concurrent copies, at a PUT every
+1.5 ms on this store, without any network; a hop takes 2 ms here. A turn's keeps today's JVM start, with the warm-up beside the join.
+It counts two store round trips of 85 ms for handing off all shards at once, one for retiring, and an estimated 13 for the join's checks,
+lease and first shards. The deploy's is 60 such turns. Starting successors ahead (`--surge`) removes the start and the join from the sequence,
+which leaves a limit of about 20 s.
+
+So the deploy is 2.6 times its limit, and the write p99.9 is 4.3 times its own.
+
+## What it says
+
+1. **The deploy adds little to the number.** The 30 s before it had a write p50 / p99 / p99.9 of 145 / 375 / 483 ms, which is worse. Removing
+   handoffs altogether would take 34 ms from the mean of the slowest 0.1%, and halving the store's part 135 ms. The commit path comes first.
+2. **One machine sets the tail.** One node was the log's writer for 83% of the slowest 0.1% of writes, but it also wrote most of the log.
+   Before the deploy, the writer owned 65% of the slowest writes and 97% of the slowest reads, with under 4% of the traffic. A busy writer
+   should own no shards.
+3. **The store's stage is slower than the store.** Its mean is 145 ms, against about 102 simulated for the same protocol, and 119 measured on
+   loopback. A read's barrier takes 90 ms against 50. The writer uploads each record about twenty times, 53 MB/s through a tunnel, and the store
+   sent 4,145 responses late. I did not separate these causes. A design with more bytes per commit may lose here what it gains on loopback.
+4. **A turn is mostly not the drain.** Start and join are 66% of the deploy, and drain and exit 31%.
+5. **The nodes used 30 cores in all,** so this load cannot be measured on one machine of 32.
+
+## Also seen
+
+- During the preload of 35 MB/s, nodes left a shared log 10,900 times because its writer had refused a batch, and 783 shards moved as
+  `overloaded`. Ownership was still changing 60 s after it. Neither happened in the deploy. I have no such count for 60a4fa4.
+- Nodes reduced their capacity weight as slow 19 times, which moved 333 shards.
+- After SIGKILL to all 60 nodes, without load, all were ready again after 18 s.
