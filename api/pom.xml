@@ -11,4 +11,9 @@
 
   <artifactId>cellfleet-api</artifactId>
   <description>What a cell author imports.</description>
+
+  <properties>
+    <!-- The client depends on this module. -->
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
 </project>

@@ -12,6 +12,11 @@
   <artifactId>cellfleet-client</artifactId>
   <description>Java client.</description>
 
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.netty</groupId>

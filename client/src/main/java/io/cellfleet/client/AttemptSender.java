@@ -92,22 +92,21 @@ final class AttemptSender {
   }
 
   private void handlePingOutcome(Outcome outcome) {
-    switch (outcome) {
-      case Response response when isConfirmation(response) && !channel.isOpen() ->
-          closeUnsent(CLOSED_AFTER_PING);
-      case Response response when isConfirmation(response) -> {
-        channel.attr(NODE_CONFIRMED).set(true);
-        writeAttempt();
-      }
-      case Response response when response.isFromAnotherFleet() -> closeUnsent(response);
-      case Response response ->
-          closeUnsent(
-              new Failure(
-                  FailureKind.NOT_SENT,
-                  "GET /v1/ping got status=%d, expected a node's answer"
-                      .formatted(response.status())));
-      case Failure failure ->
-          closeUnsent(new Failure(FailureKind.NOT_SENT, "GET /v1/ping: " + failure.detail()));
+    if (!(outcome instanceof Response response)) {
+      closeUnsent(
+          new Failure(FailureKind.NOT_SENT, "GET /v1/ping: " + ((Failure) outcome).detail()));
+    } else if (response.isFromAnotherFleet()) {
+      closeUnsent(response);
+    } else if (!isConfirmation(response)) {
+      closeUnsent(
+          new Failure(
+              FailureKind.NOT_SENT,
+              "GET /v1/ping got status=%d, expected a node's answer".formatted(response.status())));
+    } else if (channel.isOpen()) {
+      channel.attr(NODE_CONFIRMED).set(true);
+      writeAttempt();
+    } else {
+      closeUnsent(CLOSED_AFTER_PING);
     }
   }
 
@@ -164,7 +163,7 @@ final class AttemptSender {
 
   private Optional<ConnectionHandler> findHandler() {
     return Optional.ofNullable(channel.pipeline().get(ConnectionHandler.class))
-        .filter(_ -> channel.isOpen());
+        .filter(handler -> channel.isOpen());
   }
 
   private Duration getTimeout() {

@@ -90,9 +90,9 @@ final class Call {
     if (preparation.isDone()) {
       handlePreparation(preparation.join());
     } else {
-      var _ =
+      var unused =
           preparation.whenComplete(
-              (_, _) -> runOnEventLoop(() -> handlePreparation(preparation.join())));
+              (failure, error) -> runOnEventLoop(() -> handlePreparation(preparation.join())));
     }
   }
 

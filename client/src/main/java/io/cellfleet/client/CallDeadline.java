@@ -61,10 +61,9 @@ final class CallDeadline {
   /** Discards a deadline from an outdated date, if no attempt has run or is still in flight. */
   void recordFailure(Outcome outcome, boolean hasPendingAttempts) {
     mayHaveRun |=
-        switch (outcome) {
-          case Failure failure -> failure.kind() != FailureKind.NOT_SENT;
-          case Response response -> !response.parseCode().equals("request_expired");
-        };
+        outcome instanceof Failure failure
+            ? failure.kind() != FailureKind.NOT_SENT
+            : !((Response) outcome).parseCode().equals("request_expired");
     if (!mayHaveRun && !hasPendingAttempts) {
       deadlineDateSeconds = Long.MAX_VALUE;
     }

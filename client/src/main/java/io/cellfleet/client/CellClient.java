@@ -68,7 +68,7 @@ public final class CellClient implements AutoCloseable {
     var deadline = new CallDeadline(request, options.retryTimeout(), wallClock);
     var call = new Call(options, hedgeBudget, pools, request, deadline, selector, listener);
     pendingCalls.add(call);
-    var _ = call.result.whenComplete((_, _) -> pendingCalls.remove(call));
+    var unused = call.result.whenComplete((outcome, error) -> pendingCalls.remove(call));
     call.submitRequest();
     return call.result;
   }

@@ -41,7 +41,7 @@ public record ClientOptions(
           "retryTimeout=%s exceeds %s, so a retry could outlive its idempotency key"
               .formatted(retryTimeout, MAX_RETRY_TIMEOUT));
     }
-    if (!attemptTimeout.isPositive() || retryTimeout.isNegative()) {
+    if (attemptTimeout.compareTo(Duration.ZERO) <= 0 || retryTimeout.isNegative()) {
       throw new IllegalArgumentException(
           "attemptTimeout=%s must be positive and retryTimeout=%s must not be negative"
               .formatted(attemptTimeout, retryTimeout));

@@ -63,7 +63,7 @@ final class ConnectionPools {
     recentEndpoints.add(endpoint);
     ChannelPool pool = pools.computeIfAbsent(endpoint, this::createPool);
     var acquisition = pool.acquire();
-    acquisition.addListener(_ -> {
+    acquisition.addListener(future -> {
       if (!acquisition.isSuccess()) {
         callback.accept(
             Attempt.createUnsent(
@@ -103,7 +103,8 @@ final class ConnectionPools {
                   tlsContext.newHandler(
                       channel.alloc(), endpoint.getHostString(), endpoint.getPort());
               tls.setHandshakeTimeoutMillis(
-                  Math.clamp(options.attemptTimeout().toMillis(), 1, MAX_HANDSHAKE_TIMEOUT_MS));
+                  Math.max(
+                      1, Math.min(options.attemptTimeout().toMillis(), MAX_HANDSHAKE_TIMEOUT_MS)));
               channel.pipeline().addLast(tls);
             }
             channel
@@ -121,7 +122,7 @@ final class ConnectionPools {
         ChannelHealthChecker.ACTIVE,
         FixedChannelPool.AcquireTimeoutAction.FAIL,
         ACQUIRE_TIMEOUT_MS,
-        Math.ceilDiv(options.maxConnectionsPerEndpoint(), options.threadCount()),
+        (options.maxConnectionsPerEndpoint() - 1) / options.threadCount() + 1,
         MAX_PENDING_ACQUIRES) {
       // Skips closed connections in a loop. The superclass recurses for each, so thousands of them
       // overflow the stack, and the acquisition then never notifies its listener.

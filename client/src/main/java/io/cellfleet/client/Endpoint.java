@@ -86,7 +86,7 @@ final class Endpoint {
   private synchronized void startProbeIfDue() {
     if (!probing && System.nanoTime() - nextProbeNanos >= 0) {
       probing = true;
-      var _ = probe.get().exceptionally(_ -> false).thenAccept(this::completeProbe);
+      var unused = probe.get().exceptionally(error -> false).thenAccept(this::completeProbe);
     }
   }
 

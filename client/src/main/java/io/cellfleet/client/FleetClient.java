@@ -18,15 +18,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Calls the cells of one fleet. Thread-safe; an application needs one instance.
  *
- * {@snippet :
+ * <pre>{@code
  * try (FleetClient client = FleetClient.builder("http://localhost:8080").build()) {
  *   Line line = client.getCell("cart", "alice")
  *       .sendCommand("addItem", new Line("tea", 2), Line.class).value();
  * }
- * }
+ * }</pre>
  *
- * <p>Invariant: application code never runs on an I/O thread. Futures complete on virtual threads,
- * so their callbacks may block.
+ * <p>Invariant: application code never runs on an I/O thread. Each future completes on a thread of
+ * its own, so its callbacks may block.
  */
 public final class FleetClient implements AutoCloseable {
   private static final String CLOSED_REASON = "the client is closed";
@@ -69,7 +69,7 @@ public final class FleetClient implements AutoCloseable {
     CompletableFuture<Outcome> call = startCall(cell, request, resultType, decoder);
     try {
       return decoder.decodeReply(call.get());
-    } catch (InterruptedException _) {
+    } catch (InterruptedException e) {
       call.cancel(false);
       Thread.currentThread().interrupt();
       throw decoder.createCancellationException("the thread was interrupted");
@@ -90,9 +90,9 @@ public final class FleetClient implements AutoCloseable {
               }
               return decoder.decodeReply(outcome);
             },
-            Thread::startVirtualThread);
+            CallbackThreads.EXECUTOR);
     // The caller's cancel() or orTimeout() stops the retries.
-    var _ = reply.whenComplete((_, _) -> call.cancel(false));
+    var unused = reply.whenComplete((value, failure) -> call.cancel(false));
     return reply;
   }
 
@@ -204,7 +204,7 @@ public final class FleetClient implements AutoCloseable {
     }
 
     private @Nullable SslContext createTlsContext() {
-      if (!seeds.getFirst().usesTls()) {
+      if (!seeds.get(0).usesTls()) {
         if (trustedCertificates != null) {
           throw new IllegalArgumentException("trustedCertificates requires https seed URLs");
         }

@@ -126,7 +126,7 @@ final class FleetDirectory implements AutoCloseable {
 
   void refreshIfOlderThan(Duration maxAge) {
     if (isTableOlderThan(maxAge) && refresh.isDone()) {
-      var _ = startRefresh(maxAge);
+      var unused = startRefresh(maxAge);
     }
   }
 
@@ -145,9 +145,9 @@ final class FleetDirectory implements AutoCloseable {
       CompletableFuture<Optional<Outcome>> fetch =
           seedAnswered
               ? (mismatchSeen.getAndSet(false) ? verifyFleetId() : refreshTable())
-                  .handle((_, _) -> Optional.empty())
+                  .handle((ignored, error) -> Optional.empty())
               : fetchFirstTable();
-      refresh = fetch.whenComplete((_, _) -> lastRefreshNanos = System.nanoTime());
+      refresh = fetch.whenComplete((ignored, error) -> lastRefreshNanos = System.nanoTime());
     }
     return refresh;
   }
@@ -184,15 +184,14 @@ final class FleetDirectory implements AutoCloseable {
   private CompletableFuture<Optional<Outcome>> fetchFirstTable() {
     return sampler
         .sampleSeeds(this::recordOutcome)
-        .thenApply(result ->
-            switch (result) {
-              case SeedSampler.Result.Answered(RouteTable table) -> {
-                adoptTable(table);
-                seedAnswered = true;
-                yield Optional.empty();
-              }
-              case SeedSampler.Result.Failed(Outcome failure) -> Optional.of(failure);
-            });
+        .thenApply(result -> {
+          if (result instanceof SeedSampler.Result.Failed failed) {
+            return Optional.of(failed.failure());
+          }
+          adoptTable(((SeedSampler.Result.Answered) result).table());
+          seedAnswered = true;
+          return Optional.empty();
+        });
   }
 
   /**
@@ -204,8 +203,8 @@ final class FleetDirectory implements AutoCloseable {
     boolean prefersSeed = nodeWithoutLiveTableSeen.getAndSet(false) || !pinned;
     Collection<Endpoint> nodes = routes.endpoints().values();
     Endpoint source =
-        Endpoint.selectReachable(prefersSeed ? seeds : nodes, _ -> true)
-            .or(() -> Endpoint.selectReachable(prefersSeed ? nodes : seeds, _ -> true))
+        Endpoint.selectReachable(prefersSeed ? seeds : nodes, candidate -> true)
+            .or(() -> Endpoint.selectReachable(prefersSeed ? nodes : seeds, candidate -> true))
             .orElseGet(() -> Endpoint.selectRandom(seeds));
     return fetchRoutes(source).thenAccept(outcome -> handleRoutesOutcome(source, outcome));
   }

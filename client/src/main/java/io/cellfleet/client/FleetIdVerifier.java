@@ -130,7 +130,7 @@ final class FleetIdVerifier {
                     .thenApply(outcome -> new Source(endpoint, fetcher.parseTable(outcome))))
             .toList();
     return CompletableFuture.allOf(sources.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ ->
+        .thenApply(ignored ->
             sources.stream()
                 .map(CompletableFuture::join)
                 .filter(source -> !source.table().isEmpty())

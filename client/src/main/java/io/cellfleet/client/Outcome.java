@@ -61,7 +61,7 @@ public sealed interface Outcome {
     JsonNode parseBody() {
       try {
         return Json.MAPPER.readTree(body);
-      } catch (JacksonException _) {
+      } catch (JacksonException e) {
         return Json.MAPPER.missingNode();
       }
     }

@@ -89,7 +89,7 @@ public final class OwnerRouter implements AutoCloseable {
 
     @Override
     public boolean isEndpointDiscovered() {
-      return busyEndpoints.getLast().isDiscovered;
+      return busyEndpoints.get(busyEndpoints.size() - 1).isDiscovered;
     }
 
     @Override
@@ -141,7 +141,7 @@ public final class OwnerRouter implements AutoCloseable {
     private Endpoint selectEntry() {
       return Endpoint.selectReachable(routes.endpoints().values(), this::isUnused)
           .or(() -> Endpoint.selectReachable(directory.seeds, this::isUnused))
-          .or(() -> Endpoint.selectReachable(directory.seeds, _ -> true))
+          .or(() -> Endpoint.selectReachable(directory.seeds, seed -> true))
           .orElseGet(() -> Endpoint.selectRandom(directory.seeds));
     }
 

@@ -48,7 +48,7 @@ final class RandomAddressResolvers extends AddressResolverGroup<InetSocketAddres
         new InetNameResolver(executor) {
           @Override
           protected void doResolve(String host, Promise<InetAddress> promise) {
-            resolveHost(host, promise, List::getFirst);
+            resolveHost(host, promise, addresses -> addresses.get(0));
           }
 
           @Override
@@ -66,7 +66,7 @@ final class RandomAddressResolvers extends AddressResolverGroup<InetSocketAddres
       promise.trySuccess(selector.apply(List.of(literal)));
       return;
     }
-    var _ =
+    var unused =
         startLookup(host)
             .whenComplete((addresses, failure) -> {
               if (failure == null) {
@@ -89,7 +89,7 @@ final class RandomAddressResolvers extends AddressResolverGroup<InetSocketAddres
       } catch (UnknownHostException | RuntimeException e) {
         addresses.completeExceptionally(e);
       } finally {
-        var _ = pendingLookups.remove(host);
+        var unused = pendingLookups.remove(host);
       }
     });
     return addresses;

@@ -98,38 +98,32 @@ final class ReplyDecoder<T> {
   }
 
   private CellException createException(Outcome outcome) {
-    InetSocketAddress endpoint = attempts.getLast().endpoint();
+    InetSocketAddress endpoint = attempts.get(attempts.size() - 1).endpoint();
     String prefix =
         "%s failed in attempt %d at %s: "
             .formatted(
                 request.target,
                 attempts.size(),
                 endpoint == null ? "no endpoint" : NetUtil.toSocketAddressString(endpoint));
-    return switch (outcome) {
-      case Failure failure ->
-          new FleetUnavailableException(prefix + failure.kind() + ": " + failure.detail(), 0, "");
-      case Response response -> {
-        JsonNode problem = response.parseBody();
-        int status = response.status();
-        String code = problem.path("code").asString("");
-        String message =
-            prefix
-                + "status=%d code=%s: %s"
-                    .formatted(
-                        status,
-                        code,
-                        problem.path("detail").asString("the response has no problem details"));
-        // A cell may reject a request with an empty code.
-        if (response.isRetryable() || (code.isEmpty() && !response.isFromNode())) {
-          yield new FleetUnavailableException(message, status, code);
-        }
-        yield switch (status) {
-          case 409 -> new CellRejectedException(message, status, code);
-          case 412 -> new PreconditionFailedException(message, status, code);
-          case 500 -> new CellFailedException(message, status, code);
-          default -> new InvalidRequestException(message, status, code);
-        };
-      }
+    if (outcome instanceof Failure failure) {
+      return new FleetUnavailableException(
+          prefix + failure.kind() + ": " + failure.detail(), 0, "");
+    }
+    var response = (Response) outcome;
+    JsonNode problem = response.parseBody();
+    int status = response.status();
+    String code = problem.path("code").asString("");
+    String detail = problem.path("detail").asString("the response has no problem details");
+    String message = prefix + "status=%d code=%s: %s".formatted(status, code, detail);
+    // A cell may reject a request with an empty code.
+    if (response.isRetryable() || (code.isEmpty() && !response.isFromNode())) {
+      return new FleetUnavailableException(message, status, code);
+    }
+    return switch (status) {
+      case 409 -> new CellRejectedException(message, status, code);
+      case 412 -> new PreconditionFailedException(message, status, code);
+      case 500 -> new CellFailedException(message, status, code);
+      default -> new InvalidRequestException(message, status, code);
     };
   }
 
@@ -138,19 +132,21 @@ final class ReplyDecoder<T> {
     if (endpoint == null) {
       return false;
     }
-    return switch (attempt.outcome()) {
-      case Failure failure ->
-          switch (failure.kind()) {
-            case NOT_SENT, CERTIFICATE_REJECTED -> false;
-            case CONNECTION_LOST, TIMED_OUT, ABANDONED -> true;
-          };
-      case Response response when response.status() == 200 || response.status() == 504 -> true;
-      case Response response when isNodeAddress.test(endpoint) ->
-          mayFollowForwarding(response.status()) && !response.parseBody().has("retryable");
-      // A cell can reject a request with any code.
-      case Response response ->
-          response.status() == 409 || !MALFORMED_REQUEST_CODES.contains(response.parseCode());
-    };
+    if (attempt.outcome() instanceof Failure failure) {
+      return switch (failure.kind()) {
+        case NOT_SENT, CERTIFICATE_REJECTED -> false;
+        case CONNECTION_LOST, TIMED_OUT, ABANDONED -> true;
+      };
+    }
+    var response = (Response) attempt.outcome();
+    if (response.status() == 200 || response.status() == 504) {
+      return true;
+    }
+    if (isNodeAddress.test(endpoint)) {
+      return mayFollowForwarding(response.status()) && !response.parseBody().has("retryable");
+    }
+    // A cell can reject a request with any code.
+    return response.status() == 409 || !MALFORMED_REQUEST_CODES.contains(response.parseCode());
   }
 
   /** Unlike a node, a proxy can answer with such a status after it has forwarded the request. */

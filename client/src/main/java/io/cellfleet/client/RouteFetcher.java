@@ -60,7 +60,7 @@ final class RouteFetcher implements AutoCloseable {
     Function<String, CompletableFuture<Outcome>> fetchPath =
         path ->
             client.sendRequest(
-                CellRequest.createRoutesRequest(path, previous, timeout), selector, _ -> {});
+                CellRequest.createRoutesRequest(path, previous, timeout), selector, attempt -> {});
     return fetchPath
         .apply(CellRequest.ROUTES_PATH)
         .thenCompose(outcome ->

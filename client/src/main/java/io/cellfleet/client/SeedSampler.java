@@ -61,7 +61,7 @@ final class SeedSampler {
     var finished = new CompletableFuture<Boolean>();
     for (int index = 0; index < SAMPLE_COUNT; index++) {
       Endpoint seed = shuffled.get(index % shuffled.size());
-      var _ =
+      var unused =
           fetcher
               .fetchSeedRoutes(seed.address, /* previous= */ RouteTable.EMPTY, attemptTimeout)
               .exceptionally(error -> new Failure(FailureKind.NOT_SENT, error.toString()))
@@ -77,12 +77,12 @@ final class SeedSampler {
                       table.hasLiveLease()
                           ? remainingSamplesTimeout
                           : remainingSamplesTimeout.plus(RouteFetcher.FETCH_TIMEOUT);
-                  var _ =
+                  var unusedTimeout =
                       finished.completeOnTimeout(true, timeout.toMillis(), TimeUnit.MILLISECONDS);
                 }
               });
     }
-    return finished.thenCompose(_ -> evaluateSamples(List.copyOf(samples)));
+    return finished.thenCompose(ignored -> evaluateSamples(List.copyOf(samples)));
   }
 
   private CompletableFuture<Result> evaluateSamples(List<Sample> samples) {
@@ -108,7 +108,7 @@ final class SeedSampler {
     if (liveSamples.stream().map(sample -> sample.table().fleetId()).distinct().count() != 1) {
       return completedFuture(conflict);
     }
-    Sample live = liveSamples.getFirst();
+    Sample live = liveSamples.get(0);
     return samples.stream()
         .map(Sample::table)
         .filter(
@@ -126,7 +126,7 @@ final class SeedSampler {
         .thenApply(fetcher::parseTable)
         .thenApply(
             table -> table.isSuccessor() && table.fleetId().equals(successor.table().fleetId()))
-        .exceptionally(_ -> false);
+        .exceptionally(error -> false);
   }
 
   private static Result selectTable(List<Sample> samples) {
@@ -145,7 +145,7 @@ final class SeedSampler {
             .map(Sample::table)
             .toList();
     if (tables.isEmpty()) {
-      return new Result.Failed(describeFailure(samples.getFirst()));
+      return new Result.Failed(describeFailure(samples.get(0)));
     }
     if (!tables.stream().allMatch(RouteTable::hasLiveLease)
         && tables.stream().noneMatch(table -> table.hasLiveLease() && !table.isEmpty())) {
@@ -171,13 +171,13 @@ final class SeedSampler {
   private static Failure describeFailure(Sample sample) {
     String prefix =
         "GET /v1/routes at %s: ".formatted(NetUtil.toSocketAddressString(sample.seed().address));
-    return switch (sample.outcome()) {
-      case Failure(FailureKind kind, String detail) ->
-          new Failure(
-              kind == FailureKind.CERTIFICATE_REJECTED ? kind : FailureKind.NOT_SENT,
-              prefix + detail);
-      case Response response ->
-          new Failure(FailureKind.NOT_SENT, prefix + "status=" + response.status());
-    };
+    if (sample.outcome() instanceof Failure failure) {
+      FailureKind kind = failure.kind();
+      return new Failure(
+          kind == FailureKind.CERTIFICATE_REJECTED ? kind : FailureKind.NOT_SENT,
+          prefix + failure.detail());
+    }
+    return new Failure(
+        FailureKind.NOT_SENT, prefix + "status=" + ((Response) sample.outcome()).status());
   }
 }

@@ -1,7 +1,6 @@
 package io.cellfleet.client;
 
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.BeanDescription;
@@ -13,6 +12,7 @@ import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.ValueSerializerModifier;
 import tools.jackson.databind.ser.std.DelegatingSerializer;
 import tools.jackson.databind.type.CollectionType;
+import tools.jackson.databind.util.ClassUtil;
 import tools.jackson.databind.util.TokenBuffer;
 
 /**
@@ -22,6 +22,10 @@ import tools.jackson.databind.util.TokenBuffer;
  * <p>A set with a defined order, such as a {@code LinkedHashSet}, keeps it.
  */
 final class SortedSetSerializer extends DelegatingSerializer {
+  /** Names, because Java 17 has no {@code SequencedSet}. */
+  private static final Set<String> ORDERED_TYPE_NAMES =
+      Set.of("java.util.LinkedHashSet", "java.util.SequencedSet", "java.util.SortedSet");
+
   private SortedSetSerializer(ValueSerializer<?> delegate) {
     super(delegate);
   }
@@ -36,12 +40,16 @@ final class SortedSetSerializer extends DelegatingSerializer {
                   CollectionType type,
                   BeanDescription.Supplier description,
                   ValueSerializer<?> serializer) {
-                return type.isTypeOrSubTypeOf(Set.class)
-                        && !type.isTypeOrSubTypeOf(SequencedSet.class)
+                return type.isTypeOrSubTypeOf(Set.class) && !hasDefinedOrder(type.getRawClass())
                     ? new SortedSetSerializer(serializer)
                     : serializer;
               }
             });
+  }
+
+  private static boolean hasDefinedOrder(Class<?> setType) {
+    return ClassUtil.findRawSuperTypes(setType, Object.class, /* addClassItself= */ true).stream()
+        .anyMatch(type -> ORDERED_TYPE_NAMES.contains(type.getName()));
   }
 
   @Override
