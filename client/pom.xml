@@ -19,6 +19,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.cellfleet</groupId>
+      <artifactId>cellfleet-api</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
     </dependency>

@@ -47,6 +47,7 @@ final class Call {
 
   private final ClientOptions options;
   private final HedgeBudget hedgeBudget;
+  private final @Nullable RetryBudget retryBudget;
   private final ConnectionPools pools;
   private final CellRequest request;
   private final EndpointSelector selector;
@@ -61,10 +62,12 @@ final class Call {
 
   private long backoffMs = INITIAL_BACKOFF_MS;
   private int attemptCount;
+  private boolean isBudgetedRetry;
 
   Call(
       ClientOptions options,
       HedgeBudget hedgeBudget,
+      @Nullable RetryBudget retryBudget,
       ConnectionPools pools,
       CellRequest request,
       CallDeadline deadline,
@@ -72,6 +75,7 @@ final class Call {
       Consumer<Attempt> listener) {
     this.options = options;
     this.hedgeBudget = hedgeBudget;
+    this.retryBudget = retryBudget;
     this.pools = pools;
     this.request = request;
     this.deadline = deadline;
@@ -82,6 +86,9 @@ final class Call {
   /** May be called on any thread. */
   void submitRequest() {
     hedgeBudget.recordRequest();
+    if (retryBudget != null) {
+      retryBudget.recordRequest();
+    }
     runOnEventLoop(this::prepareAttempt);
   }
 
@@ -256,11 +263,23 @@ final class Call {
 
   /** Checks the timeout after the backoff, because this process may have been paused in it. */
   private void retryRequest(Outcome lastOutcome) {
-    if (canStartAttempt()) {
-      prepareAttempt();
-    } else {
+    if (!canStartAttempt()) {
       completeCall(lastOutcome);
+      return;
     }
+    isBudgetedRetry = retryBudget != null && indicatesOverload(lastOutcome);
+    if (retryBudget != null && isBudgetedRetry && !retryBudget.tryAcquireRetry()) {
+      scheduleRetry(lastOutcome);
+    } else {
+      prepareAttempt();
+    }
+  }
+
+  /** Excludes 503 and connection failures, which a failover causes for many calls at once. */
+  private static boolean indicatesOverload(Outcome outcome) {
+    return outcome instanceof Response response
+        ? response.status() == 429 || response.status() == 504
+        : ((Failure) outcome).kind() == FailureKind.TIMED_OUT;
   }
 
   private boolean canStartAttempt() {
@@ -269,6 +288,9 @@ final class Call {
 
   private void completeCall(Outcome outcome) {
     cancelTimer();
+    if (retryBudget != null && isBudgetedRetry && !outcome.isRetryable()) {
+      retryBudget.recordAnsweredRetry();
+    }
     result.complete(outcome);
   }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests to the cell API and retries them until they have a definite answer. The caller
@@ -33,15 +34,18 @@ public final class CellClient implements AutoCloseable {
   private final ClientOptions options;
   private final InstantSource wallClock;
   private final HedgeBudget hedgeBudget = new HedgeBudget();
+  private final @Nullable RetryBudget retryBudget;
   private final EventLoopGroup eventLoops;
   private final List<ConnectionPools> poolsByEventLoop = new ArrayList<>();
   private final Set<Call> pendingCalls = ConcurrentHashMap.newKeySet();
 
+  /** Creates a client without a {@link RetryBudget}, so that a load test's retries are all sent. */
   public CellClient(ClientOptions options) {
-    this(options, InstantSource.system());
+    this(options, InstantSource.system(), /* retryBudget= */ null);
   }
 
-  CellClient(ClientOptions options, InstantSource wallClock) {
+  CellClient(ClientOptions options, InstantSource wallClock, @Nullable RetryBudget retryBudget) {
+    this.retryBudget = retryBudget;
     this.wallClock = wallClock;
     this.options = options;
     eventLoops =
@@ -66,7 +70,8 @@ public final class CellClient implements AutoCloseable {
         poolsByEventLoop.get(
             Math.floorMod((timeSlice * SLICE_HASH_MULTIPLIER) >> 32, poolsByEventLoop.size()));
     var deadline = new CallDeadline(request, options.retryTimeout(), wallClock);
-    var call = new Call(options, hedgeBudget, pools, request, deadline, selector, listener);
+    var call =
+        new Call(options, hedgeBudget, retryBudget, pools, request, deadline, selector, listener);
     pendingCalls.add(call);
     var unused = call.result.whenComplete((outcome, error) -> pendingCalls.remove(call));
     call.submitRequest();

@@ -1,5 +1,6 @@
 package io.cellfleet.client;
 
+import io.cellfleet.api.Cell;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>{@code
  * try (FleetClient client = FleetClient.builder("http://localhost:8080").build()) {
- *   Line line = client.getCell("cart", "alice")
- *       .sendCommand("addItem", new Line("tea", 2), Line.class).value();
+ *   Line line = client.getCell(Cart.class, "alice")
+ *       .callMethod(Cart::addItem, new Addition("tea", 2)).value();
  * }
  * }</pre>
  *
@@ -54,6 +55,16 @@ public final class FleetClient implements AutoCloseable {
   /** Returns a reference to a cell, without sending a request. */
   public CellReference getCell(String type, String id) {
     return new CellReference(this, type, id, /* precondition= */ Map.of());
+  }
+
+  /** Returns a reference to a cell of a class with {@link Cell}, without sending a request. */
+  public <C> TypedCellReference<C> getCell(Class<C> cellClass, String id) {
+    Cell annotation = cellClass.getAnnotation(Cell.class);
+    if (annotation == null) {
+      throw new IllegalArgumentException(
+          "cellClass=%s has no @Cell annotation".formatted(cellClass.getName()));
+    }
+    return new TypedCellReference<>(getCell(annotation.value(), id), /* idempotencyKey= */ null);
   }
 
   /** Closes all connections. Commands in flight fail with {@link OutcomeUnknownException}. */
@@ -199,7 +210,7 @@ public final class FleetClient implements AutoCloseable {
               hedgeDelay,
               createTlsContext());
       return new FleetClient(
-          new CellClient(options, wallClock),
+          new CellClient(options, wallClock, new RetryBudget(System::nanoTime)),
           new OwnerRouter(options, seeds.stream().map(BaseUrl::address).toList(), routeToOwner));
     }
 

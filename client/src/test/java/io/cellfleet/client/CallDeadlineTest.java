@@ -122,7 +122,9 @@ class CallDeadlineTest {
     InetSocketAddress address = BaseUrl.parse(node.getUrl()).address();
     var query = CellRequest.createQuery("cart", "a", "listItems", Map.of());
     var command = CellRequest.createCommand("cart", "a", "addItem", "{}");
-    try (var transport = new CellClient(new ClientOptions("", 1, 1, TIMEOUT, TIMEOUT), wallClock)) {
+    try (var transport =
+        new CellClient(
+            new ClientOptions("", 1, 1, TIMEOUT, TIMEOUT), wallClock, /* retryBudget= */ null)) {
       var responseRelease = new CompletableFuture<Void>();
       node.beforeResponse = responseRelease::join;
       var _ = transport.sendRequest(query, _ -> address, _ -> {});
