@@ -138,12 +138,18 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Refused requests and incomplete headers exhausted the heap](http/pipelined-refusal-memory.md)
 - [A slow start failed requests behind nginx](http/slow-start-refusals.md)
 - [Connections that sent one byte blocked a TLS port](http/stalled-handshakes.md)
+- [A gzip body was reported as invalid UTF-8](http/gzip-body.md)
 - [A node logged a false invariant violation at its shutdown deadline](http/stop-deadline-invariant-log.md)
 - [The limit on unauthenticated connections reset real clients, and let silent ones block a TLS port](http/unauthenticated-connection-limit.md)
 
 ## Store connectors
 
 - [Expired credentials were never replaced](store/credentials-refresh.md)
+- [A rotated secret key stopped the fleet](store/rotated-secret-key.md)
+- [A node did not trust the authority that `doctor` had accepted](store/private-authority.md)
+- [SSO profiles did not load](store/sso-profile.md)
+- [An endpoint with the bucket's name made a node retry for ever](store/endpoint-with-bucket.md)
+- [No minimum release of MinIO was stated](store/minio-release.md)
 - [A recovery listed a long log page by page](store/long-log-listing.md)
 - [On versioned MinIO, the versions of a lease make its node unready (open)](store/minio-lease-versions.md)
 - [On MinIO, an interrupted upload delays a recovery by 30 s (open)](store/minio-partial-upload.md)

@@ -69,6 +69,23 @@ class DoctorCommandIT {
   }
 
   @Test
+  void warnsOfStoreThatCreatesAbsentKeyDespiteIfMatch() throws Exception {
+    try (LocalStore store = LocalStore.start(LocalStoreConfig.createDefault());
+        HttpClient http = HttpClient.newHttpClient();
+        var proxy =
+            new StoreProxy(
+                store.getEndpoint().getPort(), exchange -> exchange.getRequestURI().toString())) {
+      proxy.ignoresIfMatchOfAbsentKey = true;
+
+      CommandResult result = runDoctor(proxy.getAddress());
+
+      assertThat(result.exitCode()).isZero();
+      assertThat(result.stdout()).containsPattern("(?i)warning +store release .*MinIO");
+      assertThat(new LocalBucket(http, store.getEndpoint().getPort()).listKeys()).isEmpty();
+    }
+  }
+
+  @Test
   void namesEachMissingPermission() {
     server.addRoute(
         "/",

@@ -27,6 +27,9 @@ final class StoreProxy implements AutoCloseable {
 
   volatile int maxBodyBytes = Integer.MAX_VALUE;
 
+  /** Imitates MinIO before RELEASE.2025-09-07. */
+  volatile boolean ignoresIfMatchOfAbsentKey;
+
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final HttpServer server;
@@ -58,6 +61,12 @@ final class StoreProxy implements AutoCloseable {
               .method(exchange.getRequestMethod(), BodyPublishers.ofByteArray(body));
       copyHeaders(exchange.getRequestHeaders(), request::header);
       HttpResponse<byte[]> response = http.send(request.build(), BodyHandlers.ofByteArray());
+      if (ignoresIfMatchOfAbsentKey && response.statusCode() == 404 && body.length > 0) {
+        var unconditional =
+            HttpRequest.newBuilder(
+                request.build(), (name, _) -> !name.equalsIgnoreCase("If-Match"));
+        response = http.send(unconditional.build(), BodyHandlers.ofByteArray());
+      }
       copyHeaders(response.headers().map(), exchange.getResponseHeaders()::add);
       exchange.sendResponseHeaders(
           response.statusCode(), response.body().length == 0 ? -1 : response.body().length);

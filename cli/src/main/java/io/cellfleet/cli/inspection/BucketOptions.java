@@ -70,8 +70,6 @@ public final class BucketOptions {
   }
 
   public SslContextBuilder createTlsContext() {
-    SslContextBuilder tls = SslContextBuilder.forClient();
-    trust.loadBucketTrustManagers().ifPresent(tls::trustManager);
-    return tls;
+    return trust.createBucketTlsContext();
   }
 }

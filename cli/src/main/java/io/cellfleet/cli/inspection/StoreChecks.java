@@ -51,6 +51,7 @@ final class StoreChecks {
   private final String raceKey = "probes/" + probeId;
   private final String key = raceKey + "-data";
   private final String largeKey = raceKey + "-large";
+  private final String absentKey = raceKey + "-absent";
   private final List<Long> putMillis = new ArrayList<>();
   private final List<Long> getMillis = new ArrayList<>();
 
@@ -79,12 +80,13 @@ final class StoreChecks {
       checkListing();
       checkReadAfterWrite();
       checkLargeObject();
+      checkReplacementOfAbsentKey();
     } else {
       reportResult("semantics", Status.SKIPPED, "a permission is missing");
     }
     if (checkPermission(
             "s3:DeleteObject",
-            sendRequest(new StoreRequest.Delete(List.of(key, raceKey, largeKey))))
+            sendRequest(new StoreRequest.Delete(List.of(key, raceKey, largeKey, absentKey))))
         && canList
         && canGet) {
       StoreResult result = sendRequest(new StoreRequest.Get(key));
@@ -115,6 +117,21 @@ final class StoreChecks {
           "concurrent PUTs with If-None-Match or If-Match have one winner");
     } catch (BucketProbe.UnusableBucketException failure) {
       reportResult("conditional writes", Status.FAILED, ErrorReporter.describeFailure(failure));
+    }
+  }
+
+  /**
+   * MinIO does not reveal its release to an S3 client. A release that creates the key also ignores
+   * conditions without read quorum, which no client can provoke. That needs several drives, so a
+   * MinIO with one drive is usable, and the result is a warning.
+   */
+  private void checkReplacementOfAbsentKey() {
+    sendRequest(new StoreRequest.Replace(absentKey, BODY, "\"%s\"".formatted("0".repeat(32))));
+    if (sendRequest(new StoreRequest.Get(absentKey)) instanceof StoreResult.Found) {
+      reportResult(
+          "store release",
+          Status.WARNING,
+          "a PUT with If-Match created an absent key, as MinIO does before RELEASE.2025-09-07. With several drives, such a MinIO can lose writes; see docs/deployment.md#minio for the minimum release");
     }
   }
 

@@ -3,6 +3,7 @@ package io.cellfleet.cli.node;
 import static java.util.Objects.requireNonNull;
 
 import io.cellfleet.cli.converter.ByteSizeConverter;
+import io.cellfleet.cli.operator.TrustOptions;
 import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.core.proto.ApplicationSchema;
@@ -12,8 +13,10 @@ import io.cellfleet.executor.Application;
 import io.cellfleet.executor.ApplicationClassPath;
 import io.cellfleet.executor.ProcessMemory;
 import io.cellfleet.server.FleetNodeFactory;
+import io.cellfleet.server.s3.AwsSettings;
 import io.cellfleet.server.s3.BucketLocation;
 import io.cellfleet.server.s3.S3ObjectStore;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -22,12 +25,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The flags that select a node's bucket, application and core settings. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class NodeOptions extends OptionGroup {
-  /** The rest of the heap holds requests, transfers, checkpoints and the collector's free space. */
   @Option(
       names = "--bucket",
       required = true,
@@ -40,6 +43,8 @@ final class NodeOptions extends OptionGroup {
       paramLabel = "URL",
       description = "An S3-compatible server to use instead of AWS.")
   @Nullable URI endpoint;
+
+  @Mixin TrustOptions trust;
 
   @Option(
       names = "--node-id",
@@ -131,6 +136,7 @@ final class NodeOptions extends OptionGroup {
         "--commit-interval is %d ms, expected 1 to 250 ms",
         commitInterval.toMillis());
     BucketLocation location = BucketLocation.parse(bucket);
+    SslContextBuilder tls = trust.createBucketTlsContext();
     String version = resolveAppVersion();
     Application application =
         Application.load(applicationJars.isEmpty() ? List.of(findExamplesJar()) : applicationJars);
@@ -142,7 +148,7 @@ final class NodeOptions extends OptionGroup {
     return new FleetNodeFactory(
         application,
         memoryPlan,
-        loop -> new S3ObjectStore(loop, location, endpoint),
+        loop -> new S3ObjectStore(loop, location, endpoint, AwsSettings.DEFAULT, tls),
         ports ->
             new NodeConfig(
                 nodeId,

@@ -1,6 +1,7 @@
 package io.cellfleet.cli.operator;
 
 import io.cellfleet.cli.CommandException;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -9,6 +10,9 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -17,11 +21,14 @@ import picocli.CommandLine.Option;
 
 /** The {@code --ca-certificate} flag. */
 public final class TrustOptions {
+  private static final String FLAG = "--ca-certificate";
+  private static final String BUNDLE_VARIABLE = "AWS_CA_BUNDLE";
+
   @Option(
-      names = "--ca-certificate",
+      names = FLAG,
       paramLabel = "FILE",
       description =
-          "PEM certificates to trust for https:// URLs. For a bucket, the JDK's apply too.")
+          "PEM certificates to trust for https:// URLs. For a bucket, the JDK's and AWS_CA_BUNDLE apply too.")
   private @Nullable Path certificateFile;
 
   public Optional<Path> findCertificateFile() {
@@ -30,48 +37,64 @@ public final class TrustOptions {
 
   /** Returns nothing if the JDK's certificate authorities apply. */
   Optional<TrustManagerFactory> loadTrustManagers() {
-    return loadTrustManagers(/* includeJdkAuthorities= */ false);
+    return findCertificateFile().map(file -> createTrustManagers(readCertificates(FLAG, file)));
   }
 
   /**
-   * Also trusts the JDK's certificate authorities, as a node does for its bucket, because the flag
-   * may be set only for the admin API or for another store.
+   * Returns the TLS settings with which nodes and commands reach a bucket. They trust the flag's
+   * certificates, those in {@code AWS_CA_BUNDLE}, and also the JDK's, because the flag may be set
+   * only for the admin API or for another store.
    */
-  public Optional<TrustManagerFactory> loadBucketTrustManagers() {
-    return loadTrustManagers(/* includeJdkAuthorities= */ true);
+  public SslContextBuilder createBucketTlsContext() {
+    List<Certificate> certificates = new ArrayList<>();
+    findCertificateFile().ifPresent(file -> certificates.addAll(readCertificates(FLAG, file)));
+    String bundle = System.getenv().getOrDefault(BUNDLE_VARIABLE, "");
+    if (!bundle.isEmpty()) {
+      certificates.addAll(readCertificates(BUNDLE_VARIABLE, Path.of(bundle)));
+    }
+    if (certificates.isEmpty()) {
+      return SslContextBuilder.forClient();
+    }
+    certificates.addAll(listJdkAuthorities());
+    return SslContextBuilder.forClient().trustManager(createTrustManagers(certificates));
   }
 
-  private Optional<TrustManagerFactory> loadTrustManagers(boolean includeJdkAuthorities) {
-    if (certificateFile == null) {
-      return Optional.empty();
+  /** Reads {@code file}, which the flag or variable {@code settingName} names. */
+  private static List<Certificate> readCertificates(String settingName, Path file) {
+    try (InputStream input = Files.newInputStream(file)) {
+      List<Certificate> certificates =
+          List.copyOf(CertificateFactory.getInstance("X.509").generateCertificates(input));
+      if (certificates.isEmpty()) {
+        throw new CommandException("%s %s holds no certificate".formatted(settingName, file));
+      }
+      return certificates;
+    } catch (IOException | GeneralSecurityException failure) {
+      throw new CommandException("cannot read %s %s".formatted(settingName, file), failure);
     }
-    try (InputStream input = Files.newInputStream(certificateFile)) {
+  }
+
+  private static TrustManagerFactory createTrustManagers(List<Certificate> certificates) {
+    try {
       KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
       trusted.load(null, null);
-      for (Certificate certificate :
-          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+      for (Certificate certificate : certificates) {
         trusted.setCertificateEntry("certificate-" + trusted.size(), certificate);
-      }
-      if (trusted.size() == 0) {
-        throw new CommandException(
-            "--ca-certificate %s holds no certificate".formatted(certificateFile));
-      }
-      if (includeJdkAuthorities) {
-        for (Certificate certificate : listJdkAuthorities()) {
-          trusted.setCertificateEntry("certificate-" + trusted.size(), certificate);
-        }
       }
       var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       factory.init(trusted);
-      return Optional.of(factory);
+      return factory;
     } catch (IOException | GeneralSecurityException failure) {
-      throw new CommandException("cannot read --ca-certificate " + certificateFile, failure);
+      throw new CommandException("cannot create a trust store", failure);
     }
   }
 
-  private static Certificate[] listJdkAuthorities() throws GeneralSecurityException {
-    var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-    factory.init((KeyStore) null);
-    return ((X509TrustManager) factory.getTrustManagers()[0]).getAcceptedIssuers();
+  private static List<X509Certificate> listJdkAuthorities() {
+    try {
+      var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      factory.init((KeyStore) null);
+      return List.of(((X509TrustManager) factory.getTrustManagers()[0]).getAcceptedIssuers());
+    } catch (GeneralSecurityException failure) {
+      throw new CommandException("cannot read the JDK's trust store", failure);
+    }
   }
 }

@@ -9,6 +9,9 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
 
 /**
  * One request, from its headers until its response.
@@ -22,6 +25,8 @@ import io.netty.handler.codec.http.HttpUtil;
 final class Exchange {
   /** The objects that represent a request, without its text. */
   private static final int OVERHEAD_BYTES = 256;
+
+  private static final int DECODED_CHUNK_BYTES = 64 << 10;
 
   final long startNanos = System.nanoTime();
   final boolean isHead;
@@ -39,6 +44,7 @@ final class Exchange {
   private final RequestBudget budget;
   private final MemoryPool.Reservation reservation;
   private final int uriBytes;
+  private final List<String> contentEncodings;
   private Route route;
   private ByteString body = ByteString.EMPTY;
 
@@ -52,6 +58,8 @@ final class Exchange {
     this.labels = RequestLabels.forRequest(request.method(), route);
     this.awaitsContinue = HttpUtil.is100ContinueExpected(request);
     this.uriBytes = request.uri().length();
+    this.contentEncodings =
+        route.isAuthenticated() ? ContentEncoding.listEncodings(request) : List.of();
     this.route = route;
     this.limits = limits;
     this.budget = budget;
@@ -85,6 +93,31 @@ final class Exchange {
     long bodyBytes = (long) body.size() + chunk.readableBytes();
     if (chunk.isReadable() && needsBody() && reserveBudget(bodyBytes, bodyBytes)) {
       body = body.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
+    }
+  }
+
+  /** Decodes the complete body. The limit and the budget apply to its decoded size too. */
+  void finishBody() {
+    if (contentEncodings.isEmpty() || body.isEmpty()) {
+      return;
+    }
+    if (!ContentEncoding.isGzip(contentEncodings)) {
+      refuse(ContentEncoding.describeUnsupported(contentEncodings));
+      return;
+    }
+    try (InputStream input = ContentEncoding.openGzip(body)) {
+      body = ByteString.EMPTY;
+      byte[] chunk;
+      do {
+        chunk = input.readNBytes(DECODED_CHUNK_BYTES);
+        long bodyBytes = (long) body.size() + chunk.length;
+        if (!reserveBudget(bodyBytes, bodyBytes)) {
+          return;
+        }
+        body = body.concat(UnsafeByteOperations.unsafeWrap(chunk));
+      } while (chunk.length > 0);
+    } catch (IOException failure) {
+      refuse(ContentEncoding.describeInvalidGzip(failure));
     }
   }
 

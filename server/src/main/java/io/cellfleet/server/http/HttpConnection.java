@@ -170,6 +170,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     if (message instanceof HttpContent chunk && receiving != null) {
       receiving.appendBody(chunk.content());
       if (chunk instanceof LastHttpContent) {
+        receiving.finishBody();
         if (receiving.getRoute() instanceof Route.Handler) {
           receiving.receivedNanos = group.estimateArrivalNanos(channel, isFirstRead);
         }

@@ -58,14 +58,9 @@ final class ResponseDecoder {
           "TokenRefreshRequired",
           "RequestTimeTooSkewed");
 
-  /** A revoked session gets {@code AccessDenied}. */
-  private static final Set<String> CREDENTIAL_CODES =
-      Set.of(
-          "ExpiredToken",
-          "TokenRefreshRequired",
-          "InvalidToken",
-          "InvalidAccessKeyId",
-          "AccessDenied");
+  /** Codes with status 400 that reject credentials. Other rejections have status 401 or 403. */
+  private static final Set<String> TOKEN_CODES =
+      Set.of("ExpiredToken", "TokenRefreshRequired", "InvalidToken", "InvalidTokenId");
 
   private static final Pattern CONTENT_RANGE = Pattern.compile("bytes (\\d+)-\\d+/(\\d+)");
 
@@ -98,11 +93,17 @@ final class ResponseDecoder {
     }
   }
 
-  /** Returns whether {@code response} is an error that new credentials may avoid. */
+  /**
+   * Returns whether {@code response} is an error that new credentials may avoid. Stores differ in
+   * their codes for a changed secret or a revoked session, so the status decides where it can.
+   */
   static boolean isCredentialRejection(S3Response response) {
     try {
-      return (response.status() == 400 || response.status() == 403)
-          && CREDENTIAL_CODES.contains(parseDocument(response).getText("/Error/Code"));
+      return switch (response.status()) {
+        case 401, 403 -> true;
+        case 400 -> TOKEN_CODES.contains(parseDocument(response).getText("/Error/Code"));
+        default -> false;
+      };
     } catch (ProtocolException _) {
       return false;
     }
@@ -258,7 +259,9 @@ final class ResponseDecoder {
           case StoreRequest.Create create -> create.key();
           case StoreRequest.Replace replace -> replace.key();
           case StoreRequest.ListKeys _, StoreRequest.Delete _ ->
-              throw new ProtocolException("error=" + error + " answers no request for a bucket");
+              throw new ProtocolException(
+                  "error=%s answers no request for a bucket; check that neither the host nor the path of --endpoint names a bucket"
+                      .formatted(error));
         };
     if (!reportedKey.isEmpty() && !reportedKey.endsWith(keyPrefix + key)) {
       throw new ProtocolException("it names key=" + reportedKey + ", expected " + keyPrefix + key);

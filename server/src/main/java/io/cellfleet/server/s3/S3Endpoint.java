@@ -3,6 +3,7 @@ package io.cellfleet.server.s3;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import java.net.URI;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -48,6 +49,12 @@ record S3Endpoint(boolean tls, String host, int port, String bucketPath) {
         (tls || "http".equalsIgnoreCase(url.getScheme())) && url.getHost() != null,
         "Invalid endpoint '%s': expected http://HOST[:PORT] or https://HOST[:PORT]",
         url);
+    // The server would read the appended bucketName as the start of each key.
+    checkArgument(
+        !Splitter.on('/').splitToList(url.getPath()).contains(bucketName),
+        "Invalid endpoint '%s': the endpoint's path contains the bucket's name '%s'; name the bucket and its prefix only in the s3:// URL",
+        url,
+        bucketName);
     return new S3Endpoint(
         tls,
         url.getHost(),

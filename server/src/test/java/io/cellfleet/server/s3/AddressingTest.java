@@ -53,4 +53,17 @@ final class AddressingTest {
     assertThatThrownBy(() -> S3Endpoint.createForUrl("data", URI.create("localhost:9000")))
         .hasMessageContaining("expected http://");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/data", "/data/", "/data/fleet", "/s3/data"})
+  void rejectsEndpointWhosePathContainsBucketName(String path) {
+    assertThatThrownBy(() -> S3Endpoint.createForUrl("data", URI.create("http://store" + path)))
+        .hasMessageContaining("path contains the bucket's name 'data'");
+  }
+
+  @Test
+  void keepsOtherPathOfGateway() {
+    assertThat(S3Endpoint.createForUrl("data", URI.create("http://data/database/")).bucketPath())
+        .isEqualTo("/database/data");
+  }
 }

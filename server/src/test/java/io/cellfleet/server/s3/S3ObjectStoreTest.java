@@ -14,6 +14,7 @@ import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.storage.bucket.Frames;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -374,6 +375,35 @@ final class S3ObjectStoreTest {
           .atMost(TestClient.TIMEOUT)
           .until(() -> rotatingClient.sendRequest(CREATE) instanceof StoreResult.Throttled);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "403, SignatureDoesNotMatch, true",
+    "403, InvalidTokenId, true",
+    "403, InvalidAccessKeyId, true",
+    "403, AccessDenied, true",
+    "401, Unauthorized, true",
+    "400, InvalidToken, true",
+    "400, BadDigest, false",
+    "404, NoSuchKey, false"
+  })
+  void recognizesRejectedCredentials(int status, String code, boolean expected) {
+    var response =
+        new S3Response(
+            status,
+            EmptyHttpHeaders.INSTANCE,
+            ByteString.copyFromUtf8("<Error><Code>%s</Code></Error>".formatted(code)),
+            null);
+
+    assertThat(ResponseDecoder.isCredentialRejection(response)).isEqualTo(expected);
+  }
+
+  @Test
+  void namesEndpointIfServerReadsListingAsObjectRequest() {
+    respondWith(404, "<Error><Code>NoSuchKey</Code></Error>");
+
+    assertIndeterminate(client.sendRequest(new StoreRequest.ListKeys("", "")), "--endpoint");
   }
 
   private void respondWith(int status, String body) {
