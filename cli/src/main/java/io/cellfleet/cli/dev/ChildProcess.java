@@ -31,7 +31,9 @@ record ChildProcess(String name, Process process, Path logFile) {
           "AWS_REGION", "us-east-1",
           "AWS_EC2_METADATA_DISABLED", "true");
 
-  static ChildProcess startCommand(String name, List<String> arguments, Path logDirectory)
+  /** With {@code inheritsStdout}, only stderr is written to the log file. */
+  static ChildProcess startCommand(
+      String name, List<String> arguments, Path logDirectory, boolean inheritsStdout)
       throws IOException {
     String launcher = System.getProperty("cellfleet.launcher");
     if (launcher == null) {
@@ -41,8 +43,12 @@ record ChildProcess(String name, Process process, Path logFile) {
     List<String> command = new ArrayList<>(List.of("sh", "-c", IGNORE_TERMINAL_SIGNALS, launcher));
     command.addAll(arguments);
     Path logFile = logDirectory.resolve(name + ".log");
-    ProcessBuilder builder =
-        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(logFile.toFile());
+    ProcessBuilder builder = new ProcessBuilder(command);
+    if (inheritsStdout) {
+      builder.redirectOutput(ProcessBuilder.Redirect.INHERIT).redirectError(logFile.toFile());
+    } else {
+      builder.redirectErrorStream(true).redirectOutput(logFile.toFile());
+    }
     Map<String, String> environment = builder.environment();
     environment.keySet().removeIf(variable -> variable.startsWith("AWS_"));
     environment.putAll(AWS_ENVIRONMENT);

@@ -2,6 +2,7 @@ package io.cellfleet.cli.dev;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import io.cellfleet.cli.CommandException;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Help.Visibility;
@@ -26,8 +28,14 @@ import picocli.CommandLine.Option;
       "State survives a restart. Ctrl-C drains the nodes and then stops the store."
     })
 public final class DevCommand implements Callable<Integer> {
-  @Option(names = "--nodes", paramLabel = "COUNT", description = "The number of node processes.")
-  private int nodeCount = 3;
+  private static final int DEFAULT_NODE_COUNT = 3;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "COUNT",
+      description = "The number of node processes. Default: 3, or 1 with --watch.",
+      showDefaultValue = Visibility.NEVER)
+  private @Nullable Integer nodeCount;
 
   @Option(
       names = "--port",
@@ -51,6 +59,12 @@ public final class DevCommand implements Callable<Integer> {
       showDefaultValue = Visibility.NEVER)
   private List<Path> applicationJars = new ArrayList<>();
 
+  @Option(
+      names = "--watch",
+      description =
+          "Serves each new build of --app and keeps the cells' state. It runs one node, on a store without added latency.")
+  private boolean watchesBuilds;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     for (Path jar : applicationJars) {
@@ -58,7 +72,14 @@ public final class DevCommand implements Callable<Integer> {
         throw new CommandException("--app %s does not exist".formatted(jar));
       }
     }
-    DevPorts ports = new DevPorts(basePort, nodeCount);
+    DevPorts ports =
+        new DevPorts(basePort, requireNonNullElse(nodeCount, watchesBuilds ? 1 : DEFAULT_NODE_COUNT));
+    if (watchesBuilds && applicationJars.isEmpty()) {
+      throw new CommandException("--watch requires --app");
+    }
+    if (watchesBuilds && ports.nodeCount() != 1) {
+      throw new CommandException("--nodes is %d, expected 1 with --watch".formatted(nodeCount));
+    }
     ports.checkAvailability();
     Path logDirectory = dataDirectory.resolve("logs");
     Files.createDirectories(logDirectory);
@@ -76,9 +97,9 @@ public final class DevCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     CompletableFuture<Void> stopSignal = Termination.interceptSignals();
     System.out.printf("Starting the fleet. Data: %s, logs: %s%n", dataDirectory, logDirectory);
-    DevFleet fleet = new DevFleet(ports, dataDirectory.resolve("store"), logDirectory, stopSignal);
+    DevFleet fleet = new DevFleet(ports, dataDirectory.resolve("store"), logDirectory, watchesBuilds, stopSignal);
     try {
-      fleet.startNodes(applicationJars.stream().map(jar -> "--app=" + jar).toList());
+      fleet.startNodes(listNodeArguments());
       if (!stopSignal.isDone()) {
         System.out.printf(
             "%n%s%n%nTry it:%n%s%nThe fleet is ready. Press Ctrl-C to stop it.%n",
@@ -89,6 +110,15 @@ public final class DevCommand implements Callable<Integer> {
     } finally {
       fleet.stopProcesses();
     }
+  }
+
+  private List<String> listNodeArguments() {
+    List<String> arguments = new ArrayList<>();
+    applicationJars.forEach(jar -> arguments.add("--app=" + jar));
+    if (watchesBuilds) {
+      arguments.add("--watch-snapshot-dir=" + dataDirectory.resolve("jar-snapshots"));
+    }
+    return arguments;
   }
 
   /** Returns commands that write through the first node and read through the last. */
@@ -104,6 +134,6 @@ public final class DevCommand implements Callable<Integer> {
     String query = applicationJars.isEmpty() ? "cart/alice/listItems" : "TYPE/ID/QUERY";
     return "%s %s/v1/cells/%s\n%s %s/v1/cells/%s"
         .formatted(
-            curl, ports.getCellUrl(0), command, curl, ports.getCellUrl(nodeCount - 1), query);
+            curl, ports.getCellUrl(0), command, curl, ports.getCellUrl(ports.nodeCount() - 1), query);
   }
 }

@@ -1,6 +1,7 @@
 package io.cellfleet.cli.dev;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Strings;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.TextTable;
 import io.cellfleet.cli.operator.AdminClient;
@@ -10,6 +11,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,40 +34,49 @@ final class DevFleet {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
+  /** With {@code --watch}, the node is not ready until the user has produced a valid build. */
+  private static final Duration WATCH_START_TIMEOUT = ChronoUnit.FOREVER.getDuration();
+
   /** A node exits within 40 s of SIGTERM. */
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(45);
 
   private final DevPorts ports;
   private final Path logDirectory;
+  private final boolean watchesBuilds;
   private final CompletableFuture<Void> stopSignal;
   private final ChildProcess store;
   private final List<ChildProcess> nodes = new ArrayList<>();
 
   /** Starts the store. The caller must call {@link #stopProcesses}. */
   DevFleet(
-      DevPorts ports, Path storeDirectory, Path logDirectory, CompletableFuture<Void> stopSignal)
+      DevPorts ports, Path storeDirectory, Path logDirectory, boolean watchesBuilds, CompletableFuture<Void> stopSignal)
       throws IOException {
     this.ports = ports;
     this.logDirectory = logDirectory;
+    this.watchesBuilds = watchesBuilds;
     this.stopSignal = stopSignal;
     List<String> arguments =
-        List.of(
+        new ArrayList<>(List.of(
             "store",
             "--listen=" + ports.getStoreUrl().getAuthority(),
             "--bucket=" + BUCKET,
-            "--data-dir=" + storeDirectory);
-    store = ChildProcess.startCommand("store", arguments, logDirectory);
+            "--data-dir=" + storeDirectory));
+    // A reload is dozens of sequential store requests.
+    if (watchesBuilds && Strings.isNullOrEmpty(System.getenv("CELLFLEET_LATENCY"))) {
+      arguments.add("--latency=0");
+    }
+    store = ChildProcess.startCommand("store", arguments, logDirectory, /* inheritsStdout= */ false);
   }
 
   /** Returns when every node is ready or the stop signal has arrived. */
   void startNodes(List<String> extraArguments) throws IOException, InterruptedException {
-    waitUntilReady(store, () -> acceptsConnections(ports.getStoreUrl()));
+    waitUntilReady(store, () -> acceptsConnections(ports.getStoreUrl()), START_TIMEOUT);
     for (int index = 0; index < ports.nodeCount() && !stopSignal.isDone(); index++) {
       nodes.add(startNode(index, extraArguments));
     }
     for (int index = 0; index < nodes.size(); index++) {
       AdminClient client = new AdminClient(ports.getAdminUrl(index), null, PROBE_TIMEOUT);
-      waitUntilReady(nodes.get(index), client::isReady);
+      waitUntilReady(nodes.get(index), client::isReady, watchesBuilds ? WATCH_START_TIMEOUT : START_TIMEOUT);
     }
   }
 
@@ -126,18 +137,18 @@ final class DevFleet {
                         .collect(Collectors.joining(",")),
                 "--shutdown-delay=0s"));
     arguments.addAll(extraArguments);
-    return ChildProcess.startCommand(nodeId, arguments, logDirectory);
+    return ChildProcess.startCommand(nodeId, arguments, logDirectory, /* inheritsStdout= */ watchesBuilds);
   }
 
-  private void waitUntilReady(ChildProcess child, BooleanSupplier isReady)
+  private void waitUntilReady(ChildProcess child, BooleanSupplier isReady, Duration timeout)
       throws IOException, InterruptedException {
     BooleanSupplier hasExited = () -> !store.process().isAlive() || !child.process().isAlive();
     if (!waitUntil(
         () -> stopSignal.isDone() || hasExited.getAsBoolean() || isReady.getAsBoolean(),
-        START_TIMEOUT)) {
+        timeout)) {
       throw new CommandException(
           "%s is not ready after %d s; see %s"
-              .formatted(child.name(), START_TIMEOUT.toSeconds(), child.logFile()));
+              .formatted(child.name(), timeout.toSeconds(), child.logFile()));
     }
     checkRunning(store);
     checkRunning(child);

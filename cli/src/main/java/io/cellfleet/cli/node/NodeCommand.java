@@ -6,16 +6,19 @@ import io.cellfleet.executor.ProcessMemory;
 import io.cellfleet.server.FleetNodeFactory;
 import io.cellfleet.server.HeapPreallocator;
 import io.cellfleet.server.NodeServer;
+import io.cellfleet.server.ServerConfig;
 import io.cellfleet.server.http.ApiCertificate;
 import io.cellfleet.server.warmup.WarmUp;
 import io.cellfleet.store.FaultSettings;
 import io.cellfleet.store.LocalStore;
 import io.cellfleet.store.LocalStoreConfig;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -59,14 +62,36 @@ final class NodeCommand implements Callable<Integer> {
           "How long to warm up the JVM on built-in cells before joining. 0 disables the warm-up.")
   Duration warmUpDuration;
 
+  /** For {@code dev --watch}: serves each new build of {@code --app} from a copy in here. */
+  @Option(names = "--watch-snapshot-dir", hidden = true)
+  @Nullable Path snapshotDirectory;
+
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     Termination.haltOnFatalError();
     Logging.setFormat(logFormat);
     ProcessMemory.checkMachineMemory();
 
-    runNode(Termination.interceptSignals(), () -> {});
+    CompletableFuture<Void> signal = Termination.interceptSignals();
+    if (snapshotDirectory == null) {
+      runNode(signal, () -> {});
+    } else {
+      runReloadingNode(snapshotDirectory, signal);
+    }
     return ExitCode.OK;
+  }
+
+  private void runReloadingNode(Path snapshotRoot, CompletableFuture<Void> signal)
+      throws IOException, InterruptedException {
+    ReloadingNode.FactoryLoader loader =
+        jars -> {
+          node.applicationJars = jars;
+          return node.createNodeFactory(listeners);
+        };
+    try (ApiCertificate certificate = listeners.loadCertificate()) {
+      ServerConfig config = listeners.createServerConfig(certificate);
+      new ReloadingNode(node.applicationJars, snapshotRoot, loader, config, signal).serveBuilds();
+    }
   }
 
   /** Runs the node until {@code signal}, and calls {@code joinHandler} when joining has ended. */
