@@ -23,6 +23,26 @@ public interface CellContext {
   /** Returns the id of this cell, which is unique within its type. */
   String getCellId();
 
+  /**
+   * Returns a logger whose events name this cell and method in the node's log. They are written
+   * when the method ends, and marked if it was rejected or failed. An event does not prove a
+   * commit: after a node's failure, the call can be lost or can run, and log, again. A call logs at
+   * most 100 events of 4,096 characters.
+   */
+  System.Logger getLogger();
+
+  /**
+   * Returns the node's configuration value {@code name}, which {@code --app-config max-cents=500}
+   * or {@code CELLFLEET_APP_CONFIG_MAX_CENTS} sets. Names ignore case, and {@code .}, {@code -} and
+   * {@code _} are equivalent.
+   *
+   * @throws IllegalStateException if the value is unset or empty
+   */
+  String getConfig(String name);
+
+  /** Returns the configuration value {@code name}, unless it is unset or empty. */
+  Optional<String> findConfig(String name);
+
   /** Opens the value {@code name}, which reads as {@code defaultValue} until it is set. */
   <T> StoredValue<T> openValue(String name, Class<T> type, T defaultValue);
 

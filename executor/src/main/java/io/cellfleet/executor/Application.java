@@ -27,15 +27,19 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
-/** The cell types that a node serves. Immutable and thread-safe. */
+/** The cell types that a node serves, with their configuration. Immutable and thread-safe. */
 public final class Application {
   /** Few enough that repeated samples meet existing state as well as new cells. */
   private static final int SAMPLE_CELL_COUNT = 64;
 
   private final Map<String, CellType> types;
+  private final ApplicationConfig config;
+  private final CellLogSink logSink;
 
-  private Application(Map<String, CellType> types) {
+  private Application(Map<String, CellType> types, ApplicationConfig config, CellLogSink logSink) {
     this.types = new LinkedHashMap<>(types);
+    this.config = config;
+    this.logSink = logSink;
   }
 
   /**
@@ -72,7 +76,24 @@ public final class Application {
                 .formatted(type.name(), duplicate.cellClass().getName(), cellClass.getName()));
       }
     }
-    return new Application(types);
+    return new Application(types, ApplicationConfig.EMPTY, new NodeLogSink());
+  }
+
+  public Application withConfig(ApplicationConfig newConfig) {
+    return new Application(types, newConfig, logSink);
+  }
+
+  /** Returns a copy whose cells log to {@code newLogSink} instead of the node's log. */
+  public Application withLogSink(CellLogSink newLogSink) {
+    return new Application(types, config, newLogSink);
+  }
+
+  ApplicationConfig getConfig() {
+    return config;
+  }
+
+  CellLogSink getLogSink() {
+    return logSink;
   }
 
   /**
@@ -91,7 +112,7 @@ public final class Application {
             .<Class<?>>map(type -> copy.initializeClass(type.cellClass().getName()))
             .toList();
     initializedNames.forEach(copy::initializeClass);
-    return fromClasses(cellClasses);
+    return new Application(fromClasses(cellClasses).types, config, logSink);
   }
 
   /**

@@ -38,7 +38,7 @@ public final class SchemaGuard {
 
   private static final int MAX_VERDICT_COUNT = 10_000;
 
-  private static final ExecutionResult.Failed PENDING =
+  static final ExecutionResult.Failed PENDING =
       Failure.SCHEMA_UNAVAILABLE.createResult("The call opens a state that is not yet recorded");
 
   /** Ends the call with {@code result}. As an error, it passes {@code catch (Exception)}. */

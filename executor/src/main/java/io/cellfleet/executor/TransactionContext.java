@@ -40,6 +40,7 @@ final class TransactionContext implements CellContext {
   private final RecordSources recordSources;
 
   private ExecutionResult.@Nullable Failed refusal;
+  private @Nullable CallLogger logger;
 
   TransactionContext(
       Application application,
@@ -70,9 +71,34 @@ final class TransactionContext implements CellContext {
     return recordSources.getAmbiguityCheck().findRefusal();
   }
 
+  /** Writes the logged events, unless this run was aborted and the node will repeat it. */
+  void flushLog(ExecutionResult result) {
+    if (logger != null && !TIME_UNAVAILABLE.equals(result) && !SchemaGuard.PENDING.equals(result)) {
+      logger.flushEvents(/* rolledBack= */ !(result instanceof ExecutionResult.Returned));
+    }
+  }
+
   @Override
   public String getCellId() {
     return request.getId();
+  }
+
+  @Override
+  public System.Logger getLogger() {
+    if (logger == null) {
+      logger = new CallLogger(request, application.getLogSink());
+    }
+    return logger;
+  }
+
+  @Override
+  public String getConfig(String name) {
+    return application.getConfig().getValue(name);
+  }
+
+  @Override
+  public Optional<String> findConfig(String name) {
+    return application.getConfig().findValue(name);
   }
 
   @Override

@@ -71,6 +71,17 @@ public final class TransactionRunner {
     meter.getAccessMeter().setAllocationLimit(maxAllocatedBytes);
     var context =
         new TransactionContext(application, guard, request, transaction, meter.getAccessMeter());
+    ExecutionResult result = runMethod(method, request, context, transaction, meter);
+    context.flushLog(result);
+    return result;
+  }
+
+  private ExecutionResult runMethod(
+      CellMethod method,
+      CellRequest request,
+      TransactionContext context,
+      Transaction transaction,
+      MemoryMeter meter) {
     ExecutionResult result;
     try (var _ = new ContextClassLoaderScope(application.getClassLoader(request.getType()))) {
       meter.waitForHeap();

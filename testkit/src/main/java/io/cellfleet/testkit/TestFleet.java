@@ -23,6 +23,7 @@ import io.cellfleet.core.storage.state.Inbox;
 import io.cellfleet.core.storage.state.Outbox;
 import io.cellfleet.core.storage.state.Table;
 import io.cellfleet.executor.Application;
+import io.cellfleet.executor.ApplicationConfig;
 import io.cellfleet.executor.CellMethod;
 import io.cellfleet.executor.MethodKind;
 import io.cellfleet.executor.Names;
@@ -57,6 +58,8 @@ public final class TestFleet {
   private static final int MAX_STEP_COUNT = 100_000;
 
   private final CellStates cells = new CellStates();
+  private final RecordingLogSink logSink = new RecordingLogSink();
+  private ApplicationConfig config = ApplicationConfig.EMPTY;
   private Application application;
   private SchemaGuard schemaGuard;
   private RecordedSchema recordedSchema;
@@ -82,7 +85,7 @@ public final class TestFleet {
     Application version = Application.fromClasses(List.of(cellClasses));
     ApplicationSchema declared = describeSchema(version);
     recordedSchema = SchemaHistory.addVersion(recordedSchema, declared);
-    application = version;
+    application = version.withConfig(config).withLogSink(logSink);
     schemaGuard = new SchemaGuard();
     schemaGuard.enforceSchema(
         new AcceptedSchema(declared, recordedSchema),
@@ -113,6 +116,17 @@ public final class TestFleet {
         CellStates.getCellId(type, cellId),
         /* idempotencyKey= */ "",
         /* precondition= */ null);
+  }
+
+  /** Sets a value of {@code CellContext.getConfig}. The test kit ignores the environment. */
+  public void setConfig(String name, String value) {
+    config = config.withValue(name, value);
+    application = application.withConfig(config);
+  }
+
+  /** Returns all that the cells have logged so far, at every level, oldest first. */
+  public List<LogEvent> listLogEvents() {
+    return logSink.listEvents();
   }
 
   /** Returns the clock's time. Cells see it rounded up to a whole second. */

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Strings;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.Termination;
+import io.cellfleet.cli.node.AppConfigOptions;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -59,6 +61,8 @@ public final class DevCommand implements Callable<Integer> {
       showDefaultValue = Visibility.NEVER)
   private List<Path> applicationJars = new ArrayList<>();
 
+  @Mixin private final AppConfigOptions appConfig = new AppConfigOptions();
+
   @Option(
       names = "--watch",
       description =
@@ -67,6 +71,8 @@ public final class DevCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    // Reports a malformed flag before any process starts.
+    var _ = appConfig.createConfig(System.getenv());
     for (Path jar : applicationJars) {
       if (!Files.exists(jar)) {
         throw new CommandException("--app %s does not exist".formatted(jar));
@@ -113,7 +119,7 @@ public final class DevCommand implements Callable<Integer> {
   }
 
   private List<String> listNodeArguments() {
-    List<String> arguments = new ArrayList<>();
+    List<String> arguments = new ArrayList<>(appConfig.listArguments());
     applicationJars.forEach(jar -> arguments.add("--app=" + jar));
     if (watchesBuilds) {
       arguments.add("--watch-snapshot-dir=" + dataDirectory.resolve("jar-snapshots"));

@@ -45,6 +45,7 @@ final class NodeCommand implements Callable<Integer> {
       new FaultSettings(0, 8, FaultSettings.NONE.writeRate(), FaultSettings.NONE.readRate());
 
   @Mixin NodeOptions node;
+  @Mixin AppConfigOptions appConfig;
   @Mixin ListenerOptions listeners;
 
   @Option(
@@ -86,7 +87,7 @@ final class NodeCommand implements Callable<Integer> {
     ReloadingNode.FactoryLoader loader =
         jars -> {
           node.applicationJars = jars;
-          return node.createNodeFactory(listeners);
+          return createNodeFactory();
         };
     try (ApiCertificate certificate = listeners.loadCertificate()) {
       ServerConfig config = listeners.createServerConfig(certificate);
@@ -104,7 +105,7 @@ final class NodeCommand implements Callable<Integer> {
               .getCompletion()
               .copy()
               .completeOnTimeout(null, warmUpDuration.toMillis(), TimeUnit.MILLISECONDS);
-      FleetNodeFactory factory = node.createNodeFactory(listeners);
+      FleetNodeFactory factory = createNodeFactory();
       warmUp.preloadClasses(factory.application());
       try (ApiCertificate certificate = listeners.loadCertificate();
           NodeServer server = NodeServer.bind(listeners.createServerConfig(certificate), factory)) {
@@ -121,6 +122,10 @@ final class NodeCommand implements Callable<Integer> {
         server.stopGracefully();
       }
     }
+  }
+
+  private FleetNodeFactory createNodeFactory() throws IOException {
+    return node.createNodeFactory(listeners).withConfig(appConfig.createConfig(System.getenv()));
   }
 
   private void logJoin(NodeServer server) {
