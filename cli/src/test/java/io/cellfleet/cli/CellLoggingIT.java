@@ -45,7 +45,8 @@ class CellLoggingIT {
                 .formatted(SECRET, System.getProperty("cellfleet.launcher")));
     Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
     String appFlag = "--app=" + TestProcesses.writeApplicationJar(directory, LoggingCell.class);
-    try (var dev = new DevProcess(launcher, directory, ports, appFlag, "--app-config=region=a=b,c")) {
+    try (var dev =
+        new DevProcess(launcher, directory, ports, appFlag, "--app-config=region=a=b,c")) {
       dev.waitUntilReady();
       assertThat(callMethod("getConfig", "signing-key")).contains(SECRET);
       assertThat(callMethod("getConfig", "region")).contains("\"a=b,c\"");

@@ -79,7 +79,8 @@ public final class DevCommand implements Callable<Integer> {
       }
     }
     DevPorts ports =
-        new DevPorts(basePort, requireNonNullElse(nodeCount, watchesBuilds ? 1 : DEFAULT_NODE_COUNT));
+        new DevPorts(
+            basePort, requireNonNullElse(nodeCount, watchesBuilds ? 1 : DEFAULT_NODE_COUNT));
     if (watchesBuilds && applicationJars.isEmpty()) {
       throw new CommandException("--watch requires --app");
     }
@@ -103,7 +104,9 @@ public final class DevCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     CompletableFuture<Void> stopSignal = Termination.interceptSignals();
     System.out.printf("Starting the fleet. Data: %s, logs: %s%n", dataDirectory, logDirectory);
-    DevFleet fleet = new DevFleet(ports, dataDirectory.resolve("store"), logDirectory, watchesBuilds, stopSignal);
+    DevFleet fleet =
+        new DevFleet(
+            ports, dataDirectory.resolve("store"), logDirectory, watchesBuilds, stopSignal);
     try {
       fleet.startNodes(listNodeArguments());
       if (!stopSignal.isDone()) {
@@ -140,6 +143,11 @@ public final class DevCommand implements Callable<Integer> {
     String query = applicationJars.isEmpty() ? "cart/alice/listItems" : "TYPE/ID/QUERY";
     return "%s %s/v1/cells/%s\n%s %s/v1/cells/%s"
         .formatted(
-            curl, ports.getCellUrl(0), command, curl, ports.getCellUrl(ports.nodeCount() - 1), query);
+            curl,
+            ports.getCellUrl(0),
+            command,
+            curl,
+            ports.getCellUrl(ports.nodeCount() - 1),
+            query);
   }
 }

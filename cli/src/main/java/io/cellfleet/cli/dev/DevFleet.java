@@ -49,23 +49,29 @@ final class DevFleet {
 
   /** Starts the store. The caller must call {@link #stopProcesses}. */
   DevFleet(
-      DevPorts ports, Path storeDirectory, Path logDirectory, boolean watchesBuilds, CompletableFuture<Void> stopSignal)
+      DevPorts ports,
+      Path storeDirectory,
+      Path logDirectory,
+      boolean watchesBuilds,
+      CompletableFuture<Void> stopSignal)
       throws IOException {
     this.ports = ports;
     this.logDirectory = logDirectory;
     this.watchesBuilds = watchesBuilds;
     this.stopSignal = stopSignal;
     List<String> arguments =
-        new ArrayList<>(List.of(
-            "store",
-            "--listen=" + ports.getStoreUrl().getAuthority(),
-            "--bucket=" + BUCKET,
-            "--data-dir=" + storeDirectory));
+        new ArrayList<>(
+            List.of(
+                "store",
+                "--listen=" + ports.getStoreUrl().getAuthority(),
+                "--bucket=" + BUCKET,
+                "--data-dir=" + storeDirectory));
     // A reload is dozens of sequential store requests.
     if (watchesBuilds && Strings.isNullOrEmpty(System.getenv("CELLFLEET_LATENCY"))) {
       arguments.add("--latency=0");
     }
-    store = ChildProcess.startCommand("store", arguments, logDirectory, /* inheritsStdout= */ false);
+    store =
+        ChildProcess.startCommand("store", arguments, logDirectory, /* inheritsStdout= */ false);
   }
 
   /** Returns when every node is ready or the stop signal has arrived. */
@@ -76,7 +82,8 @@ final class DevFleet {
     }
     for (int index = 0; index < nodes.size(); index++) {
       AdminClient client = new AdminClient(ports.getAdminUrl(index), null, PROBE_TIMEOUT);
-      waitUntilReady(nodes.get(index), client::isReady, watchesBuilds ? WATCH_START_TIMEOUT : START_TIMEOUT);
+      waitUntilReady(
+          nodes.get(index), client::isReady, watchesBuilds ? WATCH_START_TIMEOUT : START_TIMEOUT);
     }
   }
 
@@ -137,15 +144,15 @@ final class DevFleet {
                         .collect(Collectors.joining(",")),
                 "--shutdown-delay=0s"));
     arguments.addAll(extraArguments);
-    return ChildProcess.startCommand(nodeId, arguments, logDirectory, /* inheritsStdout= */ watchesBuilds);
+    return ChildProcess.startCommand(
+        nodeId, arguments, logDirectory, /* inheritsStdout= */ watchesBuilds);
   }
 
   private void waitUntilReady(ChildProcess child, BooleanSupplier isReady, Duration timeout)
       throws IOException, InterruptedException {
     BooleanSupplier hasExited = () -> !store.process().isAlive() || !child.process().isAlive();
     if (!waitUntil(
-        () -> stopSignal.isDone() || hasExited.getAsBoolean() || isReady.getAsBoolean(),
-        timeout)) {
+        () -> stopSignal.isDone() || hasExited.getAsBoolean() || isReady.getAsBoolean(), timeout)) {
       throw new CommandException(
           "%s is not ready after %d s; see %s"
               .formatted(child.name(), timeout.toSeconds(), child.logFile()));
