@@ -41,3 +41,9 @@ variable is now an error (`MainTest`).
 
 My first fix also called `setInterpolateVariables(false)`. picocli defines the names of its own help options by interpolation, so every `--help` printed
 `${picocli.help.name.0:--h}`, and the test that rendered each help text did not look at that. Now only the defaults are escaped, and the test checks it.
+
+## Independent check
+
+A model that had not written the code started nodes with a fleet's tokens on a misspelled prefix, one in other case, a backup and another fleet's
+prefix. Each node exited, and the misspelled prefixes stayed empty. A trailing slash, and a token that merely starts with `cf_`, worked. So did the tutorial,
+from the release archive, and `doctor` and `backup` of 60a4fa4 after `init`. [Two forms of a token's text](bugs/backup/token-text.md) broke.

@@ -17,3 +17,5 @@ it to every id. [Asking omitted nodes](client-isolated-table.md) extended that g
 **Still open** for an address that the client's table lists (`OwnerRouterTest.sendsNoTokenToFirstReleaseOfAnotherFleetAtListedAddress`, expected to
 fail). Both earlier releases send the same 401, and no table tells whether a node is of 83c3b02, so refusing it would cut clients off from their
 own nodes during an upgrade. A second ping with a wrong id would tell the releases apart, but the client closes a connection after a 421. That was not tried.
+
+**Closed since** the client dropped its support for both releases: no 401 confirms any address, listed or not.

@@ -26,9 +26,10 @@ public record EnvironmentDefaults(Map<String, String> environment)
     if (!(argument instanceof OptionSpec option) || option.usageHelp() || option.versionHelp()) {
       return null;
     }
-    // picocli would interpolate a reference before checkExpanded can report it.
+    // picocli would interpolate a reference before checkExpanded can report it, and reads $$ as $.
+    String value = environment.getOrDefault(getVariableName(option), "");
     return Strings.emptyToNull(
-        environment.getOrDefault(getVariableName(option), "").replace("${", "$${"));
+        isToken(option) ? value.replace("$", "$$") : value.replace("${", "$${"));
   }
 
   /**
@@ -40,7 +41,7 @@ public record EnvironmentDefaults(Map<String, String> environment)
       ParseResult parsed = command.getParseResult();
       for (OptionSpec option : command.getCommandSpec().options()) {
         Matcher reference = VARIABLE_REFERENCE.matcher(Strings.nullToEmpty(defaultValue(option)));
-        if (!parsed.hasMatchedOption(option) && reference.find()) {
+        if (!parsed.hasMatchedOption(option) && !isToken(option) && reference.find()) {
           throw new ParameterException(
               command,
               "%s contains %s, which cellfleet does not expand; replace it with its value"
@@ -48,6 +49,11 @@ public record EnvironmentDefaults(Map<String, String> environment)
         }
       }
     }
+  }
+
+  /** A node takes its tokens literally, and an error message must not print a part of one. */
+  private static boolean isToken(OptionSpec option) {
+    return option.longestName().endsWith("-token");
   }
 
   static String getVariableName(OptionSpec option) {

@@ -9,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -65,6 +66,24 @@ class MainTest {
         runCommand(Map.of("CELLFLEET_BUCKET", "${STAGE}"), "export", "--bucket", "ftp://shop");
 
     assertThat(result.stderr()).contains("ftp://shop").doesNotContain("STAGE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"secret${PATH}", "secret$$1", "secret$${1}$"})
+  void sendsTokenFromEnvironmentLiterally(String token) throws IOException {
+    Set<String> headers = ConcurrentHashMap.newKeySet();
+    try (var server = new StubServer()) {
+      server.addRoute(
+          "/",
+          exchange -> {
+            headers.add(exchange.getRequestHeaders().getFirst("Authorization"));
+            return new StubServer.Response(401, "");
+          });
+
+      runCommand(Map.of("CELLFLEET_ADMIN_TOKEN", token), "status", "--admin", server.getAddress());
+    }
+
+    assertThat(headers).containsExactly("Bearer " + token);
   }
 
   @Test

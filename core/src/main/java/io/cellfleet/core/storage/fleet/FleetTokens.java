@@ -25,7 +25,10 @@ public record FleetTokens(SortedMap<String, String> idsByVariable) {
 
   public static final Pattern ID_FORMAT = Pattern.compile("[0-9a-f]{16}");
 
-  private static final Pattern TOKEN_FORMAT = Pattern.compile("cf_(?<id>" + ID_FORMAT + ")_.+");
+  /** Docker keeps the quotes of a value in an --env-file, and they must not disable the check. */
+  private static final Pattern TOKEN_FORMAT =
+      Pattern.compile("[\"']?cf_(?<id>" + ID_FORMAT + ")_.+");
+
   private static final int SECRET_BYTES = 32;
 
   /** Reads {@link #VARIABLES}, and the same names with {@code _SECONDARY}. */
