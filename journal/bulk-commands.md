@@ -30,3 +30,10 @@ therefore compared with the recorded schema before the first write.
 | `call`, with 256 commands in flight | 31.5, 33.8 |
 
 So a resumed import is hardly faster than a new one. Beyond millions of cells, a position file would be worth adding.
+
+## Independent check
+
+A model that had not written the code copied cells between two fleets. These held: 14 ids with slashes, escapes and unusual characters, a cell with
+60,000 entries, extreme integers and decimals, an overdue alarm, a byte order mark and CRLF. UTF-16, two objects on a line, an unpaired surrogate and
+a cell above the size limit got errors. These broke: [some types and numbers](bugs/backup/import-round-trip.md), a
+[late repeat of `call`](bugs/backup/call-expired-responses.md), and a [mistyped type](bugs/backup/mistyped-selection.md).

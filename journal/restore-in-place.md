@@ -60,3 +60,21 @@ leaves no trace in either, so the refusal is evidence, not proof, of a closed se
 
 The phases take about 9, 9 and 8 s, so a cell is locked for about 18 s. A restore of a few cells now reads the whole backup, to find the
 messages that others have sent to them.
+
+## Independent check
+
+A model that had not written the code ran each case once, from the release archive. Three nodes served ten clients that created carts and checked
+them out, and every restore was `--all --delete-newer` from a backup under that load.
+
+| Case | Units taken, and confirmed orders | Checkouts after the restore, and lost ones |
+| --- | --- | --- |
+| No fault | 425, 425 | 63, 0 |
+| SIGKILL of the command among the replacements, then of a node, and a repeat | 415, 415 | 53, 0 |
+| The command paused after its locks, a second run during a node's drain, then the first resumed and failed | 441, 441 | 95, 0 |
+| Two runs and a backup at once; one run and the backup failed | 404, 404 | 47, 0 |
+
+No order stayed pending. Beside a node of 60a4fa4, a backup with 27 pending messages and `--delete-newer` were refused, and a backup without messages was
+restored. After finalization the refused backup gave 88 orders for 88 units. A mistyped or empty `--from`, and another `--bucket`, deleted nothing.
+
+A [mistyped type](bugs/backup/mistyped-selection.md) gave a false success. Still open: `--dry-run` writes no record by which it could recognize
+the fleet's `--bucket`, so with another one it lists the wrong newer cells. The real run refuses that bucket.

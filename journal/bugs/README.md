@@ -233,6 +233,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A backup kept cells that were deleted before it](backup/backup-deleted-cells.md)
 - [`backup` could not reach another region](backup/backup-other-region.md)
 - [A backup exited with 0 on a stale and corrupt copy](backup/backup-overlap.md)
+- [`call` could not be resumed after a few minutes](backup/call-expired-responses.md)
+- [`import` refused or changed what `export` had printed](backup/import-round-trip.md)
+- [`restore` and `call` skipped a mistyped type and reported a success](backup/mistyped-selection.md)
+- [Commands refused a token that nodes accept, and quotes disabled its fleet id](backup/token-text.md)
 - [`doctor` passed a gateway behind which no recovery ends](backup/doctor-body-limit.md)
 - [`doctor` rejected a store that returns short listing pages](backup/doctor-short-page.md)
 - [`doctor` passed a bucket on which no node started](backup/doctor-unchecked-objects.md)

@@ -8,13 +8,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Runs {@code import} and {@code call} against a node process. */
@@ -85,6 +89,18 @@ class BulkCommandsIT {
   }
 
   @Test
+  void importsThroughFirstAdminAddressThatAnswers() throws IOException {
+    String file = writeFile(runSuccessfully("export").stdout().replace("old-", "new-"));
+    try (var server = new StubServer()) {
+      String addresses = server.getAddress() + "," + fleet.getEnvironment().get("CELLFLEET_ADMIN");
+
+      runSuccessfully("import", file, "--admin=" + addresses);
+    }
+
+    assertThat(listNotes("new-b")).containsExactly("coffee");
+  }
+
+  @Test
   void callsEachChosenCellOncePerKey() {
     assertThat(fleet.addNote("unchosen", "milk")).isEqualTo(200);
 
@@ -98,6 +114,57 @@ class BulkCommandsIT {
     assertThat(listNotes("old-a")).containsExactly("thé", "migrated");
     assertThat(listNotes("old-b")).containsExactly("coffee", "migrated", "migrated");
     assertThat(listNotes("unchosen")).containsExactly("milk");
+  }
+
+  @Test
+  void callsNoCellIfOneTypeIsMistyped() {
+    CommandResult result = runCall("addNote", "--type=notebook,notebok");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.stderr()).contains("no cell of --type 'notebok'");
+    assertThat(listNotes("old-a")).containsExactly("thé");
+  }
+
+  @Test
+  void refusesCallBeforeFinalization() throws IOException {
+    fleet.close();
+    fleet =
+        new NotebookFleet(
+            Files.createDirectory(directory.resolve("postponed")),
+            1,
+            NotebookCell.class,
+            List.of("--postpone-finalization"));
+    fleet.startNodes();
+    assertThat(fleet.addNote("a", "tea")).isEqualTo(200);
+
+    assertThat(runCall("addNote", "--type=notebook").stderr()).contains("upgrade is finalized");
+    assertThat(listNotes("a")).containsExactly("tea");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0, Called 0 cells; 2 more", "false, 1, Called 0 cells; 0 more"})
+  void repeatedCallReachesEveryCellAfterResponsesHaveExpired(
+      boolean applied, int expectedExitCode, String expectedSummary) throws IOException {
+    Set<String> paths = ConcurrentHashMap.newKeySet();
+    try (var server = new StubServer()) {
+      server.addRoute(
+          "/v1/cells/notebook/",
+          exchange -> {
+            paths.add(exchange.getRequestURI().getPath());
+            return new StubServer.Response(
+                410,
+                "{\"code\": \"outcome_expired\", \"retryable\": false, \"applied\": %s}"
+                    .formatted(applied));
+          });
+
+      CommandResult result =
+          fleet.runCommand(
+              "call", "--url=" + server.getAddress(), "--method=addNote", "--type=notebook");
+
+      assertThat(result.exitCode()).as(result.stdout()).isEqualTo(expectedExitCode);
+      assertThat(result.stdout()).contains(expectedSummary);
+    }
+    assertThat(paths).hasSize(2);
   }
 
   private CommandResult runCall(String method, String... flags) {

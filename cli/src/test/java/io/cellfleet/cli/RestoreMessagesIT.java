@@ -90,6 +90,24 @@ class RestoreMessagesIT {
   }
 
   @Test
+  void refusesSelectionWithPartThatMatchesNoCell() throws IOException {
+    startFleet(1);
+    setClosed("a", false);
+    runSuccessfully("backup", "--to", COPY_URL);
+    shipOrder("newer", "a", 1);
+    await().atMost(TIMEOUT).until(() -> readSummary("newer").pendingOrderCount() == 0);
+
+    assertThat(runRefusedRestore("--type=warehouse,warehuose")).contains("--type 'warehuose'");
+    assertThat(runRefusedRestore("--type=warehuose", "--delete-newer")).contains("'warehuose'");
+    assertThat(runRefusedRestore("warehouse/neewr", "--delete-newer")).contains("warehouse/neewr");
+    assertThat(runRefusedRestore("--id-prefix=x", "--delete-newer")).contains("has no cell that");
+    assertThat(readSummary("a").stock()).isEqualTo(1);
+
+    runSuccessfully("restore", "--from", COPY_URL, "warehouse/newer", "--delete-newer");
+    assertThat(readSummary("newer")).isEqualTo(new Summary(0, 0));
+  }
+
+  @Test
   void interruptedRestoreKeepsCellsLockedAndBlocksBackupsUntilRepeated() throws IOException {
     startFleet(1);
     backUpPendingOrder();

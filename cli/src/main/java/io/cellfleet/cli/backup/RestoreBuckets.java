@@ -4,6 +4,7 @@ import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.inspection.BucketConnection;
 import io.cellfleet.cli.inspection.BucketOptions;
 import io.cellfleet.cli.inspection.CellSelection;
+import io.cellfleet.cli.inspection.SelectionMatches;
 import io.cellfleet.core.operations.restore.RestoreOptions;
 import io.cellfleet.core.operations.restore.RestorePlan;
 import io.cellfleet.core.proto.RecordedSchema;
@@ -31,14 +32,19 @@ record RestoreBuckets(
 
   /** Only a scan of all cells finds the messages that unselected ones have sent. */
   RestorePlan readPlan(RestoreOptions options) {
+    SelectionMatches matches = selection.createMatches();
     var plan =
-        new RestorePlan(options, handler -> scanBackup(!options.allowExternalEffects(), handler));
-    if (!options.deleteNewer()) {
-      selection.checkNamedCellsExist(plan.getBackupCells());
-      if (plan.getBackupCells().isEmpty()) {
-        throw new CommandException(
-            "no cell of %s matches the selection".formatted(options.backupName()));
-      }
+        new RestorePlan(
+            options,
+            handler ->
+                scanBackup(
+                    !options.allowExternalEffects(),
+                    handler.andThen((cell, _) -> matches.addCell(cell))));
+    if (options.deleteNewer() && !matches.isComplete()) {
+      scanFleet((cell, _) -> matches.addCell(cell));
+      matches.checkComplete("the fleet, like %s,".formatted(options.backupName()));
+    } else {
+      matches.checkComplete(options.backupName());
     }
     return plan;
   }

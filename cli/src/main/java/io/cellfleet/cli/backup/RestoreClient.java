@@ -22,6 +22,7 @@ import io.cellfleet.core.storage.state.CellId;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -49,12 +50,26 @@ public final class RestoreClient implements RestoreTarget {
   private final Output output;
   private final Supplier<Long> recentDateSeconds;
 
-  public RestoreClient(AdminClient admin, Output output) {
+  private RestoreClient(AdminClient admin, Output output) {
     this.admin = admin;
     this.output = output;
     this.recentDateSeconds =
         Suppliers.memoizeWithExpiration(
             () -> requestDate("GET", "/v1/restore/date", new byte[0]), MAX_DATE_AGE);
+  }
+
+  /** Returns a client of the first of {@code nodes} that answers, or else of the last. */
+  public static RestoreClient selectNode(List<AdminClient> nodes, Output output) {
+    for (AdminClient node : nodes.subList(0, nodes.size() - 1)) {
+      var client = new RestoreClient(node, output);
+      try {
+        var _ = client.isFleetFinalized();
+        return client;
+      } catch (CommandException failure) {
+        output.printProgress("Trying the next --admin address: " + failure.getMessage());
+      }
+    }
+    return new RestoreClient(nodes.getLast(), output);
   }
 
   public boolean isFleetFinalized() {

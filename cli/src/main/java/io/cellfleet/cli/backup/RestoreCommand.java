@@ -47,10 +47,13 @@ public final class RestoreCommand implements Runnable {
   @Option(
       names = "--admin",
       paramLabel = "HOST:PORT",
+      split = ",",
+      hideParamSyntax = true,
       converter = AdminUrlConverter.class,
       defaultValue = OperatorOptions.DEFAULT_ADMIN_ADDRESS,
-      description = "The admin address or URL of any node of the fleet.")
-  private URI adminUrl;
+      description =
+          "The admin address or URL of any node. Further ones, after commas, are fallbacks.")
+  private List<URI> adminUrls;
 
   @Option(names = "--dry-run", description = "List the cells that differ, and change nothing.")
   private boolean dryRun;
@@ -144,8 +147,8 @@ public final class RestoreCommand implements Runnable {
   }
 
   private RestoreClient createClient() {
-    return new RestoreClient(
-        options.createClients(List.of(adminUrl), RestoreClient.TIMEOUT).getFirst(), output);
+    return RestoreClient.selectNode(
+        options.createClients(adminUrls, RestoreClient.TIMEOUT), output);
   }
 
   private void checkUsage(boolean condition, String message) {

@@ -5,14 +5,18 @@ import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.converter.AdminUrlConverter;
 import io.cellfleet.cli.inspection.BucketOptions;
 import io.cellfleet.cli.inspection.CellSelection;
+import io.cellfleet.cli.inspection.SelectionMatches;
 import io.cellfleet.cli.operator.Output;
 import io.cellfleet.cli.operator.ProgressPrinter;
 import io.cellfleet.client.CellException;
 import io.cellfleet.client.CellFailedException;
 import io.cellfleet.client.CellRejectedException;
 import io.cellfleet.client.FleetClient;
+import io.cellfleet.client.ResultExpiredException;
+import io.cellfleet.core.storage.bucket.FormatVersion;
 import io.cellfleet.core.storage.state.ApplicationState;
 import io.cellfleet.core.storage.state.CellId;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -31,8 +35,11 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.json.JsonMapper;
 
 @Command(
     name = "call",
@@ -45,6 +52,13 @@ public final class CallCommand implements Runnable {
 
   /** Latency does not matter here, and the answer to a hedge would count as a replay. */
   private static final Duration HEDGE_DELAY = Duration.ofSeconds(5);
+
+  /** A double would round a decimal. */
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .build();
 
   /** One line of the output of {@code --json}. */
   record FailedCall(String type, String id, int status, String code, String detail) {}
@@ -122,9 +136,9 @@ public final class CallCommand implements Runnable {
   /** Returns a map, which the client encodes in the same way for any order of its members. */
   private Object parseArgument() {
     try {
-      JsonNode argument = ExportLineParser.JSON.readTree(argumentText);
+      JsonNode argument = JSON.readTree(argumentText);
       checkUsage(argument.isObject(), "--argument is no JSON object");
-      return ExportLineParser.JSON.treeToValue(argument, Map.class);
+      return JSON.treeToValue(argument, Map.class);
     } catch (JacksonException failure) {
       throw new ParameterException(
           spec.commandLine(), "--argument is no JSON: " + failure.getOriginalMessage(), failure);
@@ -134,16 +148,24 @@ public final class CallCommand implements Runnable {
   /** Omits deleted cells. A scan yields one shard at a time, so the shuffle spreads the load. */
   private List<CellId> listCells() {
     List<CellId> cells = new ArrayList<>();
-    selection.scanCells(
+    SelectionMatches matches = selection.createMatches();
+    selection.scanRanges(
         bucket,
-        (_, _, states) -> {
+        /* allCells= */ false,
+        (record, _, states) -> {
+          if (!FormatVersion.isFormat2(record)) {
+            throw new CommandException(
+                "call needs a fleet whose upgrade is finalized: until then a cell forgets the"
+                    + " idempotency key within minutes, and a repeat would run the command twice");
+          }
           states.forEach((cell, state) -> {
-            if (!ApplicationState.isEmpty(state)) {
+            if (matches.addCell(cell) && !ApplicationState.isEmpty(state)) {
               cells.add(cell);
             }
           });
           return true;
         });
+    matches.checkComplete("the bucket");
     if (cells.isEmpty()) {
       throw new CommandException("no cell with state matches the selection");
     }
@@ -183,9 +205,7 @@ public final class CallCommand implements Runnable {
   /** The key does not depend on the order of the argument's members. */
   private String computeDefaultKey(Object argument) {
     String canonical =
-        ExportLineParser.JSON
-            .writer(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
-            .writeValueAsString(argument);
+        JSON.writer(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS).writeValueAsString(argument);
     return "call-" + Hashing.sha256().hashString(method + " " + canonical, StandardCharsets.UTF_8);
   }
 
@@ -197,9 +217,11 @@ public final class CallCommand implements Runnable {
               .sendCommand(method, argument, Object.class, idempotencyKey)
               .replayed();
       (replayed ? replayedCount : calledCount).incrementAndGet();
+    } catch (ResultExpiredException _) {
+      replayedCount.incrementAndGet();
     } catch (CellException failure) {
       // Every further call would also find no node, or have the same wrong method or token.
-      if (!(failure instanceof CellRejectedException || failure instanceof CellFailedException)
+      if (!isCellOutcome(failure)
           && (failure.getStatus() == 0 || calledCount.get() + replayedCount.get() == 0)) {
         stopped = true;
       }
@@ -208,6 +230,13 @@ public final class CallCommand implements Runnable {
           new FailedCall(cell.type(), cell.id(), failure.getStatus(), failure.getCode(), detail),
           CellSelection.formatCellName(cell) + ": " + Output.escapeText(detail));
     }
+  }
+
+  /** Returns whether the cell has rejected the command or failed, now or in an earlier run. */
+  private static boolean isCellOutcome(CellException failure) {
+    return failure instanceof CellRejectedException
+        || failure instanceof CellFailedException
+        || failure.getStatus() == HttpURLConnection.HTTP_GONE;
   }
 
   private void checkUsage(boolean condition, String message) {

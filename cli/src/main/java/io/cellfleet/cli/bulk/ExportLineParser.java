@@ -3,38 +3,20 @@ package io.cellfleet.cli.bulk;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.cli.inspection.StoredJson;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.storage.state.Alarms;
 import io.cellfleet.core.storage.state.ApplicationState;
 import io.cellfleet.executor.Names;
 import io.cellfleet.executor.StateBuilder;
 import java.time.Instant;
+import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
-import tools.jackson.core.StreamReadFeature;
-import tools.jackson.core.TokenStreamFactory;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.JsonNodeFactory;
 
 /** Turns a line of the output of {@code export} back into a cell's stored state. Thread-safe. */
 record ExportLineParser(SchemaChecker schema) {
-  /**
-   * A double would round a stored decimal. Map keys are member names, and Jackson's table of those
-   * refuses keys whose hashes collide.
-   */
-  static final JsonMapper JSON =
-      JsonMapper.builder(
-              JsonFactory.builder()
-                  .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
-                  .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                  .build())
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .build();
-
-  private static final Set<String> SECTIONS = Set.of("cell", "values", "maps", "alarms", "outbox");
-
   /**
    * One line.
    *
@@ -45,10 +27,8 @@ record ExportLineParser(SchemaChecker schema) {
 
   /** Throws a {@link RuntimeException} that names the invalid member. */
   ExportedCell parseLine(String line) {
-    JsonNode json = JSON.readTree(line);
-    checkArgument(
-        json.isObject() && SECTIONS.containsAll(json.propertyNames()),
-        "expected an object whose members are among cell, values, maps, alarms and outbox");
+    JsonNode json = StoredJson.parseValue(line);
+    checkMemberNames(json, "the line", "cell", "values", "maps", "alarms", "outbox");
     JsonNode cell = json.path("cell");
     String type = readString(cell, "type", "cell");
     String id = readString(cell, "id", "cell");
@@ -59,7 +39,7 @@ record ExportLineParser(SchemaChecker schema) {
     readObject(json, "values")
         .forEachEntry((name, value) -> {
           schema.checkState(type + "." + name, value);
-          state.addValue(name, encodeJson(value));
+          state.addValue(name, StoredJson.encodeValue(value));
         });
     JsonNode maps = readObject(json, "maps");
     for (String name : maps.propertyNames()) {
@@ -88,10 +68,11 @@ record ExportLineParser(SchemaChecker schema) {
     Object key = keyJson.isString() ? keyJson.asString() : Long.valueOf(keyJson.longValue());
     schema.checkState(
         "%s.%s[%s]".formatted(type, name, key.getClass().getSimpleName()), entry.path("value"));
-    state.addMapEntry(name, key, encodeJson(entry.path("value")));
+    state.addMapEntry(name, key, StoredJson.encodeValue(entry.path("value")));
   }
 
   private Alarm parseAlarm(String type, JsonNode alarm) {
+    checkMemberNames(alarm, "an alarm", "name", "time", "method", "argument");
     String method = readString(alarm, "method", "an alarm");
     JsonNode argument = readObject(alarm, "argument");
     schema.checkMethodArgument(type + "." + method + "()", argument);
@@ -100,14 +81,14 @@ record ExportLineParser(SchemaChecker schema) {
         .setDateSeconds(
             Alarms.roundUpToSeconds(Instant.parse(readString(alarm, "time", "an alarm"))))
         .setMethod(method)
-        .setArgument(encodeJson(argument))
+        .setArgument(StoredJson.encodeValue(argument))
         .build();
   }
 
   /** The output of {@code inspect} has only the first entries, and says so by its size. */
   private static JsonNode readEntries(JsonNode parent, String name) {
     if (!parent.has(name)) {
-      return JSON.createArrayNode();
+      return JsonNodeFactory.instance.arrayNode();
     }
     JsonNode entries = parent.path(name).path("entries");
     checkArgument(entries.isArray(), "'%s' needs the array 'entries'", name);
@@ -122,7 +103,7 @@ record ExportLineParser(SchemaChecker schema) {
   }
 
   private static JsonNode readObject(JsonNode parent, String name) {
-    JsonNode member = parent.has(name) ? parent.path(name) : JSON.createObjectNode();
+    JsonNode member = parent.has(name) ? parent.path(name) : JsonNodeFactory.instance.objectNode();
     checkArgument(member.isObject(), "'%s' is no object", name);
     return member;
   }
@@ -132,7 +113,13 @@ record ExportLineParser(SchemaChecker schema) {
     return parent.path(name).asString();
   }
 
-  private static ByteString encodeJson(JsonNode value) {
-    return ByteString.copyFrom(JSON.writeValueAsBytes(value));
+  /** An optional member with a mistyped name would otherwise be imported as absent. */
+  private static void checkMemberNames(JsonNode json, String description, String... validNames) {
+    checkArgument(
+        json.isObject() && List.of(validNames).containsAll(json.propertyNames()),
+        "%s has the members %s, expected an object whose members are among %s",
+        description,
+        json.propertyNames(),
+        List.of(validNames));
   }
 }

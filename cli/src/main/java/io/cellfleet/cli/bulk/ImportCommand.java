@@ -69,10 +69,13 @@ public final class ImportCommand implements Runnable {
   @Option(
       names = "--admin",
       paramLabel = "HOST:PORT",
+      split = ",",
+      hideParamSyntax = true,
       converter = AdminUrlConverter.class,
       defaultValue = OperatorOptions.DEFAULT_ADMIN_ADDRESS,
-      description = "The admin address or URL of any node of the fleet.")
-  private URI adminUrl;
+      description =
+          "The admin address or URL of any node. Further ones, after commas, are fallbacks.")
+  private List<URI> adminUrls;
 
   @Option(
       names = "--update",
@@ -100,8 +103,7 @@ public final class ImportCommand implements Runnable {
           "%s is not a regular file, which can be read twice".formatted(file));
     }
     var client =
-        new RestoreClient(
-            options.createClients(List.of(adminUrl), RestoreClient.TIMEOUT).getFirst(), output);
+        RestoreClient.selectNode(options.createClients(adminUrls, RestoreClient.TIMEOUT), output);
     // An owner of 60a4fa4 ignores preconditions.
     if (!client.isFleetFinalized()) {
       throw new CommandException("import needs a fleet whose upgrade is finalized");

@@ -13,19 +13,14 @@ import io.cellfleet.core.proto.SchemaMember;
 import io.cellfleet.core.storage.schema.SchemaPaths;
 import io.cellfleet.executor.codec.StoredTypes;
 import io.cellfleet.executor.codec.ValueCodec;
-import java.math.BigDecimal;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.LocalDate;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Checks imported JSON against the fleet's recorded schema. A node would read a misspelled name as
@@ -33,22 +28,10 @@ import tools.jackson.databind.JsonNode;
  * member's path, for JSON that no version of the application stores. Immutable.
  */
 final class SchemaChecker {
-  private static final Pattern CONTAINER_TYPE = Pattern.compile("(Optional|List|Map)<(.*)>");
+  private static final Pattern CONTAINER_TYPE = Pattern.compile("(Optional|List|Set|Map)<(.*)>");
 
   private static final Map<String, Class<?>> SCALAR_TYPES =
-      Maps.uniqueIndex(
-          List.of(
-              String.class,
-              Boolean.class,
-              Integer.class,
-              Long.class,
-              Double.class,
-              BigDecimal.class,
-              UUID.class,
-              Instant.class,
-              LocalDate.class,
-              Duration.class),
-          StoredTypes::formatType);
+      Maps.uniqueIndex(StoredTypes.listScalarTypes(), StoredTypes::formatType);
 
   private final Set<String> paths = new HashSet<>();
   private final SetMultimap<String, String> typesByPath = LinkedHashMultimap.create();
@@ -149,9 +132,9 @@ final class SchemaChecker {
           checkValue(path, container.group(2), value);
         }
       }
-      case "List", "Map" -> {
+      case "List", "Set", "Map" -> {
         checkNodeType(
-            outerType.equals("List") ? value.isArray() : value.isObject(), path, type, value);
+            outerType.equals("Map") ? value.isObject() : value.isArray(), path, type, value);
         value.forEach(element -> checkValue(path, container.group(2), element));
       }
       case "record" -> {
@@ -161,12 +144,34 @@ final class SchemaChecker {
             .get(path)
             .forEach(name -> checkArgument(value.has(name), "%s lacks its member %s", path, name));
       }
+      case "sealed" -> {
+        checkNodeType(value.isObject(), path, type, value);
+        checkAlternative(path, (ObjectNode) value);
+      }
       case "enum" -> {
         checkNodeType(value.isString(), path, type, value);
         checkPath(path + "." + value.asString());
       }
-      default -> checkScalar(path, type, value);
+      default ->
+          StoredTypes.findRecursionTarget(path, type)
+              .ifPresentOrElse(
+                  target -> checkValue(target, isSealed(target) ? "sealed" : "record", value),
+                  () -> checkScalar(path, type, value));
     }
+  }
+
+  private void checkAlternative(String path, ObjectNode value) {
+    ObjectNode components = value.objectNode().setAll(value);
+    JsonNode name = components.remove(StoredTypes.TYPE_MEMBER);
+    checkArgument(
+        name != null && name.isString(), "%s lacks its member %s", path, StoredTypes.TYPE_MEMBER);
+    String alternativePath = path + "." + name.asString();
+    checkPath(alternativePath);
+    checkValue(alternativePath, "record", components);
+  }
+
+  private boolean isSealed(String path) {
+    return typesByPath.get(path).stream().anyMatch(type -> type.contains("sealed"));
   }
 
   private static void checkScalar(String path, String type, JsonNode value) {

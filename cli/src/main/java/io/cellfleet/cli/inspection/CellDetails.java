@@ -18,11 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import tools.jackson.core.TokenStreamFactory;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** A cell with its decoded state. Stored values are JSON, so decoding needs no application code. */
 record CellDetails(
@@ -31,18 +27,6 @@ record CellDetails(
     Map<String, Excerpt<MapEntry>> maps,
     Excerpt<ScheduledAlarm> alarms,
     Excerpt<Message> outbox) {
-  /**
-   * A double would round a stored decimal. Map keys are member names, and Jackson's table of those
-   * refuses keys whose hashes collide.
-   */
-  private static final JsonMapper JSON =
-      JsonMapper.builder(
-              JsonFactory.builder()
-                  .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
-                  .build())
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .build();
-
   private static final int MAX_TEXT_VALUE_LENGTH = 200;
 
   /** The first {@code entries} of a collection with {@code size} elements. */
@@ -193,6 +177,6 @@ record CellDetails(
   }
 
   private static JsonNode parseJson(ByteString json) {
-    return JSON.readTree(json.newInput());
+    return StoredJson.parseValue(json.toStringUtf8());
   }
 }

@@ -73,6 +73,13 @@ public final class CellSelection {
             && cell.id().startsWith(idPrefix);
   }
 
+  public SelectionMatches createMatches() {
+    return new SelectionMatches(
+        createCellFilter(),
+        parseNames(),
+        types.stream().filter(type -> !type.isEmpty()).collect(Collectors.toSet()));
+  }
+
   /** Returns the arguments in a form that does not depend on their order. */
   public String formatArguments() {
     return Streams.concat(
@@ -108,7 +115,7 @@ public final class CellSelection {
     }
   }
 
-  public void checkNamedCellsExist(Set<CellId> foundCells) {
+  private void checkNamedCellsExist(Set<CellId> foundCells) {
     Set<CellId> missingCells = Sets.difference(parseNames(), foundCells);
     if (!missingCells.isEmpty()) {
       throw new CommandException(

@@ -8,8 +8,11 @@ import io.cellfleet.core.proto.SchemaMember;
 import io.cellfleet.executor.codec.StoredTypes;
 import java.math.BigDecimal;
 import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +25,15 @@ class ExportLineParserTest {
   public record Line(int quantity, Optional<BigDecimal> price) {}
 
   public record Order(LocalDate date, Optional<Status> status, List<Line> lines) {}
+
+  public sealed interface Rule {}
+
+  public record Opening(LocalTime time) implements Rule {}
+
+  public record AnyOf(Set<Rule> rules) implements Rule {}
+
+  public record Shop(
+      Optional<Rule> rule, Optional<ZoneId> zone, Optional<byte[]> logo, Optional<Shop> parent) {}
 
   private final ExportLineParser parser = new ExportLineParser(new SchemaChecker(buildSchema()));
 
@@ -36,6 +48,18 @@ class ExportLineParserTest {
             """);
 
     assertThat(cell.run().toStringUtf8()).contains("0.10000000000000000000010", "year-2027");
+  }
+
+  @Test
+  void acceptsSealedAndRecursiveTypesSetsBytesAndTimes() {
+    ExportLineParser.ExportedCell cell =
+        parseSections(
+            """
+            "values": {"shop": {"parent": {"parent": {"zone": "Europe/Paris", "logo": "AQID"}},
+                                "rule": {"@type": "AnyOf", "rules": [{"time": "09:30:00", "@type": "Opening"}]}}}\
+            """);
+
+    assertThat(cell.run().toStringUtf8()).contains("Europe/Paris", "AQID", "09:30:00");
   }
 
   @ParameterizedTest
@@ -54,6 +78,11 @@ class ExportLineParserTest {
           "maps": {"year-1": {"entries": [{"key": 1, "value": {"quantity": 1.5}}]}} | is no int
           "maps": {"year-1": {"size": 2, "entries": [{"key": 1, "value": {}}]}} | size=2
           "maps": {"year-1": {"entries": [{"key": 1, "value": {}}, {"key": 1, "value": {}}]}} | twice
+          "values": {"shop": {"rule": {"time": "09:30"}}}                      | lacks its member @type
+          "values": {"shop": {"rule": {"@type": "Closing"}}}                   | no cart.shop.rule.Closing
+          "values": {"shop": {"rule": {"@type": "AnyOf", "rules": [{"@type": "Opening"}]}}} | lacks its member time
+          "values": {"shop": {"parent": {"zone": "Atlantis"}}}                 | cart.shop.zone is no ZoneId
+          "values": {"shop": {"parent": {"@type": "Shop"}}}                    | no cart.shop.@type
           "alarms": {"entries": [{"name": "a", "method": "expire"}]}           | no cart.expire()
           """)
   void refusesLineThatNodeWouldMisread(String sections, String expectedMessage) {
@@ -68,6 +97,7 @@ class ExportLineParserTest {
     RecordedSchema.Builder schema = RecordedSchema.newBuilder();
     schema.addMembersBuilder().getMemberBuilder().setPath("cart");
     addState(schema, "cart.order", Order.class);
+    addState(schema, "cart.shop", Shop.class);
     addState(schema, "cart.year-*[Long]", Line.class);
     return schema.build();
   }

@@ -37,6 +37,21 @@ class CellDetailsTest {
   }
 
   @Test
+  void keepsTextOfNumbers() {
+    String json = "[-0.0,1.0E10,1E+3]";
+    var transaction = new Transaction(CellState.EMPTY.data());
+    transaction.allowWrites();
+    transaction.writeKey(ByteString.copyFromUtf8("prices\0stea"), ByteString.copyFromUtf8(json));
+    var result = new ExecutionResult.Returned(ByteString.EMPTY, transaction.takeMutations());
+    var summary = new CellSummary("cart", "alice", "s0", null, null, 2, 1, 100, true);
+
+    CellDetails details =
+        CellDetails.decodeState(summary, CellState.EMPTY.data().applyResult(result), 10);
+
+    assertThat(JsonMapper.shared().writeValueAsString(details)).contains(json);
+  }
+
+  @Test
   void decodesAlarmsOutboxAndExactDecimals() {
     var transaction = new Transaction(CellState.EMPTY.data());
     transaction.allowWrites();

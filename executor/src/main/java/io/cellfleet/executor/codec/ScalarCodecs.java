@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 
@@ -168,6 +169,10 @@ final class ScalarCodecs {
         textParser,
         null,
         List.of(textParser.apply(example)));
+  }
+
+  static Set<Class<?>> listTypes() {
+    return CODECS.keySet();
   }
 
   static Optional<ScalarCodec> findCodec(Class<?> type) {

@@ -10,6 +10,7 @@ import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -18,6 +19,9 @@ import java.util.regex.Pattern;
  * stored JSON omits: class names and boxing.
  */
 public final class StoredTypes {
+  /** The JSON member that names the record of a sealed interface. */
+  public static final String TYPE_MEMBER = SealedCodec.TYPE_MEMBER;
+
   private static final Pattern RECURSIVE_TYPE = Pattern.compile("recursive\\((\\d+)\\)");
 
   private StoredTypes() {}
@@ -135,6 +139,11 @@ public final class StoredTypes {
       target = target.substring(0, target.lastIndexOf('.'));
     }
     return Optional.of(target);
+  }
+
+  /** Returns the supported types that are one JSON token, except enums. */
+  public static Set<Class<?>> listScalarTypes() {
+    return ScalarCodecs.listTypes();
   }
 
   /** Returns whether cell code can store a value of {@code type}. */
