@@ -96,6 +96,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [A backup pauses messages, not writes](backup-cut.md)
 - [Restoring in place: locks with a number instead of a wait](restore-in-place.md)
 - [Bulk commands keep no record of their progress](bulk-commands.md)
+- [Looking up a cell from the dashboard](cell-lookup.md)
 
 ## Verification
 

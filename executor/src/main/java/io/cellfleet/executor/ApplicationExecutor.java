@@ -6,6 +6,7 @@ import io.cellfleet.api.InvalidArgumentException;
 import io.cellfleet.api.RejectionException;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.Inspection;
 import io.cellfleet.core.proto.StoredClass;
 import io.cellfleet.core.spi.AcceptedSchema;
 import io.cellfleet.core.spi.CellExecutor;
@@ -17,6 +18,7 @@ import io.cellfleet.core.spi.memory.MemoryPool;
 import io.cellfleet.core.storage.state.Transaction;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -117,6 +119,13 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
             () -> application.describeClasses(recorded),
             Thread.ofPlatform().name("class-describer").daemon()::start)
         .whenCompleteAsync((_, _) -> {}, this::submitTask);
+  }
+
+  @Override
+  public ExecutionResult inspectState(Inspection inspection, StateSnapshot state) {
+    return new ExecutionResult.Returned(
+        StateExcerpt.encodeState(state, inspection.getFromKey(), application.getTypeNames()),
+        Map.of());
   }
 
   @Override

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * are free for the runtime.
  */
 public final class StateKeys {
+  /** No key that cell code writes is lower. */
+  static final ByteString FIRST_KEY = ByteString.copyFromUtf8("-");
+
   private static final char VALUE_TAG = 'v';
 
   /** An encoding of map keys whose unsigned byte order is the order of the keys. */

@@ -61,6 +61,40 @@ final class FleetIntegrationTest {
   }
 
   @Test
+  void looksUpLatestStateThroughEveryNode() throws IOException {
+    int version = 0;
+    for (NodeServer server : servers.values()) {
+      Response write = addStock(servers.firstEntry().getValue(), 0, "key" + ++version);
+      var cell =
+          fetchResponse(server.getAdminAddress(), "GET /v1/fleet/cell?type=inventory&id=0", "")
+              .parseJson();
+
+      assertThat(cell.get("version").asInt()).isEqualTo(version);
+      assertThat(cell.get("owner").asString()).isEqualTo(write.headers().get("Cell-Owner"));
+      assertThat(cell.at("/values/entries/0/json").asString()).contains(Integer.toString(version));
+    }
+  }
+
+  @Test
+  void refusesInvalidLookup() throws IOException {
+    var address = servers.firstEntry().getValue().getAdminAddress();
+    for (String query :
+        List.of(
+            "",
+            "type=cart",
+            "id=1",
+            "type=cart&id=%FF",
+            "type=cart&id=%",
+            "type=cart&id=1&id=2",
+            "type=cart&id=1&limit=5",
+            "type=a/b&id=1")) {
+      assertThat(fetchResponse(address, "GET /v1/fleet/cell?" + query, "").status())
+          .as(query)
+          .isEqualTo(400);
+    }
+  }
+
+  @Test
   void servesOneCellThroughEveryNode() throws IOException {
     Set<String> owners = new HashSet<>();
     int version = 0;

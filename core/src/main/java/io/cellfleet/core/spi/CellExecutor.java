@@ -1,6 +1,9 @@
 package io.cellfleet.core.spi;
 
+import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.proto.Inspection;
 import io.cellfleet.core.proto.StoredClass;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +38,19 @@ public interface CellExecutor {
    * after {@code recorder} has accepted its class.
    */
   default void enforceSchema(AcceptedSchema schema, ClassRecorder recorder) {}
+
+  /**
+   * Returns a JSON object of bounded size that describes {@code state} to an operator. Runs no cell
+   * code. Call on a worker.
+   */
+  default ExecutionResult inspectState(Inspection inspection, StateSnapshot state) {
+    return new ExecutionResult.Failed(
+        CellError.newBuilder()
+            .setKind(ErrorKind.UNKNOWN_METHOD)
+            .setCode("inspection_unsupported")
+            .setDetail("This executor cannot describe a cell's state")
+            .build());
+  }
 
   /** Counts {@code result} in the node's memory for results until {@code response} completes. */
   default void retainResult(ExecutionResult result, CompletableFuture<?> response) {}

@@ -21,7 +21,7 @@ public final class PercentEncoding {
   }
 
   /** Decodes the name or value of a query parameter, in which a plus sign is a space. */
-  static String decodeParameter(String text) {
+  public static String decodeParameter(String text) {
     ByteString bytes = ByteString.copyFrom(URLDecoder.decode(text, ISO_8859_1), ISO_8859_1);
     checkArgument(bytes.isValidUtf8(), "'%s' is not UTF-8", text);
     return bytes.toStringUtf8();

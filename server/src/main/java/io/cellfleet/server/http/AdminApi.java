@@ -7,6 +7,7 @@ import io.cellfleet.core.Node;
 import io.cellfleet.core.NodeReport;
 import io.cellfleet.core.operations.rollout.GateDecision;
 import io.cellfleet.core.operations.rollout.GateQuery;
+import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.spi.Scheduler;
 import io.netty.buffer.Unpooled;
@@ -100,6 +101,7 @@ public final class AdminApi implements HttpApi {
           createEndpoint(FinalizationEndpoint::finalizeClusterVersion);
       case "/v1/fleet" ->
           createEndpoint(node -> node.describeFleet().thenCompose(this::encodeFleet));
+      case CellLookupEndpoint.PATH -> routeCellLookup(target.query());
       case "/v1/fleet/rollout-gate" -> routeRolloutGate(target.query());
       default ->
           new Problem(
@@ -126,6 +128,17 @@ public final class AdminApi implements HttpApi {
     return route instanceof Problem || method.equals(allowed)
         ? route
         : Problem.forWrongMethod(path, request.method(), allowed);
+  }
+
+  private Route routeCellLookup(String query) {
+    CellRequest request;
+    try {
+      request = CellLookupEndpoint.parseQuery(query);
+    } catch (IllegalArgumentException failure) {
+      return new Problem(
+          HttpResponseStatus.BAD_REQUEST, "invalid_argument", String.valueOf(failure.getMessage()));
+    }
+    return createEndpoint(node -> CellLookupEndpoint.lookUpCell(node, scheduler, request));
   }
 
   private Route routeRolloutGate(String query) {

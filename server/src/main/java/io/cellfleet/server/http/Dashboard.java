@@ -36,6 +36,7 @@ public final class Dashboard {
           "/dashboard/api.js", SCRIPT_TYPE,
           "/dashboard/charts.js", SCRIPT_TYPE,
           "/dashboard/format.js", SCRIPT_TYPE,
+          "/dashboard/lookup.js", SCRIPT_TYPE,
           "/dashboard/main.js", SCRIPT_TYPE,
           "/dashboard/tables.js", SCRIPT_TYPE);
 

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.proto.NodeFailure;
 import io.cellfleet.executor.ProcessMemory;
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.testing.FakeNode;
+import io.cellfleet.server.testing.RawHttpClient;
 import io.cellfleet.server.testing.TestConfigs;
 import java.io.File;
 import java.io.IOException;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -39,12 +42,18 @@ import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Drives the dashboard in headless Chromium, against the admin listeners of two fake nodes. */
 @EnabledIfEnvironmentVariable(named = "CHROMEDRIVER_BINARY", matches = ".+")
 final class DashboardTest {
   private static final String TOKEN = "admin-token";
   private static final String MARKUP = "<img src=x onerror=alert(1)><b>\"'&amp;";
+  private static final String EMPTY_CELL =
+      """
+      {"knownTypes": ["cart"], "values": {"entries": []}, "maps": {"entries": []},
+       "alarms": {"entries": []}, "messages": {"entries": []}}\
+      """;
 
   private static ChromeDriver browser;
 
@@ -388,6 +397,130 @@ final class DashboardTest {
   }
 
   @Test
+  void looksUpCellAndRendersItsContentAsText() {
+    answerLookups(
+        """
+        {"knownTypes": ["cart"],
+         "values": {"entries": [{"name": "total", "json": "9007199254740993.10"}]},
+         "maps": {"entries": [{"name": "items", "size": 70, "hasMore": true, "entries": [
+           {"key": %1$s, "json": %1$s, "omittedBytes": 2048}]}]},
+         "alarms": {"entries": [
+           {"name": %1$s, "time": "2030-01-01T00:00:00Z", "method": "expire", "json": "{}"}]},
+         "messages": {"entries": [{"type": "stock", "id": %1$s, "method": "reserve", "json": "1"}]}}\
+        """
+            .formatted(JsonMapper.shared().writeValueAsString(MARKUP)));
+    String id = "../a+b &é%" + MARKUP;
+    signIn(TOKEN);
+
+    lookUpCell("cart", id);
+
+    waitForText("#cell", "total 9007199254740993.10");
+    waitForText("#cell", "Map items 1 of 70 shown Key Value" + MARKUP + MARKUP + "2.0 KiB omitted");
+    waitForText("#cell", MARKUP + "2030-01-01T00:00:00Z expire {}");
+    waitForText("#cell", "stock/" + MARKUP + "reserve 1");
+    assertThat(browser.findElements(By.cssSelector("main img, main b"))).isEmpty();
+    assertThat(listeners.getFirst().node.clientRequests)
+        .singleElement()
+        .matches(request -> request.getId().equals(id) && !request.getCommand());
+  }
+
+  @Test
+  void tellsEmptyCellFromUnknownTypeAndFromOwnerOfPreviousRelease() {
+    answerLookups(EMPTY_CELL);
+    signIn(TOKEN);
+
+    lookUpCell("cart", "1");
+    waitForText("#lookup-status", "no state, alarm or pending message");
+    lookUpCell("carts", "1");
+    waitForText("#lookup-status.error", "has no type \"carts\". It has: cart");
+    answerLookups("3");
+    lookUpCell("cart", "1");
+    waitForText("#lookup-status.error", "runs cellfleet 60a4fa4");
+  }
+
+  @Test
+  void refusesLookupWithoutToken() throws IOException {
+    AdminListener listener = listeners.getFirst();
+
+    assertThat(
+            RawHttpClient.fetchResponse(listener.address, "GET /v1/fleet/cell?type=cart&id=1", "")
+                .status())
+        .isEqualTo(401);
+    assertThat(listener.node.clientRequests).isEmpty();
+  }
+
+  @Test
+  void looksUpHotCellByKeyboardAndEscapesItsDirectionOverride() {
+    String id = "a" + Character.toString(0x202E) + "bc";
+    answerLookups(EMPTY_CELL);
+    setFleet(6, nodes -> nodes.getFirst().addHotCellsBuilder().setType("cart").setId(id));
+    signIn(TOKEN);
+    waitForText("#hot-cells", "cart/a\\u202ebc");
+
+    browser.executeScript("document.querySelector('#hot-cells button').focus()");
+    setFleet(5, _ -> {});
+    waitForText("#versions", "5 of 5");
+    browser.switchTo().activeElement().sendKeys(Keys.ENTER);
+
+    waitForText("#lookup-status", "cart \"a\\u202ebc\"");
+    assertThat(listeners.getFirst().node.clientRequests.element().getId()).isEqualTo(id);
+  }
+
+  @Test
+  void showsEveryMoveOrSaysHowManyAreShown() {
+    signIn(TOKEN);
+    for (int moveCount : List.of(17, 150)) {
+      setFleet(
+          6,
+          nodes -> {
+            for (int index = 0; index < moveCount; index++) {
+              nodes.getFirst().addRecentMovesBuilder().setShard("s" + index);
+            }
+          });
+
+      waitForText("#move-count", moveCount == 17 ? "17 in" : "100 of 150");
+      assertThat(browser.findElements(By.cssSelector("#moves tbody tr")))
+          .hasSize(Math.min(moveCount, 100));
+    }
+  }
+
+  @Test
+  void showsNoOpenGateBesideDrainingNode() {
+    setFleet(6, nodes -> nodes.get(3).setState("draining"));
+    signIn(TOKEN);
+
+    waitForText("#gate-reasons", "node-3 is draining");
+    waitForText("#gate-state", "closed");
+  }
+
+  @Test
+  void recommendsNoOtherNodeIfNoneIsReady() {
+    listeners.forEach(listener -> listener.node.gateReasons = List.of("The node is not ready"));
+    setFleet(6, nodes -> nodes.forEach(node -> node.setState("lease_lapsed")));
+    signIn(TOKEN);
+
+    waitForText("#gate-reasons", "No node is ready");
+    waitForText("#gate-state", "closed");
+  }
+
+  @Test
+  void fitsNarrowWindowWithLongLabels() {
+    String label = "v".repeat(71);
+    listeners.getFirst().node.gateReasons = List.of(label);
+    setFleet(6, nodes -> nodes.forEach(node -> node.setAppVersion(label).setNodeId(label)));
+    signIn(TOKEN);
+    waitForText("#versions", label);
+
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 390, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+    Object width = browser.executeScript("return document.documentElement.scrollWidth");
+    browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+
+    assertThat((Long) width).isLessThanOrEqualTo(390);
+  }
+
+  @Test
   void sortsAndFiltersLargeFleet() {
     setFleet(600, nodes -> nodes.get(451).setState("isolated"));
     signIn(TOKEN);
@@ -426,6 +559,18 @@ final class DashboardTest {
       listener.node.fleet = nodes.stream().map(NodeDescription.Builder::build).toList();
       Collections.rotate(nodes, -1);
     }
+  }
+
+  private void answerLookups(String body) {
+    listeners.getFirst().node.clientHandler =
+        _ -> CompletableFuture.completedFuture(FakeNode.createReply(ByteString.copyFromUtf8(body)));
+  }
+
+  private static void lookUpCell(String type, String id) {
+    waitForText("#connection", "Live");
+    browser.executeScript("document.getElementById('lookup').reset()");
+    browser.findElement(By.id("lookup-type")).sendKeys(type);
+    browser.findElement(By.id("lookup-id")).sendKeys(id, Keys.ENTER);
   }
 
   private static void signIn(String token) {

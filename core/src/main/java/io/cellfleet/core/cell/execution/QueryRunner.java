@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.log.CommitLog;
+import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.shard.ownership.ResidentCell;
 import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.spi.CellExecutor;
@@ -73,13 +74,17 @@ final class QueryRunner {
   }
 
   private CompletableFuture<ExecutionResult> executeQuery(Invocation invocation, CellState state) {
-    if (invocation.request().getRestore()) {
+    CellRequest request = invocation.request();
+    if (request.getRestore() && !request.hasInspection()) {
       return scope.compute(() -> RestoreRequests.executeQuery(invocation, state));
     }
     if (RestoreSteps.isLocked(state.data())) {
       return completedFuture(new ExecutionResult.Failed(RestoreSteps.CELL_RESTORING));
     }
-    Optional<ExecutionResult> failure = PreconditionCheck.findFailure(invocation.request(), state);
+    if (request.hasInspection()) {
+      return scope.compute(() -> executor.inspectState(request.getInspection(), state.data()));
+    }
+    Optional<ExecutionResult> failure = PreconditionCheck.findFailure(request, state);
     if (failure.isPresent()) {
       return completedFuture(failure.get());
     }

@@ -3,6 +3,8 @@
 
 const TOKEN_KEY = "cellfleet-admin-token";
 const TIMEOUT_MS = 5000;
+/** Exceeds the 10 s within which a node answers. */
+const LOOKUP_TIMEOUT_MS = 12_000;
 /** How long a snapshot from a node that is not ready is held back for one from a ready node. */
 const READY_NODE_TIMEOUT_MS = 1500;
 
@@ -32,6 +34,13 @@ export async function fetchSnapshot() {
   if (!snapshot) throw new Error("No node answers");
   baseUrls = [snapshot.baseUrl, ...baseUrls.filter((other) => other !== snapshot.baseUrl)];
   return snapshot;
+}
+
+/** Returns the description of the cell in `parameters`, or throws an error with the node's reason. */
+export async function fetchCell(parameters) {
+  const cell = await fetchJson(`${baseUrls[0]}v1/fleet/cell?${new URLSearchParams(parameters)}`, LOOKUP_TIMEOUT_MS);
+  if (cell.detail) throw new Error(cell.detail);
+  return cell;
 }
 
 async function fetchFromNode(baseUrl, timeoutMs) {

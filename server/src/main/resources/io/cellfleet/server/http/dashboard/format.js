@@ -22,6 +22,12 @@ export function formatTime(dateSeconds) {
   return Date.now() - date < TIME_OF_DAY_MAX_AGE_MS ? date.toTimeString().slice(0, 8) : date.toDateString().slice(4, 10);
 }
 
+/** Writes control and format characters, such as U+202E, as JSON escapes, so that they neither hide nor reorder text. */
+export const escapeInvisible = (text) =>
+  text.replace(/[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, (character) =>
+    character.split("").map((unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`).join(""),
+  );
+
 export function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
   element.className = className;

@@ -52,7 +52,7 @@ function renderSnapshot({ servedBy, nodes, failures, problems, gate }) {
   const allNodes = [...nodes, ...failedNodes].sort((a, b) => compareText(a.nodeId, b.nodeId));
   updateCharts(nodes);
   renderAlerts(problems, failures);
-  renderGate(gate, nodes.find((node) => node.nodeId === servedBy));
+  renderGate(describeGate(gate, nodes, servedBy));
   renderOverview(nodes);
   renderFleetMap(allNodes);
   updateTables(allNodes);
@@ -80,12 +80,19 @@ function createFailureAlerts(className, title, failures) {
   return names.length > 0 ? [createElement("li", className, `${title}: ${names.join(", ")}${suffix}`)] : [];
 }
 
-/** A node that is not ready does not evaluate the gate. */
-function renderGate({ open, reasons }, servingNode) {
-  const unknown = !open && servingNode.state !== "ready";
-  setBadge("gate-state", open ? "ok" : "warning", unknown ? "unknown" : open ? "open" : "closed");
-  const closedLines = unknown ? [`${servingNode.nodeId} is not ready. Open the page of another node.`] : reasons;
-  const lines = open ? ["The next node may be drained."] : closedLines;
+/** Only a ready node evaluates the gate, and it may have done so before it listed `nodes`. */
+function describeGate({ open, reasons }, nodes, servedBy) {
+  const readyNodes = nodes.filter((node) => node.state === "ready");
+  const drainingNodes = nodes.filter((node) => node.state === "draining");
+  if (open && drainingNodes.length > 0) return { state: "closed", lines: drainingNodes.map((node) => `Node ${node.nodeId} is draining`) };
+  if (readyNodes.length === 0) return { state: "closed", lines: [`No node is ready, as far as ${servedBy} can tell.`] };
+  if (open) return { state: "open", lines: ["The next node may be drained."] };
+  if (readyNodes.some((node) => node.nodeId === servedBy)) return { state: "closed", lines: reasons };
+  return { state: "unknown", lines: [`${servedBy} is not ready. Open the page of another node, such as ${readyNodes[0].nodeId}.`] };
+}
+
+function renderGate({ state, lines }) {
+  setBadge("gate-state", state === "open" ? "ok" : "warning", state);
   getElement("gate-reasons").replaceChildren(...lines.map((line) => createElement("li", "", line)));
 }
 
@@ -123,6 +130,8 @@ function setBadge(id, className, text) {
 function showSignIn() {
   clearTimeout(staleTimer);
   content.hidden = true;
+  getElement("cell").replaceChildren();
+  getElement("lookup-status").replaceChildren();
   getElement("sign-in").hidden = false;
   getElement("token-message").textContent = getToken() ? "The node refused this token." : "Enter the value of CELLFLEET_ADMIN_TOKEN.";
   getElement("token").focus();

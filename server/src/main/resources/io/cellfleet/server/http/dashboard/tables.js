@@ -1,10 +1,12 @@
 // The tables of nodes, shard moves and hot cells.
 
 import { computeErrorRate, computeRequestRate } from "./charts.js";
-import { compareText, createElement, formatBytes, formatCount, formatMillis, formatRate, formatTime, sumValues } from "./format.js";
+import { compareText, createElement, escapeInvisible, formatBytes, formatCount, formatMillis, formatRate, formatTime, sumValues } from "./format.js";
+import { lookUpCell } from "./lookup.js";
 
 const MAX_NODE_ROWS = 100;
-const MAX_LIST_ROWS = 8;
+const MAX_MOVE_ROWS = 100;
+const MAX_HOT_CELL_ROWS = 8;
 /** A lease is renewed every second, and may be fenced after three. */
 const LATE_RENEWAL_MS = 2000;
 const STATE_CLASSES = { ready: "ok", starting: "warning", draining: "warning", drained: "warning", stopped: "warning" };
@@ -81,10 +83,18 @@ const MOVE_COLUMNS = [
   createColumn("Reason", (move) => move.reason),
 ];
 
+function createLookupButton({ type, id }) {
+  const button = createElement("button", "", "Look up");
+  button.ariaLabel = escapeInvisible(`Look up ${type}/${id}`);
+  button.addEventListener("click", () => lookUpCell(type, id));
+  return button;
+}
+
 const HOT_CELL_COLUMNS = [
-  createColumn("Cell", (cell) => `${cell.type}/${cell.id}`, (name) => createElement("bdi", "", name)),
+  createColumn("Cell", (cell) => `${cell.type}/${cell.id}`, (name) => createElement("bdi", "", escapeInvisible(name))),
   createColumn("Owner", (cell) => cell.owner),
   createNumericColumn("Requests/s", (cell) => cell.requestsPerSecond),
+  createColumn("State", (cell) => cell, createLookupButton),
 ];
 
 /** By default, the nodes that are not ready come first. */
@@ -102,20 +112,27 @@ filterInput.addEventListener("input", renderNodes);
 export function updateTables(latestNodes) {
   nodes = latestNodes;
   renderNodes();
-  renderRows(moveTable, collectMoves().slice(0, MAX_LIST_ROWS));
+  renderMoves();
   renderHotCells();
 }
 
-/** Replacing the rows would clear the selection of an id before it can be copied. */
+function renderMoves() {
+  const moves = collectMoves();
+  renderRows(moveTable, moves.slice(0, MAX_MOVE_ROWS));
+  const prefix = moves.length > MAX_MOVE_ROWS ? `the latest ${MAX_MOVE_ROWS} of ` : "";
+  document.getElementById("move-count").textContent = `${prefix}${moves.length} in the last minute`;
+}
+
+/** Replacing the rows would clear the selection of an id before it can be copied, or take the focus from a button. */
 function renderHotCells() {
   const selection = getSelection();
-  const paused = !selection.isCollapsed && hotCellTable.body.contains(selection.anchorNode);
+  const paused = hotCellTable.body.contains(document.activeElement) || (!selection.isCollapsed && hotCellTable.body.contains(selection.anchorNode));
   document.getElementById("hot-cells-paused").hidden = !paused;
   if (paused) return;
   const pendingCount = sumValues(nodes, (node) => node.gauges.pending_requests);
   hotCellTable.emptyMessage = pendingCount > 0 ? `Waiting requests: ${formatCount(pendingCount)}` : "No requests";
   const hotCells = nodes.flatMap((node) => node.hotCells.map((cell) => ({ ...cell, owner: node.nodeId })));
-  renderRows(hotCellTable, hotCells.sort((a, b) => b.requestsPerSecond - a.requestsPerSecond).slice(0, MAX_LIST_ROWS));
+  renderRows(hotCellTable, hotCells.sort((a, b) => b.requestsPerSecond - a.requestsPerSecond).slice(0, MAX_HOT_CELL_ROWS));
 }
 
 /** Only its source reports a handoff, so the page retains the moves of a node that has drained and exited. */
