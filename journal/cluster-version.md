@@ -75,3 +75,16 @@ into a recovery result, and the fallbacks for absent fields. A backup still refu
 - An idle node finalized 607 s after the last node of 60a4fa4 had left. That release then failed in `inspect`, `doctor` and `backup`, and the bucket
   stayed intact. It opened a backup from before the finalization, and refused one from after it.
 - Beside a running node of 9fe86a9 or 83c3b02 the start failed with that node's id. After a `SIGKILL` of that node, its writes were served.
+
+## Independent check
+
+A model that had not written the code ran real processes of all four releases, once for each row. No answer was wrong.
+
+| Attempt | Result |
+| --- | --- |
+| Checkouts in a mixed fleet; then `settings`, `init`, `backup` and `restore` of this release; then a crash of all nodes | The nodes, `doctor`, `inspect`, `export`, `backup` and `restore` of 60a4fa4 worked, and the stock was exact. Its node also opened this release's backup |
+| Nine starts that alternate the two releases, with an added field, a widened `Optional` and `@StoredAs` | All started. 60a4fa4 replays a reply with the explicit nulls and quoted decimals of its first attempt |
+| A backup of 60a4fa4, restored into a finalized fleet or opened by this release | Whole. Opening it does not finalize it at once |
+| `backup` and `export` of 60a4fa4 on a finalized fleet | They exit with 1, and name the format |
+| Three paused nodes of 60a4fa4 resume 0.3 s after the finalization, whose node is killed, under load | No lost write or stale read. They stay unready while a new node runs. Once none does, they report readiness and answer `data_corrupt` |
+| Three nodes of 83c3b02, and of 9fe86a9, under load with large changes | A new node refuses to start. If they are paused, it takes over, and they stay unready beside it after they resume. No lost write or stale read |

@@ -40,3 +40,11 @@ of that incarnation. A log that has one stays until the repair, with the other n
 A paused node that resumed after its cleanup found its marks deleted, and created a new set of eight for each log before it learned of the fence. No lease could list them, and no sweep
 listed `marks/`. Creating them only after the lease's write would break the rule that a listed mark exists. So the sweeps of an ended incarnation
 now delete the marks that its retired lease does not list. They run every minute instead of every three, so that a node which has just rejoined reaches one.
+
+## Independent check
+
+A model that had not written the sweeps looked for a deletion of something that a recovery, a fence or a backup needs, and found none. It read each
+rule against `LogSealer`, `MarkWriter` and the backup's reads. Since the sweeps first run after 5 minutes, it also shortened their intervals to 2 or 3 s, and ran 466
+seeds without a failure: 120 each of `fencing`, `mixed` and `corruption`, 95 of `messaging` and 11 of `ownership`.
+
+It added `SweepSafetyTest`, which waits for the sweeps. Its three tests fail in a copy that deletes seals, used roll-ups, and a log with a damaged lease's records.

@@ -25,7 +25,9 @@ A drain took 38 s when only reads were throttled. If a mark is unreadable for 2 
 [renewal that waited for a mark](revived-owner.md); now only reads do. The tester's four scripts pass.
 
 **A failed attempt** deleted such a mark and created it again. A second tester showed that a delayed DELETE then removed a successor's marks, and that a drain waited for throttled deletes.
-`drainsWithoutChangingMarksWhileTheyAreUnreadable` fails with that attempt. The scripts of both pass with its replacement, which no further tester has tried.
+`drainsWithoutChangingMarksWhileTheyAreUnreadable` fails with that attempt. The scripts of both pass with its replacement.
+A third model tester read that, and ran one node in virtual time with marks that were unreadable for 15 minutes. No command failed or took over 0.3 s. Each postponed mark is
+then raised by itself, which took about 2,700 requests within 10 s and delayed no command.
 
 **What remains.** A reader cannot tell an unreadable mark from a high one, so a claim, a recovery and a sweep wait for it: `KnownIssuesTest.claimsShardWhoseVersionMarkIsUnreadable` is expected to fail.
 After a pause, so do the queries that a node confirms by its lease. A writer that ends while its mark is unreadable leaves it behind: `KnownIssuesTest.detectsEarlierVersionIfWriterEnded…`.
