@@ -29,26 +29,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs {@code bin/cellfleet dev --watch}, and rewrites its JARs in place as Maven does. */
 class DevWatchIT {
-  /** Its arguments are the state's name and the amount by which a call increases it. */
-  private static final String SOURCE =
-      """
-      import io.cellfleet.api.*;
-
-      @Cell("counter")
-      public record Counter(CellContext context) {
-        public record Result(long count, String label) {}
-
-        @Command
-        public Result increaseCount() throws java.io.IOException {
-          StoredValue<Long> count = context.openValue("%s", Long.class, 0L);
-          count.set(count.get() + %d);
-          try (var label = Counter.class.getResourceAsStream("/label.txt")) {
-            return new Result(count.get(), new String(label.readAllBytes()));
-          }
-        }
-      }
-      """;
-
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private Path directory;
 
@@ -147,7 +127,7 @@ class DevWatchIT {
   private byte[] compileApplication(String stateName, int increment) throws Exception {
     Path output = Files.createTempDirectory(directory, "classes");
     Path source =
-        Files.writeString(output.resolve("Counter.java"), SOURCE.formatted(stateName, increment));
+        Files.writeString(output.resolve("Counter.java"), formatSource(stateName, increment));
     Path api = Path.of(Cell.class.getProtectionDomain().getCodeSource().getLocation().toURI());
     assertThat(
             ToolProvider.getSystemJavaCompiler()
@@ -158,6 +138,27 @@ class DevWatchIT {
         Map.of(
             "Counter.class", Files.readAllBytes(output.resolve("Counter.class")),
             "Counter$Result.class", Files.readAllBytes(output.resolve("Counter$Result.class"))));
+  }
+
+  private static String formatSource(String stateName, int increment) {
+    return """
+    import io.cellfleet.api.*;
+
+    @Cell("counter")
+    public record Counter(CellContext context) {
+      public record Result(long count, String label) {}
+
+      @Command
+      public Result increaseCount() throws java.io.IOException {
+        StoredValue<Long> count = context.openValue("%s", Long.class, 0L);
+        count.set(count.get() + %d);
+        try (var label = Counter.class.getResourceAsStream("/label.txt")) {
+          return new Result(count.get(), new String(label.readAllBytes()));
+        }
+      }
+    }
+    """
+        .formatted(stateName, increment);
   }
 
   private static byte[] createLibrary(String label) throws IOException {
