@@ -32,6 +32,16 @@ final class DevProcess implements AutoCloseable {
 
   DevProcess(Path launcher, Path workingDirectory, DevPorts ports, String... extraArguments)
       throws IOException {
+    this(launcher, workingDirectory, ports, Map.of(), extraArguments);
+  }
+
+  DevProcess(
+      Path launcher,
+      Path workingDirectory,
+      DevPorts ports,
+      Map<String, String> environment,
+      String... extraArguments)
+      throws IOException {
     outputFile = Files.createTempFile(workingDirectory, "dev", ".log");
     List<String> command =
         new ArrayList<>(
@@ -41,8 +51,10 @@ final class DevProcess implements AutoCloseable {
                 "--port=" + ports.basePort(),
                 "--nodes=" + ports.nodeCount()));
     command.addAll(List.of(extraArguments));
+    var builder = new ProcessBuilder(command);
+    builder.environment().putAll(environment);
     process =
-        new ProcessBuilder(command)
+        builder
             .directory(workingDirectory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(outputFile.toFile())

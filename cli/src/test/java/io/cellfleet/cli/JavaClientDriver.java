@@ -1,0 +1,77 @@
+package io.cellfleet.cli;
+
+import io.cellfleet.client.CellException;
+import io.cellfleet.client.CellFailedException;
+import io.cellfleet.client.CellReference;
+import io.cellfleet.client.CellRejectedException;
+import io.cellfleet.client.FleetClient;
+import io.cellfleet.client.FleetUnavailableException;
+import io.cellfleet.client.InvalidRequestException;
+import io.cellfleet.client.OutcomeUnknownException;
+import io.cellfleet.client.PreconditionFailedException;
+import io.cellfleet.client.Reply;
+import io.cellfleet.client.ResultExpiredException;
+import java.time.Duration;
+import java.util.Map;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Drives the Java client in this process. */
+final class JavaClientDriver implements ClientDriver {
+  @Override
+  public Outcome invokeMethod(Invocation invocation) {
+    ObjectNode json = MAPPER.createObjectNode();
+    Duration attemptTimeout = Duration.ofMillis(invocation.attemptTimeoutMs);
+    // Without hedging, the attempts meet a test's faults in their order.
+    try (FleetClient client =
+        FleetClient.builder(invocation.url)
+            .apiToken(invocation.apiToken)
+            .routeToOwner(false)
+            .retryTimeout(Duration.ofMillis(invocation.retryTimeoutMs))
+            .attemptTimeout(attemptTimeout)
+            .hedgeDelay(attemptTimeout)
+            .build()) {
+      Reply<?> reply = sendRequest(client.getCell("conformance", invocation.cellId), invocation);
+      json.put("kind", Kind.SUCCESS.name())
+          .put("version", reply.version())
+          .put("replayed", reply.replayed())
+          .set("value", MAPPER.valueToTree(reply.value()));
+    } catch (CellException e) {
+      json.put("kind", classifyException(e).name())
+          .put("code", e.getCode())
+          .put("message", e.getMessage());
+      if (e instanceof OutcomeUnknownException unknown) {
+        json.put("idempotencyKey", unknown.getIdempotencyKey());
+      }
+    } catch (IllegalArgumentException e) {
+      json.put("kind", Kind.ILLEGAL_ARGUMENT.name()).put("message", e.getMessage());
+    }
+    return new Outcome(json);
+  }
+
+  private static Reply<?> sendRequest(CellReference cell, Invocation invocation) {
+    if (invocation.expectedVersion >= 0) {
+      cell = cell.withExpectedVersion(invocation.expectedVersion);
+    } else if (invocation.expectsAbsence) {
+      cell = cell.withExpectedAbsence();
+    }
+    if (!invocation.isCommand) {
+      return cell.sendQuery(invocation.method, invocation.argument, Map.class);
+    }
+    return invocation.idempotencyKey.isEmpty()
+        ? cell.sendCommand(invocation.method, invocation.argument, Map.class)
+        : cell.sendCommand(
+            invocation.method, invocation.argument, Map.class, invocation.idempotencyKey);
+  }
+
+  private static Kind classifyException(CellException exception) {
+    return switch (exception) {
+      case ResultExpiredException _ -> Kind.APPLIED_WITHOUT_RESULT;
+      case OutcomeUnknownException _ -> Kind.UNKNOWN;
+      case PreconditionFailedException _ -> Kind.PRECONDITION_FAILED;
+      case CellRejectedException _ -> Kind.REJECTED;
+      case InvalidRequestException _ -> Kind.INVALID;
+      case CellFailedException _ -> Kind.FAILED;
+      case FleetUnavailableException _ -> Kind.UNAVAILABLE;
+    };
+  }
+}

@@ -1,0 +1,26 @@
+"""Calls ConformanceCell through the classes that were generated from the node's OpenAPI document."""
+
+import sys
+from typing import assert_type
+from unittest import TestCase
+
+import cellfleet
+import cells
+
+with cellfleet.FleetClient(sys.argv[1], api_token=sys.argv[2]) as client:
+    cell = cells.ConformanceCell(client, "typed Python")
+    assert assert_type(cell.increment_count().value["count"], int) == 1
+    assert cell.with_expected_version(1).get_count().value["count"] == 1
+
+    scalars = cell.echo_scalars(
+        {"integer": 2**63 - 1, "decimal": "19.90", "real": 0.5, "flag": True, "text": "a"}
+    ).value
+    assert assert_type(scalars["decimal"], str) == "19.90"
+    forest: cells.ConformanceCellForest = {
+        "trees": [{"@type": "Branch", "children": {"a": {"@type": "Leaf", "scalars": scalars}}}]
+    }
+    assert cell.echo_forest(forest, idempotency_key="forest-1").value == forest
+
+    # With --strict, mypy reports an ignore comment that is unused.
+    with TestCase().assertRaises(cellfleet.InvalidRequestError):
+        cell.reject_command({"code": 1})  # type: ignore[typeddict-item]

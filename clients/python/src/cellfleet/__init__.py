@@ -1,0 +1,29 @@
+"""Calls the cells of a cellfleet fleet, and retries each command so that it applies at most once."""
+
+from ._client import Cell, FleetClient, Reply
+from ._errors import (
+    CellError,
+    CellFailedError,
+    CellRejectedError,
+    FleetUnavailableError,
+    InvalidRequestError,
+    NotAppliedError,
+    OutcomeUnknownError,
+    PreconditionFailedError,
+    ResultUnavailableError,
+)
+
+__all__ = [
+    "Cell",
+    "CellError",
+    "CellFailedError",
+    "CellRejectedError",
+    "FleetClient",
+    "FleetUnavailableError",
+    "InvalidRequestError",
+    "NotAppliedError",
+    "OutcomeUnknownError",
+    "PreconditionFailedError",
+    "Reply",
+    "ResultUnavailableError",
+]

@@ -1,0 +1,128 @@
+import json
+import re
+import ssl
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any
+
+import urllib3
+from urllib3.exceptions import ConnectTimeoutError, HTTPError
+
+from ._errors import (
+    CellFailedError,
+    CellRejectedError,
+    FleetUnavailableError,
+    InvalidRequestError,
+    NotAppliedError,
+    PreconditionFailedError,
+)
+
+MAX_IDLE_CONNECTIONS = 256
+RETRYABLE_STATUSES = {200, 421, 429, 502, 503, 504}
+ERROR_CLASSES: dict[int, type[NotAppliedError]] = {
+    409: CellRejectedError,
+    412: PreconditionFailedError,
+    500: CellFailedError,
+}
+
+# Every node refuses such a request at all times, so a proxy's own repeats of it have failed too.
+MALFORMED_REQUEST_CODES = {
+    "body_too_large",
+    "invalid_id",
+    "invalid_idempotency_key",
+    "invalid_path",
+    "invalid_precondition",
+    "unknown_route",
+}
+
+
+@dataclass(frozen=True)
+class AttemptFailure:
+    """An attempt that produced no result."""
+
+    error: NotAppliedError
+    may_be_applied: bool
+    is_retryable: bool = True
+    # Whether every attempt with the idempotency key has this outcome.
+    is_recorded: bool = False
+    # Whether an earlier attempt succeeded, and its response has expired.
+    has_expired_result: bool = False
+    retry_after_seconds: float = 0
+
+
+class Transport:
+    """Sends single HTTP requests on a pool of connections, and follows no redirect. Thread-safe."""
+
+    def __init__(self, url: str, api_token: str, timeout_seconds: float, ssl_context: ssl.SSLContext | None) -> None:
+        if not re.fullmatch(r"(?i)https?://[^/?#@]+(/[^?#]*)?", url):
+            raise ValueError("url must have the form http[s]://HOST[:PORT][/PREFIX], without credentials or a query")
+        if not re.fullmatch("[ -~]*", api_token):
+            raise ValueError("api_token must consist of printable ASCII characters")
+        self._url = url
+        self._path_prefix = (urllib3.util.parse_url(url).path or "").rstrip("/")
+        self._headers = {"Authorization": f"Bearer {api_token}"} if api_token else {}
+        self._pool = urllib3.PoolManager(
+            maxsize=MAX_IDLE_CONNECTIONS,
+            retries=False,
+            ssl_context=ssl_context,
+            timeout=urllib3.Timeout(total=timeout_seconds),
+        ).connection_from_url(url)
+        self._is_closed = False
+
+    def send_request(
+        self, target: str, headers: Mapping[str, str], body: bytes | None = None
+    ) -> urllib3.BaseHTTPResponse | AttemptFailure:
+        if self._is_closed:
+            error = FleetUnavailableError(f"{target} was not sent, because the client is closed")
+            return AttemptFailure(error, may_be_applied=False, is_retryable=False)
+        method = "GET" if body is None else "POST"
+        try:
+            return self._pool.urlopen(
+                method, self._path_prefix + target, body, {**self._headers, **headers}, redirect=False
+            )
+        except HTTPError as cause:
+            error = FleetUnavailableError(f"{target} failed at {self._url}: {cause}")
+            error.__cause__ = cause
+            # ConnectTimeoutError is also the base class for a refused connection and an unknown host.
+            return AttemptFailure(error, may_be_applied=not isinstance(cause, ConnectTimeoutError))
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._pool.close()
+
+
+def parse_object(body: bytes) -> dict[str, Any]:
+    """Returns an empty dict if `body` is no JSON object."""
+    try:
+        value = json.loads(body)
+    except ValueError:
+        return {}
+    return value if isinstance(value, dict) else {}
+
+
+def classify_response(target: str, response: urllib3.BaseHTTPResponse) -> AttemptFailure:
+    """Classifies a response that has no result.
+
+    The URL may name a proxy that repeats requests by itself, so a response describes only the last of its tries, unless
+    the fleet has recorded the outcome.
+    """
+    status, headers = response.status, response.headers
+    problem = parse_object(response.data)
+    is_from_node = isinstance(problem.get("retryable"), bool)
+    is_retryable = status in RETRYABLE_STATUSES
+    code = str(problem.get("code")) if is_from_node else ""
+    detail = problem.get("detail") if is_from_node else "the response is not from a cellfleet node"
+    error_class = (
+        FleetUnavailableError if is_retryable or not is_from_node else ERROR_CLASSES.get(status, InvalidRequestError)
+    )
+    recorded_header = headers.get("Cell-Outcome-Recorded", headers.get("Cell-Rejection-Recorded"))
+    retry_after = headers.get("Retry-After", "")
+    return AttemptFailure(
+        error_class(f"{target} failed with status={status} code={code}: {detail}", status, code),
+        # A cell can reject a request with any code.
+        may_be_applied=status == 409 or code not in MALFORMED_REQUEST_CODES,
+        is_retryable=is_retryable,
+        is_recorded=is_from_node and recorded_header == "true",
+        has_expired_result=is_from_node and status == 410 and problem.get("applied") is True,
+        retry_after_seconds=float(retry_after) if retry_after.isdecimal() else 0,
+    )

@@ -1,0 +1,33 @@
+import typing
+import unittest
+from unittest import mock
+
+from cellfleet import Cell, FleetClient
+from cellfleet._generate import ModuleGenerator
+
+
+class GenerateTest(unittest.TestCase):
+    def test_renames_methods_and_records_that_collide_with_other_names(self) -> None:
+        content = {"content": {"application/json": {"schema": {"$ref": "#/components/schemas/None"}}}}
+        path_item = {"post": {"requestBody": content, "responses": {"200": content}}}
+        record = {"properties": {"from": {"type": "string"}, "to": {"type": "integer"}}, "required": ["from"]}
+        document = {
+            "paths": {f"/v1/cells/gift-card/{{id}}/{method}": path_item for method in ("import", "sendCommand")},
+            "components": {"schemas": {"None": record}},
+        }
+        module: dict[str, typing.Any] = {}
+
+        exec(ModuleGenerator(document).generate_module(), module)  # noqa: S102
+
+        self.assertEqual(module["None_"].__optional_keys__, {"to"})
+        with FleetClient("http://127.0.0.1:1") as client, mock.patch.object(Cell, "send_command") as send_command:
+            cell = module["GiftCardCell"](client, "a")
+            cell.import_({"from": "b"})
+            cell.send_command_({"from": "c"}, idempotency_key="key-1")
+        self.assertEqual(
+            send_command.call_args_list,
+            [
+                mock.call("import", {"from": "b"}, idempotency_key=None),
+                mock.call("sendCommand", {"from": "c"}, idempotency_key="key-1"),
+            ],
+        )

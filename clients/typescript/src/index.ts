@@ -1,0 +1,3 @@
+export { Cell, type CommandOptions, type QueryOptions, type Reply } from "./cell.js";
+export { FleetClient, type ClientOptions } from "./client.js";
+export * from "./errors.js";
