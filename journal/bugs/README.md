@@ -220,6 +220,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 ## The dashboard and `status`
 
+- [Missing moves, false latencies and other faults of the page](dashboard/operator-trial.md)
 - [A failure of the last hour was forgotten](dashboard/dashboard-forgotten-failure.md)
 - [The page of a drained node showed an open gate as closed](dashboard/dashboard-gate-of-drained-node.md)
 - [Light or waiting traffic was shown as none](dashboard/dashboard-light-traffic.md)

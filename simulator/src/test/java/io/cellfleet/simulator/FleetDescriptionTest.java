@@ -83,6 +83,39 @@ class FleetDescriptionTest {
         .contains(last.getConfig().nodeId());
   }
 
+  @Test
+  void reportsEveryMoveOfDrainAfterItsSourceHasStopped() {
+    int shardCount = describeFleet(last).getFirst().getOwnedShardCount();
+
+    fleet.callNode(last, node -> node.stop().thenApply(_ -> true));
+    fleet.runSeconds(1);
+
+    assertThat(describeFleet(first))
+        .filteredOn(node -> !node.getNodeId().equals(last.getConfig().nodeId()))
+        .flatMap(NodeDescription::getRecentMovesList)
+        .filteredOn(move -> move.getReason().equals("drain"))
+        .isNotEmpty()
+        .hasSize(shardCount);
+  }
+
+  @Test
+  void reportsNoLatencyOfRequestThatItsEntryNodeHasAbandoned() {
+    Runnable endOutage = fleet.run.world.faults().startFault(FaultKind.STORE_OUTAGE, 1);
+    fleet.runSeconds(20);
+    endOutage.run();
+
+    long maxMicros = 0;
+    for (int second = 0; second < 15; second++) {
+      fleet.runSeconds(1);
+      for (NodeDescription node : describeFleet(first)) {
+        maxMicros =
+            Math.max(maxMicros, node.getGaugesOrDefault("owner_command_p99_microseconds", 0));
+      }
+    }
+
+    assertThat(maxMicros).isBetween(1L, 7_600_000L);
+  }
+
   private List<NodeFailure> listFailures(NodeProcess process) {
     return describeFleet(process).getFirst().getRecentFailuresList();
   }

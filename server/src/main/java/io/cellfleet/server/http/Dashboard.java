@@ -38,6 +38,7 @@ public final class Dashboard {
           "/dashboard/format.js", SCRIPT_TYPE,
           "/dashboard/lookup.js", SCRIPT_TYPE,
           "/dashboard/main.js", SCRIPT_TYPE,
+          "/dashboard/outsider.js", SCRIPT_TYPE,
           "/dashboard/tables.js", SCRIPT_TYPE);
 
   private final List<String> origins;

@@ -6,7 +6,9 @@ import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.proto.NodeFailure;
 import io.cellfleet.core.proto.ShardMove;
 import io.cellfleet.core.storage.bucket.FormatVersion;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -21,7 +23,8 @@ final class FleetJson {
         JsonMapper.shared().createObjectNode().put("servedBy", nodes.getFirst().getNodeId());
     fleet.set("clusterVersion", encodeClusterVersion(nodes.getFirst().getClusterVersion()));
     ArrayNode array = fleet.putArray("nodes");
-    nodes.forEach(node -> writeNode(array.addObject(), node));
+    Set<ShardMove> listedMoves = new HashSet<>();
+    nodes.forEach(node -> writeNode(array.addObject(), node, listedMoves));
     FleetHealth.listProblems(nodes).forEach(fleet.putArray("problems")::add);
     ArrayNode failures = fleet.putArray("failures");
     for (NodeFailure failure : FleetHealth.mergeFailures(nodes)) {
@@ -33,6 +36,7 @@ final class FleetJson {
           .put("zone", failure.getZone())
           .put("startDateSeconds", failure.getStartDateSeconds())
           .put("failureDateSeconds", failure.getFailureDateSeconds())
+          .put("failureCount", 1 + failure.getEarlierFailuresCount())
           .put(
               "rejoined",
               failure.getRejoined() || nodes.stream().anyMatch(node -> isSuccessor(node, failure)));
@@ -57,7 +61,8 @@ final class FleetJson {
         && !node.getIncarnation().equals(failure.getIncarnation());
   }
 
-  private static void writeNode(ObjectNode json, NodeDescription node) {
+  /** Both nodes of a handoff report it, so this omits {@code listedMoves} and adds to them. */
+  private static void writeNode(ObjectNode json, NodeDescription node, Set<ShardMove> listedMoves) {
     json.put("nodeId", node.getNodeId())
         .put("incarnation", node.getIncarnation())
         .put("state", node.getState())
@@ -85,6 +90,9 @@ final class FleetJson {
     }
     ArrayNode moves = json.putArray("recentMoves");
     for (ShardMove move : node.getRecentMovesList()) {
+      if (!listedMoves.add(move)) {
+        continue;
+      }
       moves
           .addObject()
           .put("dateSeconds", move.getDateSeconds())

@@ -35,6 +35,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -518,6 +520,77 @@ final class DashboardTest {
     browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
 
     assertThat((Long) width).isLessThanOrEqualTo(390);
+  }
+
+  @Test
+  void countsRepeatedFailuresAndListsMoveOfBothNodesOnce() throws IOException {
+    var failure = NodeFailure.newBuilder().setNodeId("node-5");
+    setFleet(
+        6,
+        nodes -> {
+          for (int index = 0; index < 3; index++) {
+            nodes.get(index).addRecentFailures(failure.setIncarnation("failed-" + index));
+            nodes.get(index).addRecentMovesBuilder().setShard("s01");
+          }
+        });
+    signIn(TOKEN);
+
+    waitForText("#alerts", "(3 times in the last hour)");
+    assertThat(
+            RawHttpClient.fetchResponse(
+                    listeners.getFirst().address,
+                    "GET /v1/fleet",
+                    "",
+                    "Authorization: Bearer " + TOKEN)
+                .body())
+        .containsOnlyOnce("s01");
+  }
+
+  @Test
+  void showsCauseAndErrorsOfOwnNodeThatIsCutOffFromStore() {
+    FakeNode node = listeners.getFirst().node;
+    listeners.forEach(listener -> listener.node.fleet = List.of());
+    node.state = "starting";
+    signIn(TOKEN);
+    waitForText("#outsider:not([hidden])", "Its log says what it waits for");
+
+    node.counters = Map.of("store_failures", 5L, "responses_503", 300L);
+    waitForText("#outsider:not([hidden])", "Its requests to the store fail");
+    waitForText("#outsider:not([hidden])", "requests/s with an error");
+
+    node.state = "ready";
+    setFleet(6, _ -> {});
+    waitForText("#connection", "Live");
+    await().until(() -> getText("#outsider:not([hidden])").isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"light", "dark"})
+  void badgesHaveContrastThatWcagRequires(String scheme) {
+    // Paints each badge over the page's background and over a panel, as the browser does.
+    Object contrast =
+        browser.executeScript(
+            """
+            document.documentElement.style.colorScheme = arguments[0];
+            const canvas = document.createElement('canvas').getContext('2d');
+            const computeLuminance = (...colors) => {
+              for (canvas.fillStyle of colors) canvas.fillRect(0, 0, 1, 1);
+              const [red, green, blue] = [...canvas.getImageData(0, 0, 1, 1).data]
+                .map((byte) => ((byte / 255 + 0.055) / 1.055) ** 2.4);
+              return 0.2126 * red + 0.7152 * green + 0.0722 * blue + 0.05;
+            };
+            return Math.min(...['body', '.panel'].flatMap((parent) => ['ok', 'warning', 'error'].map((kind) => {
+              const badge = document.body.appendChild(document.createElement('span'));
+              badge.className = `badge ${kind}`;
+              const { color, backgroundColor } = getComputedStyle(badge);
+              const base = getComputedStyle(document.querySelector(parent)).backgroundColor;
+              const ratio = computeLuminance(color) / computeLuminance(base, backgroundColor);
+              return Math.max(ratio, 1 / ratio);
+            })));\
+            """,
+            scheme);
+
+    assertThat(((Number) contrast).doubleValue()).isBetween(4.5, 21.0);
   }
 
   @Test

@@ -63,7 +63,8 @@ public final class AdmissionControl {
               activity.recordRequest(
                   invocation.cellId(),
                   invocation.request().getCommand(),
-                  invocation.arrivalNanos());
+                  invocation.arrivalNanos(),
+                  RequestDeadline.ROUTING_TIMEOUT);
               argumentBytes -= bytes;
               activity.recordResponse(
                   invocation.request(),

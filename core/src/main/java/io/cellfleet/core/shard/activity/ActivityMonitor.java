@@ -56,9 +56,13 @@ public final class ActivityMonitor {
     closeWindow();
   }
 
-  public void recordRequest(CellId cell, boolean command, long arrivalNanos) {
-    (command ? commandMicros : queryMicros)
-        .recordValue(Math.max(0, scope.readNanos() - arrivalNanos) / 1_000);
+  /** Ignores a response after {@code timeout}, which no client receives. */
+  public void recordRequest(CellId cell, boolean command, long arrivalNanos, Duration timeout) {
+    long latencyNanos = Math.max(0, scope.readNanos() - arrivalNanos);
+    if (latencyNanos > timeout.toNanos()) {
+      return;
+    }
+    (command ? commandMicros : queryMicros).recordValue(latencyNanos / 1_000);
     if (commandMicros.getTotalCount() + queryMicros.getTotalCount() <= UNSAMPLED_REQUEST_COUNT) {
       sampleCounts.merge(cell, 1, Integer::sum);
     } else if (sampler.nextInt(SAMPLE_PERIOD) == 0) {

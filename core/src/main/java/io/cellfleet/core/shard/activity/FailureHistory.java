@@ -1,17 +1,21 @@
 package io.cellfleet.core.shard.activity;
 
+import com.google.common.collect.Maps;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.NodeFailure;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
-/** Remembers each peer's latest failure, because a recovery ends before an operator can see it. */
+/** Remembers each peer's failures, because a recovery ends before an operator can see it. */
 public final class FailureHistory {
   private static final int MAX_FAILURES = 64;
+  private static final int MAX_EARLIER_FAILURES = 9;
   private static final long MAX_AGE_SECONDS = 3_600;
   private static final Comparator<NodeFailure> START_ORDER =
       Comparator.comparingLong(NodeFailure::getStartDateSeconds)
@@ -43,10 +47,29 @@ public final class FailureHistory {
   }
 
   /**
-   * Combines two reports on one node id into the first report of the latest incarnation's failure.
-   * Start dates have a resolution of one second, so the failure dates break a tie.
+   * Combines two reports on one node id into the first report of the latest incarnation's failure,
+   * with the failure dates of the other incarnations.
    */
   public static NodeFailure mergeReports(NodeFailure first, NodeFailure second) {
+    NodeFailure latest = selectLatest(first, second);
+    Map<String, Long> datesByIncarnation = new TreeMap<>();
+    for (NodeFailure report : List.of(first, second)) {
+      datesByIncarnation.merge(report.getIncarnation(), report.getFailureDateSeconds(), Math::min);
+      report
+          .getEarlierFailuresMap()
+          .forEach((incarnation, date) -> datesByIncarnation.merge(incarnation, date, Math::min));
+    }
+    datesByIncarnation.remove(latest.getIncarnation());
+    NodeFailure.Builder merged = latest.toBuilder().clearEarlierFailures();
+    datesByIncarnation.entrySet().stream()
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .limit(MAX_EARLIER_FAILURES)
+        .forEach(entry -> merged.putEarlierFailures(entry.getKey(), entry.getValue()));
+    return merged.build();
+  }
+
+  /** Start dates have a resolution of one second, so the failure dates break a tie. */
+  private static NodeFailure selectLatest(NodeFailure first, NodeFailure second) {
     if (!first.getIncarnation().equals(second.getIncarnation())) {
       return START_ORDER.compare(first, second) > 0 ? first : second;
     }
@@ -68,8 +91,17 @@ public final class FailureHistory {
 
   public List<NodeFailure> listRecentFailures() {
     return failuresByNodeId.values().stream()
-        .filter(
-            failure -> dateSeconds.getAsLong() - failure.getFailureDateSeconds() <= MAX_AGE_SECONDS)
+        .filter(failure -> isRecent(failure.getFailureDateSeconds()))
+        .map(failure ->
+            failure.toBuilder()
+                .clearEarlierFailures()
+                .putAllEarlierFailures(
+                    Maps.filterValues(failure.getEarlierFailuresMap(), this::isRecent))
+                .build())
         .toList();
+  }
+
+  private boolean isRecent(long failureDateSeconds) {
+    return dateSeconds.getAsLong() - failureDateSeconds <= MAX_AGE_SECONDS;
   }
 }

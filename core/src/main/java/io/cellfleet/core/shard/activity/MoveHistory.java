@@ -10,10 +10,10 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs, counts and remembers the changes of ownership that this node makes. */
+/** Logs, counts and remembers the changes of ownership that this node makes or receives. */
 public final class MoveHistory {
   private static final Logger logger = LoggerFactory.getLogger(MoveHistory.class);
-  private static final int MAX_MOVES = 32;
+  private static final int MAX_MOVES = 64;
   private static final long MAX_AGE_SECONDS = 60;
 
   private final String nodeId;
@@ -27,19 +27,30 @@ public final class MoveHistory {
     this.counters = counters;
   }
 
-  public void recordHandoff(ShardId shard, String targetNodeId, String reason) {
+  public ShardMove buildHandoff(ShardId shard, String targetNodeId, String reason) {
+    return buildMove(shard, nodeId, targetNodeId, reason);
+  }
+
+  public void recordHandoff(ShardMove move) {
     counters.increment(Counters.Event.SHARDS_HANDED_OFF);
-    recordMove(shard, nodeId, targetNodeId, reason);
+    recordMove(move);
+  }
+
+  /** Only remembers {@code move}, because its source logs and counts it. */
+  public void recordReceivedHandoff(ShardMove move) {
+    if (!moves.contains(move)) {
+      addMove(move);
+    }
   }
 
   public void recordRelease(ShardId shard) {
     counters.increment(Counters.Event.SHARDS_RELEASED);
-    recordMove(shard, nodeId, "", "release");
+    recordMove(buildMove(shard, nodeId, "", "release"));
   }
 
   public void recordClaim(ShardId shard, String sourceNodeId) {
     counters.increment(Counters.Event.SHARDS_CLAIMED);
-    recordMove(shard, sourceNodeId, nodeId, "claim");
+    recordMove(buildMove(shard, sourceNodeId, nodeId, "claim"));
   }
 
   public List<ShardMove> listRecentMoves() {
@@ -48,20 +59,32 @@ public final class MoveHistory {
         .toList();
   }
 
-  private void recordMove(ShardId shard, String source, String target, String reason) {
+  private ShardMove buildMove(ShardId shard, String source, String target, String reason) {
+    return ShardMove.newBuilder()
+        .setDateSeconds(clock.getDateSeconds())
+        .setShard(shard.toString())
+        .setSourceNodeId(source)
+        .setTargetNodeId(target)
+        .setReason(reason)
+        .build();
+  }
+
+  private void recordMove(ShardMove move) {
     logger
         .atInfo()
         .addKeyValue("event", "move")
-        .addKeyValue("reason", reason)
-        .log("Moved shard {} from source={} to target={}: {}", shard, source, target, reason);
-    moves.add(
-        ShardMove.newBuilder()
-            .setDateSeconds(clock.getDateSeconds())
-            .setShard(shard.toString())
-            .setSourceNodeId(source)
-            .setTargetNodeId(target)
-            .setReason(reason)
-            .build());
+        .addKeyValue("reason", move.getReason())
+        .log(
+            "Moved shard {} from source={} to target={}: {}",
+            move.getShard(),
+            move.getSourceNodeId(),
+            move.getTargetNodeId(),
+            move.getReason());
+    addMove(move);
+  }
+
+  private void addMove(ShardMove move) {
+    moves.add(move);
     if (moves.size() > MAX_MOVES) {
       moves.remove();
     }

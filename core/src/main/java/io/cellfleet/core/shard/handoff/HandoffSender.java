@@ -13,6 +13,7 @@ import io.cellfleet.core.proto.HandoffOffer;
 import io.cellfleet.core.proto.Move;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.PeerRequest;
+import io.cellfleet.core.proto.ShardMove;
 import io.cellfleet.core.shard.activity.MoveHistory;
 import io.cellfleet.core.shard.checkpoint.Checkpointer;
 import io.cellfleet.core.shard.checkpoint.TransferBuilder;
@@ -203,17 +204,19 @@ public final class HandoffSender {
     // A completion that matches no reservation makes the target start without resident cells.
     long handoffId = replayable ? offer.getHandoffId() : scope.getRandom().nextLong();
     return freezeAndWriteOwner(shard, new ShardOwner.Assigned(target.getIncarnation()))
-        .thenCompose(result ->
-            sendCompletion(target, handoffId, buildCompletion(result, snapshot))
-                .thenApply(_ -> {
-                  if (!replayable) {
-                    cancelReservation(target, offer);
-                  }
-                  shards.removeShard(shard, OwnershipStore.toRoute(result.current().value()));
-                  moves.recordHandoff(
-                      shard.getId(), target.getLease().getNodeId(), offer.getReason());
-                  return new Outcome.Moved();
-                }));
+        .thenCompose(result -> {
+          ShardMove move =
+              moves.buildHandoff(shard.getId(), target.getLease().getNodeId(), offer.getReason());
+          return sendCompletion(target, handoffId, buildCompletion(result, snapshot).setMove(move))
+              .thenApply(_ -> {
+                if (!replayable) {
+                  cancelReservation(target, offer);
+                }
+                shards.removeShard(shard, OwnershipStore.toRoute(result.current().value()));
+                moves.recordHandoff(move);
+                return new Outcome.Moved();
+              });
+        });
   }
 
   /** After a conflict the record has moved on, and the snapshot may not match its layers. */

@@ -5,11 +5,13 @@ import io.cellfleet.core.base.lifecycle.IncarnationContext;
 import io.cellfleet.core.base.lifecycle.Lifecycle;
 import io.cellfleet.core.base.lifecycle.Registry;
 import io.cellfleet.core.cluster.ClusterSubsystem;
+import io.cellfleet.core.proto.HandoffCompletion;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.PeerRequest.BodyCase;
 import io.cellfleet.core.proto.PeerResponse;
 import io.cellfleet.core.shard.ShardStateSubsystem;
 import io.cellfleet.core.shard.activity.ActivitySubsystem;
+import io.cellfleet.core.shard.activity.MoveHistory;
 import io.cellfleet.core.shard.memory.BacklogBudget;
 import io.cellfleet.core.shard.ownership.OwnershipSubsystem;
 import io.cellfleet.core.shard.recovery.RecoverySubsystem;
@@ -19,6 +21,7 @@ public final class HandoffSubsystem {
   public final HandoffSender sender;
 
   private final HandoffReceiver receiver;
+  private final MoveHistory moves;
 
   public HandoffSubsystem(
       IncarnationContext context,
@@ -29,6 +32,7 @@ public final class HandoffSubsystem {
       RecoverySubsystem recovery) {
     TaskScope scope = context.scope();
     Lifecycle lifecycle = context.lifecycle();
+    moves = activity.moves;
     receiver =
         new HandoffReceiver(
             scope,
@@ -83,7 +87,11 @@ public final class HandoffSubsystem {
   }
 
   private void handleCompletion(PeerRequest request, PeerResponse.Builder response) {
-    receiver.handleCompletion(request.getHandoffCompletion());
+    HandoffCompletion completion = request.getHandoffCompletion();
+    receiver.handleCompletion(completion);
+    if (completion.hasMove()) {
+      moves.recordReceivedHandoff(completion.getMove());
+    }
     response.setConfirmed(true);
   }
 }

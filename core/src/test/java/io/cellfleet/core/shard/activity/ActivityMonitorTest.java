@@ -12,6 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ActivityMonitorTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
   @Test
   void reportsSingleRequest() {
     var environment = new TestEnvironment(1);
@@ -21,7 +23,7 @@ class ActivityMonitorTest {
     monitor.startTimers();
 
     monitor.recordRequest(
-        new CellId(1, "cart", "only"), /* command= */ true, environment.scope.readNanos());
+        new CellId(1, "cart", "only"), /* command= */ true, environment.scope.readNanos(), TIMEOUT);
     environment.loop.runFor(Duration.ofSeconds(3));
 
     assertThat(monitor.getHotCells()).map(HotCell::getRequestsPerSecond).containsExactly(1L);
@@ -42,7 +44,8 @@ class ActivityMonitorTest {
       monitor.recordRequest(
           new CellId(id.hashCode() & 0xffff, "cart", id),
           /* command= */ true,
-          environment.scope.readNanos());
+          environment.scope.readNanos(),
+          TIMEOUT);
     }
     environment.loop.runFor(Duration.ofSeconds(3));
 

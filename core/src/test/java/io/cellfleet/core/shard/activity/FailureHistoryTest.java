@@ -36,6 +36,21 @@ class FailureHistoryTest {
     assertThat(history.listRecentFailures()).isEmpty();
   }
 
+  @Test
+  void countsEachFailedIncarnationOnceForOneHour() {
+    for (dateSeconds = 1_000; dateSeconds < 1_003; dateSeconds++) {
+      recordDeparture("n1", LeaseState.FENCED, "peer");
+      recordDeparture("n1", LeaseState.RETIRED, "peer");
+    }
+    history.addFailure(history.listRecentFailures().getFirst());
+    assertThat(history.listRecentFailures().getFirst().getEarlierFailuresMap())
+        .containsOnlyKeys("i1000", "i1001");
+
+    dateSeconds = 1_001 + 3_600;
+    assertThat(history.listRecentFailures().getFirst().getEarlierFailuresMap())
+        .containsOnlyKeys("i1001");
+  }
+
   private void recordDeparture(String nodeId, LeaseState state, String fencedBy) {
     history.recordDeparture(
         Lease.newBuilder()

@@ -43,6 +43,9 @@ export async function fetchCell(parameters) {
   return cell;
 }
 
+/** Returns the report of the node that served the page, which has one even outside the fleet. */
+export const fetchOwnReport = () => fetchJson("v1/node", READY_NODE_TIMEOUT_MS);
+
 async function fetchFromNode(baseUrl, timeoutMs) {
   const [fleet, gate] = await Promise.all([
     fetchJson(`${baseUrl}v1/fleet`, timeoutMs),

@@ -9,7 +9,7 @@ const HISTORY_MS = 120_000;
  */
 const RATE_SNAPSHOT_COUNT = 12;
 const GAUGE_WINDOW_SECONDS = 2;
-const ERROR_STATUSES = [429, 500, 503, 504];
+export const ERROR_STATUSES = [429, 500, 503, 504];
 
 const snapshots = [];
 /** Samples are connected only within a segment. A period without data starts the next one. */

@@ -3,6 +3,7 @@
 import { UnauthorizedError, fetchSnapshot, getToken, setToken } from "./api.js";
 import { computeStoreUtilization, interruptCharts, updateCharts } from "./charts.js";
 import { compareText, createElement, formatCount, formatTime, sumValues } from "./format.js";
+import { hideOutsiderNotice, showOutsiderNotice } from "./outsider.js";
 import { describeState, getStateClass, getVersionClass, updateTables } from "./tables.js";
 
 const MIN_POLL_INTERVAL_MS = 1000;
@@ -11,6 +12,9 @@ const POLL_INTERVAL_MS_PER_NODE = 10;
 /** The data is stale once the next snapshot is this late, even if its request is still pending. */
 const STALE_TIMEOUT_MS = 3000;
 const MAX_NAMED_FAILURES = 5;
+/** Nodes count no further. */
+const MAX_FAILURE_COUNT = 10;
+const FAILED_NODE_ADVICE = "The errors of a failed node are not counted here. If it still runs, its own page shows them and their cause.";
 
 const getElement = (id) => document.getElementById(id);
 const content = document.querySelector("main");
@@ -23,6 +27,9 @@ async function pollFleet() {
     if (!document.hidden) {
       const snapshot = await fetchSnapshot();
       renderSnapshot(snapshot);
+      // A snapshot from one of --dashboard-origins says nothing about this page's own node.
+      if (snapshot.baseUrl === "") hideOutsiderNotice();
+      else void showOutsiderNotice();
       intervalMs = Math.max(intervalMs, POLL_INTERVAL_MS_PER_NODE * snapshot.nodes.length);
       clearTimeout(staleTimer);
       staleTimer = setTimeout(markStale, intervalMs + STALE_TIMEOUT_MS);
@@ -31,6 +38,7 @@ async function pollFleet() {
     if (error instanceof UnauthorizedError) return showSignIn();
     console.warn(error);
     markStale();
+    await showOutsiderNotice();
   }
   setTimeout(pollFleet, intervalMs);
 }
@@ -67,6 +75,7 @@ function renderAlerts(problems, failures) {
   const alerts = [
     ...problems.map((problem) => createElement("li", "error", problem)),
     ...createFailureAlerts("error", "Failed", latestFirst.filter((failure) => !failure.rejoined)),
+    ...(failures.some((failure) => !failure.rejoined) ? [createElement("li", "warning", FAILED_NODE_ADVICE)] : []),
     ...createFailureAlerts("warning", "Failed and rejoined", latestFirst.filter((failure) => failure.rejoined)),
   ];
   const list = Object.assign(createElement("ul", "", ...alerts), { id: "alerts" });
@@ -74,8 +83,10 @@ function renderAlerts(problems, failures) {
   if (!list.isEqualNode(getElement("alerts"))) getElement("alerts").replaceWith(list);
 }
 
+const describeRepetition = (count) => (count > 1 ? ` (${count}${count >= MAX_FAILURE_COUNT ? " or more" : ""} times in the last hour)` : "");
+
 function createFailureAlerts(className, title, failures) {
-  const names = failures.slice(0, MAX_NAMED_FAILURES).map((failure) => `${failure.nodeId} at ${formatTime(failure.failureDateSeconds)}`);
+  const names = failures.slice(0, MAX_NAMED_FAILURES).map((failure) => `${failure.nodeId} at ${formatTime(failure.failureDateSeconds)}${describeRepetition(failure.failureCount)}`);
   const suffix = failures.length > names.length ? ` and ${failures.length - names.length} more` : "";
   return names.length > 0 ? [createElement("li", className, `${title}: ${names.join(", ")}${suffix}`)] : [];
 }
@@ -130,6 +141,7 @@ function setBadge(id, className, text) {
 function showSignIn() {
   clearTimeout(staleTimer);
   content.hidden = true;
+  hideOutsiderNotice();
   getElement("cell").replaceChildren();
   getElement("lookup-status").replaceChildren();
   getElement("sign-in").hidden = false;
