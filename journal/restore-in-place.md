@@ -76,5 +76,7 @@ them out, and every restore was `--all --delete-newer` from a backup under that 
 No order stayed pending. Beside a node of 60a4fa4, a backup with 27 pending messages and `--delete-newer` were refused, and a backup without messages was
 restored. After finalization the refused backup gave 88 orders for 88 units. A mistyped or empty `--from`, and another `--bucket`, deleted nothing.
 
+The alarms of 20 locked cells did not fire, and all had fired once within 12 s of an abort, although no client called those cells.
+
 A [mistyped type](bugs/backup/mistyped-selection.md) gave a false success. Still open: `--dry-run` writes no record by which it could recognize
 the fleet's `--bucket`, so with another one it lists the wrong newer cells. The real run refuses that bucket.

@@ -11,3 +11,6 @@
 **Test.** `RolloutGateTest.staysClosedAfterCanaryHasCrashedUntilItsNodeIsBack`.
 
 **Cost.** A script that omits `toVersion` also waits for up to 10 minutes, or until the failed node is started again.
+
+**Independent check.** A model that had not written the fix killed the canary of three node processes. `status` showed the closed gate through both survivors,
+also after one of them had restarted, and an open one once the canary's node ran the old version (1 run).
