@@ -65,3 +65,6 @@ All three clients passed at the first run, which proved little, so we broke each
 
 The proxy fabricates 410, because a real one takes three minutes. Outside the suite, both clients classified a node's real 410 correctly, with `applied` true and
 false. In Chromium, behind a proxy that dropped every third response to a POST, six increments counted to six, and 2^63 - 1 came back exact. CI runs no browser for this package.
+
+Both clients, installed from the release archive, also ran 40 concurrent callers each for 20 s against one of three nodes, while a second was killed and the third
+was stopped. All 6,677 commands succeeded, each with the expected count. None was a replay, so that run says little about the retries.
