@@ -77,6 +77,7 @@ failures follow, as they were written at the time; a note at the top says what a
 ## Clients
 
 - [Routing in the Java client](client-routing.md)
+- [A Java client for other teams' services](client-packaging.md)
 - [Hedging in the Java client](client-hedging.md)
 - [Missing members of a result](client-result-members.md)
 - [The fleet id that clients check](client-fleet-id.md)

@@ -28,6 +28,7 @@ final class Json {
   /** Encodes arguments, and reads the documents of the fleet itself. */
   static final JsonMapper MAPPER =
       JsonMapper.builder(FACTORY)
+          .annotationIntrospector(new ApplicationAnnotations())
           .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
           .disable(DateTimeFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
           .enable(DateTimeFeature.WRITE_DATES_WITH_ZONE_ID)

@@ -39,7 +39,8 @@ final class SealedTypes extends NopAnnotationIntrospector {
 
   @Override
   public @Nullable List<NamedType> findSubtypes(MapperConfig<?> config, Annotated annotated) {
-    return isSealedInterface(annotated) && !annotated.hasAnnotation(JsonTypeInfo.class)
+    return isSealedInterface(annotated)
+            && ApplicationAnnotations.findAnnotation(annotated, JsonTypeInfo.class) == null
         ? streamAlternatives(annotated.getRawType())
             .map(type -> new NamedType(type, type.getSimpleName()))
             .toList()
