@@ -35,11 +35,17 @@ public final class Application {
   private final Map<String, CellType> types;
   private final ApplicationConfig config;
   private final CellLogSink logSink;
+  private final CallTracer tracer;
 
-  private Application(Map<String, CellType> types, ApplicationConfig config, CellLogSink logSink) {
+  private Application(
+      Map<String, CellType> types,
+      ApplicationConfig config,
+      CellLogSink logSink,
+      CallTracer tracer) {
     this.types = new LinkedHashMap<>(types);
     this.config = config;
     this.logSink = logSink;
+    this.tracer = tracer;
   }
 
   /**
@@ -76,16 +82,24 @@ public final class Application {
                 .formatted(type.name(), duplicate.cellClass().getName(), cellClass.getName()));
       }
     }
-    return new Application(types, ApplicationConfig.EMPTY, new NodeLogSink());
+    return new Application(types, ApplicationConfig.EMPTY, new NodeLogSink(), CallTracer.NONE);
   }
 
   public Application withConfig(ApplicationConfig newConfig) {
-    return new Application(types, newConfig, logSink);
+    return new Application(types, newConfig, logSink, tracer);
   }
 
   /** Returns a copy whose cells log to {@code newLogSink} instead of the node's log. */
   public Application withLogSink(CellLogSink newLogSink) {
-    return new Application(types, config, newLogSink);
+    return new Application(types, config, newLogSink, tracer);
+  }
+
+  public Application withTracer(CallTracer newTracer) {
+    return new Application(types, config, logSink, newTracer);
+  }
+
+  public CallTracer getTracer() {
+    return tracer;
   }
 
   ApplicationConfig getConfig() {
@@ -112,7 +126,7 @@ public final class Application {
             .<Class<?>>map(type -> copy.initializeClass(type.cellClass().getName()))
             .toList();
     initializedNames.forEach(copy::initializeClass);
-    return new Application(fromClasses(cellClasses).types, config, logSink);
+    return new Application(fromClasses(cellClasses).types, config, logSink, tracer);
   }
 
   /**

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The cell API over one {@link Transaction}, owned by the same thread. */
 final class TransactionContext implements CellContext {
-  private static final ExecutionResult.Failed TIME_UNAVAILABLE =
+  static final ExecutionResult.Failed TIME_UNAVAILABLE =
       Failure.TIME_UNAVAILABLE.createResult(
           "The method reads the time, and the store's date contradicts the clocks of the cell's owner");
 
@@ -73,7 +73,7 @@ final class TransactionContext implements CellContext {
 
   /** Writes the logged events, unless this run was aborted and the node will repeat it. */
   void flushLog(ExecutionResult result) {
-    if (logger != null && !TIME_UNAVAILABLE.equals(result) && !SchemaGuard.PENDING.equals(result)) {
+    if (logger != null && !TransactionRunner.isRepeatedRun(result)) {
       logger.flushEvents(/* rolledBack= */ !(result instanceof ExecutionResult.Returned));
     }
   }
@@ -234,6 +234,7 @@ final class TransactionContext implements CellContext {
         OutboxEntry.newBuilder()
             .setType(target.getTypeName())
             .setId(cellId)
+            .setTraceParent(request.getTraceParent())
             .setMethod(target.getStoredName())
             .setArgument(encodeArgument(target, argument)));
   }

@@ -59,7 +59,18 @@ public final class TransactionRunner {
     return runMeteredTransaction(request, new MemoryMeter(state, UNLIMITED_BUDGET));
   }
 
+  /** Returns whether {@code result} ends a run that the node has aborted in order to repeat it. */
+  public static boolean isRepeatedRun(ExecutionResult result) {
+    return TransactionContext.TIME_UNAVAILABLE.equals(result) || SchemaGuard.PENDING.equals(result);
+  }
+
   ExecutionResult runMeteredTransaction(CellRequest request, MemoryMeter meter) {
+    return request.getTraceParent().isEmpty()
+        ? runRequest(request, meter)
+        : application.getTracer().traceMethod(request, traced -> runRequest(traced, meter));
+  }
+
+  private ExecutionResult runRequest(CellRequest request, MemoryMeter meter) {
     CellMethod method = application.findMethod(request).orElse(null);
     if (method == null || !method.acceptsRequest(request)) {
       // The entry node or the sender has checked the method, so it runs another version.

@@ -10,7 +10,6 @@ import io.cellfleet.core.spi.PeerTransport;
 import io.cellfleet.core.spi.memory.MemoryPlan;
 import io.cellfleet.core.storage.fleet.FleetTokens;
 import io.cellfleet.executor.Application;
-import io.cellfleet.executor.ApplicationConfig;
 import io.cellfleet.executor.ApplicationExecutor;
 import io.cellfleet.executor.ProcessMemory;
 import io.cellfleet.executor.ResultBudget;
@@ -60,10 +59,8 @@ public record FleetNodeFactory(
         FleetTokens.NONE);
   }
 
-  /** Returns a copy whose cells read {@code config}. */
-  public FleetNodeFactory withConfig(ApplicationConfig config) {
-    return new FleetNodeFactory(
-        application.withConfig(config), memoryPlan, storeFactory, configForPorts, tokens);
+  public FleetNodeFactory withApplication(Application newApplication) {
+    return new FleetNodeFactory(newApplication, memoryPlan, storeFactory, configForPorts, tokens);
   }
 
   @Override

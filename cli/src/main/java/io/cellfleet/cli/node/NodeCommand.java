@@ -2,12 +2,14 @@ package io.cellfleet.cli.node;
 
 import io.cellfleet.cli.Termination;
 import io.cellfleet.cli.logging.Logging;
+import io.cellfleet.executor.CallTracer;
 import io.cellfleet.executor.ProcessMemory;
 import io.cellfleet.server.FleetNodeFactory;
 import io.cellfleet.server.HeapPreallocator;
 import io.cellfleet.server.NodeServer;
 import io.cellfleet.server.ServerConfig;
 import io.cellfleet.server.http.ApiCertificate;
+import io.cellfleet.server.trace.TracerFactory;
 import io.cellfleet.server.warmup.WarmUp;
 import io.cellfleet.store.FaultSettings;
 import io.cellfleet.store.LocalStore;
@@ -67,6 +69,8 @@ final class NodeCommand implements Callable<Integer> {
   @Option(names = "--watch-snapshot-dir", hidden = true)
   @Nullable Path snapshotDirectory;
 
+  private CallTracer tracer = CallTracer.NONE;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Termination.haltOnFatalError();
@@ -74,10 +78,15 @@ final class NodeCommand implements Callable<Integer> {
     ProcessMemory.checkMachineMemory();
 
     CompletableFuture<Void> signal = Termination.interceptSignals();
-    if (snapshotDirectory == null) {
-      runNode(signal, () -> {});
-    } else {
-      runReloadingNode(snapshotDirectory, signal);
+    tracer = TracerFactory.createTracer(System.getenv(), node.nodeId);
+    try {
+      if (snapshotDirectory == null) {
+        runNode(signal, () -> {});
+      } else {
+        runReloadingNode(snapshotDirectory, signal);
+      }
+    } finally {
+      tracer.close();
     }
     return ExitCode.OK;
   }
@@ -125,7 +134,12 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   private FleetNodeFactory createNodeFactory() throws IOException {
-    return node.createNodeFactory(listeners).withConfig(appConfig.createConfig(System.getenv()));
+    FleetNodeFactory factory = node.createNodeFactory(listeners);
+    return factory.withApplication(
+        factory
+            .application()
+            .withConfig(appConfig.createConfig(System.getenv()))
+            .withTracer(tracer));
   }
 
   private void logJoin(NodeServer server) {

@@ -46,7 +46,8 @@ public final class CellApi implements HttpApi {
     this.scheduler = scheduler;
     this.token = token;
     this.routes = new RoutesEndpoint(node);
-    this.methods = new MethodRouter(node, application, new CellCalls(node, tracer));
+    this.methods =
+        new MethodRouter(node, application, new CellCalls(node, tracer, application.getTracer()));
   }
 
   @Override

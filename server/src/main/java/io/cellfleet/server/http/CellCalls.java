@@ -8,11 +8,13 @@ import io.cellfleet.core.cell.routing.ClientRequest;
 import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.executor.CallTracer;
 import io.cellfleet.executor.codec.DecimalQuoter;
 import io.cellfleet.server.trace.RequestTracer;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes a parsed request to the node, and completes its response with decimals and timing. */
@@ -30,10 +32,12 @@ final class CellCalls {
 
   private final Node node;
   private final RequestTracer tracer;
+  private final CallTracer callTracer;
 
-  CellCalls(Node node, RequestTracer tracer) {
+  CellCalls(Node node, RequestTracer tracer, CallTracer callTracer) {
     this.node = node;
     this.tracer = tracer;
+    this.callTracer = callTracer;
   }
 
   Call prepareCall(
@@ -41,6 +45,7 @@ final class CellCalls {
       ByteString argument,
       long maxDeadlineDateSeconds,
       @Nullable DecimalQuoter quoter) {
+    Consumer<CellResponse> spanFinisher = callTracer.startRequest(cellRequest);
     var request =
         ClientRequest.of(cellRequest.setArgument(argument).build())
             .withMaxDeadline(maxDeadlineDateSeconds);
@@ -62,7 +67,8 @@ final class CellCalls {
                               request.request(),
                               convertDecimals(request.request(), response.toCellResponse(), quoter),
                               isFinalized,
-                              startNanos)));
+                              startNanos,
+                              spanFinisher)));
         });
   }
 
@@ -84,7 +90,12 @@ final class CellCalls {
   }
 
   private FullHttpResponse encodeTracedResponse(
-      CellRequest request, CellResponse cellResponse, boolean isFinalized, long startNanos) {
+      CellRequest request,
+      CellResponse cellResponse,
+      boolean isFinalized,
+      long startNanos,
+      Consumer<CellResponse> spanFinisher) {
+    spanFinisher.accept(cellResponse);
     FullHttpResponse response = CellResponses.encodeResponse(cellResponse);
     if (request.getExplicitNulls() && isFinalized) {
       response.headers().add(CELL_NULLS, EXPLICIT_NULLS);

@@ -112,7 +112,12 @@ final class MethodRouter {
           HttpResponseStatus.BAD_REQUEST, "invalid_id", String.valueOf(e.getMessage()));
     }
     TraceParent.parseTraceId(request.headers().getAll(TRACEPARENT))
-        .ifPresent(cellRequest::setTraceId);
+        .ifPresent(traceId -> {
+          cellRequest.setTraceId(traceId);
+          if (application.getTracer().isEnabled()) {
+            cellRequest.setTraceParent(request.headers().get(TRACEPARENT));
+          }
+        });
     return routeMethod(request, cellRequest, target.query());
   }
 

@@ -250,6 +250,7 @@ public final class WakeupRunner {
         command
             .setMethod(entry.getMethod())
             .setArgument(entry.getArgument())
+            .setTraceParent(entry.getTraceParent())
             .setDelivery(
                 Delivery.newBuilder()
                     .setPreviousKey(previousKey)
