@@ -98,6 +98,9 @@ failures follow, as they were written at the time; a note at the top says what a
 - [A backup pauses messages, not writes](backup-cut.md)
 - [Restoring in place: locks with a number instead of a wait](restore-in-place.md)
 - [Bulk commands keep no record of their progress](bulk-commands.md)
+- [`dev --watch` restarts the node inside its JVM](dev-watch.md)
+- [Cell code logs after its method ends, and reads configuration by name](cell-logger.md)
+- [Spans come from the OpenTelemetry SDK, outside `core`](tracing.md)
 - [Looking up a cell from the dashboard](cell-lookup.md)
 
 ## Verification
