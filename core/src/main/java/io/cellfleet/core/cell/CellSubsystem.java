@@ -74,7 +74,8 @@ public final class CellSubsystem {
             shardState.loader,
             responseGate,
             recovery.orphans::findRedirect);
-    // A refusal by the owner has already cost a forward, so its limit exceeds any router's.
+    // The owner's admission limit exceeds that of any entry node, because a request that the owner
+    // refuses has already cost a forward.
     var admission = new AdmissionControl(config, shardState.backlog, memory, activity.monitor);
     messageGate = new MessageGate();
     var runner =

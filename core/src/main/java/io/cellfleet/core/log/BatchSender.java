@@ -30,12 +30,16 @@ final class BatchSender {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(5);
 
   /**
-   * If two writers are this late, the third log is used too. That is the own log, and those of a
-   * whole fleet need many PUTs.
+   * The delay after which a batch also goes to the log after the standby. That is this node's own
+   * log, and the delay is long because a fleet in which every node writes its own log needs many
+   * PUTs.
    */
   private static final Duration WRITER_TIMEOUT = Duration.ofMillis(700);
 
-  /** Under throttling or congestion more logs make things worse, so all delays are longer. */
+  /**
+   * Multiplies the delays in {@link #isOverdue} while the store is throttled or congested, because
+   * sending to more logs would add to its load.
+   */
   private static final int THROTTLED_DELAY_FACTOR = 4;
 
   /** {@code logs} have received the batch and have not refused it. */
@@ -106,7 +110,10 @@ final class BatchSender {
         : Duration.ofNanos(scope.readNanos() - pendingBatches.element().sendNanos());
   }
 
-  /** Describes the latest answer of a log, which is the one that a confirmation's callback sees. */
+  /**
+   * Returns the timing of the latest append response. In a callback of {@link #sendRecords}, that
+   * is the response that confirmed the batch.
+   */
   CommitTiming getLatestTiming() {
     return latestTiming;
   }
@@ -137,7 +144,8 @@ final class BatchSender {
       return;
     }
     checkTask.requestRun();
-    // If no log confirms anything, the store is at fault, and another writer would not help.
+    // Report firstLog as slow only if no pending batch is old, which shows that another log
+    // confirms them. Otherwise the store itself is slow, and another writer would not help.
     LogDescriptor firstLog = selector.getLogs().getFirst();
     if (isOverdue(firstLog, WRITER_TIMEOUT)
         && getOldestAge().compareTo(WRITER_TIMEOUT.dividedBy(2)) < 0) {

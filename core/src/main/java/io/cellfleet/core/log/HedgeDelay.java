@@ -10,7 +10,10 @@ final class HedgeDelay {
 
   private static final int DEVIATION_FACTOR = 4;
 
-  /** Consecutive batches share segments, so this many samples hold few independent ones. */
+  /**
+   * The length of the moving average. It is large because consecutive batches share a segment, so
+   * their latencies are correlated.
+   */
   private static final int SMOOTHING_SAMPLE_COUNT = 512;
 
   /** With a fast store, shorter delays would hedge on the jitter of the network. */

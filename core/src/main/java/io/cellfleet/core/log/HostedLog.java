@@ -28,7 +28,10 @@ import java.util.stream.LongStream;
  * slot is deleted only after the writer's lease has published a floor at or above it.
  */
 final class HostedLog {
-  /** A log that has had no records for this long would make a PUT for a barrier alone. */
+  /**
+   * {@link #appendBarrier} refuses a barrier if no records were appended for this long, because the
+   * barrier would then need a PUT of its own.
+   */
   private static final Duration IDLE_PERIOD = Duration.ofMillis(25);
 
   private record RetainedBatch(long index, long appendNanos, LogBatch batch) {}
@@ -142,8 +145,9 @@ final class HostedLog {
   }
 
   /**
-   * Publishes the highest possible floor, and then deletes the slots below it. The floor's own slot
-   * stays, so that a listing still bounds the floor if the lease is lost.
+   * Publishes in the lease the highest {@code floor_slot} up to which all records are released, and
+   * then deletes the slots below it. The floor slot itself is kept, so that a listing still bounds
+   * the floor if the lease is lost.
    */
   void truncateLog() {
     if (erased) {
@@ -153,9 +157,9 @@ final class HostedLog {
         && lastBatchHasRecords
         && !writer.isStopped()
         && writer.getUnconfirmedBytes() == 0) {
-      // The slot that stays in an idle log must not hold the bytes of a cell that is later deleted.
-      // It would repeat any batch that is unconfirmed here, even one that another log has
-      // committed.
+      // Append an empty batch, so that the floor slot, which is kept, holds no data of a cell that
+      // may later be deleted. This requires getUnconfirmedBytes() == 0: the new segment would
+      // repeat every batch that is unconfirmed here, even one that another log has committed.
       lastBatchHasRecords = false;
       writer.appendBatch(ByteString.EMPTY, /* recordCount= */ 0);
     }
@@ -165,7 +169,8 @@ final class HostedLog {
             .min()
             .orElse(Long.MAX_VALUE);
     long oldFloor = floorSlot;
-    // A stopped log cannot write an empty segment, so it loses every slot once all is released.
+    // A stopped log cannot write that empty segment, so once all records are released, its floor
+    // slot is deleted too.
     erased = writer.isStopped() && retainedBatches.isEmpty();
     long newFloor = erased ? writer.getLatestSlot() : writer.raiseFloor(releasedIndex);
     long endSlot = erased ? newFloor + 1 : newFloor;

@@ -14,7 +14,10 @@ import java.util.concurrent.CompletableFuture;
  * shares a segment with writes. If the log is idle or slow, a GET of the lease does it instead.
  */
 public final class LogBarrier implements OwnershipCheck {
-  /** Before this time, a GET would rarely answer first. */
+  /**
+   * The minimum wait for the barrier before {@code fallback} reads the lease. A GET that started
+   * earlier would rarely complete before the barrier.
+   */
   private static final Duration MIN_TIMEOUT = Duration.ofMillis(120);
 
   private final TaskScope scope;

@@ -42,7 +42,10 @@ import org.slf4j.LoggerFactory;
 public final class LogHost {
   private static final Logger logger = LoggerFactory.getLogger(LogHost.class);
 
-  /** A window spans the slowest normal store request at the log's interval. */
+  /**
+   * How many slots a writer may start beyond its highest confirmed slot. Each window, multiplied by
+   * its log's segment interval, covers the slowest normal store request.
+   */
   private static final int OWN_LOG_WINDOW = 6;
 
   private static final int SHARED_LOG_WINDOW = 40;
@@ -51,17 +54,27 @@ public final class LogHost {
   private static final Duration TRUNCATION_INTERVAL = Duration.ofMillis(500);
 
   /**
-   * A client that has gone quiet releases nothing, so after this time its lease is read instead.
+   * A client reports its {@code released_sequence} only in append requests. If one of its records
+   * stays unreleased for this long, the value is read from the client's lease instead.
    */
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(6);
 
-  /** Every segment lists the cover since the floor, so a log whose floor is stuck is replaced. */
+  /**
+   * A shared log is stopped, and so replaced, if a record stays unreleased for this long. Every
+   * segment lists the {@code cover_slots} above the floor, and that list grows until the floor
+   * advances.
+   */
   private static final Duration MAX_FLOOR_AGE = Duration.ofSeconds(30);
 
-  /** Above this, a shared log refuses records, and their owners spread over other logs. */
+  /**
+   * A shared log with this many unconfirmed bytes refuses appends, so its clients use other logs.
+   */
   private static final long MAX_UNCONFIRMED_BYTES = 4 << 20;
 
-  /** The same for unreleased records, which the recovery of this node would have to read. */
+  /**
+   * A shared log also refuses appends at this many bytes of unreleased records, which a recovery of
+   * this node would have to read.
+   */
   private static final long MAX_RETAINED_BYTES = 64 << 20;
 
   private final TaskScope scope;
@@ -186,7 +199,10 @@ public final class LogHost {
     return scope.hasElapsed(lastAppendNanos, duration);
   }
 
-  /** Stops all logs for good and says so in {@code draft}, so that nobody has to seal them. */
+  /**
+   * Stops all logs permanently and sets their {@code closed} field in {@code draft}, so that no
+   * recovery has to seal them.
+   */
   public void closeLogs(Lease.Builder draft) {
     closed = true;
     for (HostedLog log : logs) {

@@ -35,7 +35,10 @@ import org.jspecify.annotations.Nullable;
  * {@code j <= highestConfirmedSlot + window}; and a slot's bytes never change once it has started.
  */
 final class LogWriter {
-  /** Bounds the bytes that overlap costs: above it, segments become fewer and larger. */
+  /**
+   * Multiplied by the window, limits {@code inFlightBytes}. At the limit no PUT starts, so segments
+   * become fewer and larger and repeat fewer bytes.
+   */
   private static final long IN_FLIGHT_BYTES_PER_SLOT = 192 << 10;
 
   /** Without new batches, another segment starts when the latest one has been pending this long. */
@@ -65,7 +68,10 @@ final class LogWriter {
 
   private final Queue<Chunk> unconfirmedChunks = new ArrayDeque<>();
 
-  /** Few confirmed slots, in ascending order, that hold every confirmed batch above the floor. */
+  /**
+   * A small set of confirmed slots, in ascending order, that together hold every confirmed batch
+   * above {@code floorSlot}. Each new segment lists them as {@code cover_slots}.
+   */
   private final List<CoverSlot> cover = new ArrayList<>();
 
   private @Nullable StartedSlot latestSlot;
@@ -167,8 +173,8 @@ final class LogWriter {
       scheduleHedge();
       return;
     }
-    // The slot is chosen on admission, so under throttling it includes what arrived while it
-    // waited.
+    // startAttempt builds the segment only when the request is admitted, so under throttling the
+    // segment includes the batches that arrived during the wait.
     var admitted = new CompletableFuture<StartedSlot>();
     awaitingAdmission = true;
     CompletableFuture<StoreResult> attempt =

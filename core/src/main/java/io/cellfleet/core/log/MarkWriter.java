@@ -34,8 +34,9 @@ import org.jspecify.annotations.Nullable;
  * segments were deleted would equal one whose writer crashed before it sent them.
  *
  * <p>Invariant: a mark names only a confirmed slot, and the lease lists a mark that names at least
- * the slot of each acknowledged record. Several marks take turns, so that a slow PUT delays nobody.
- * They are replaced by a new set now and then, which bounds the versions of each key.
+ * the slot of each acknowledged record. Writes rotate over {@code MARKS_PER_SET} objects, so that a
+ * slow PUT does not block the next. A new set replaces them after {@code WRITES_PER_SET} writes,
+ * which bounds the versions of each key.
  */
 public final class MarkWriter {
   private static final int MARKS_PER_SET = 8;
@@ -201,7 +202,10 @@ public final class MarkWriter {
                 }));
   }
 
-  /** Every write of the current set names a slot at least as high as all earlier sets do. */
+  /**
+   * Removes the earlier sets from the lease and deletes them. Call only after a mark of the current
+   * set names a slot, which is then at least as high as any slot that the earlier sets name.
+   */
   private void dropEarlierSets() {
     long setIndex = getSetIndex();
     if (firstIndex < setIndex) {

@@ -28,7 +28,10 @@ import java.util.concurrent.CompletableFuture;
 final class RecordObjects {
   private static final Duration SWEEP_INTERVAL = Duration.ofMinutes(5);
 
-  /** A longer listing crosses the delete markers of a versioned bucket, which erases nothing. */
+  /**
+   * A sweep deletes nothing if its listing needs more pages. Such a listing consists of the delete
+   * markers of a versioned bucket, in which a deletion erases no data anyway.
+   */
   private static final int MAX_LISTED_PAGES = 16;
 
   private final TaskScope scope;

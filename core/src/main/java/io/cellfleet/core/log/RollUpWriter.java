@@ -34,8 +34,8 @@ public final class RollUpWriter {
   private static final Duration INTERVAL = Duration.ofSeconds(2);
 
   /**
-   * When a log's writer fails with its clients, each recovery reads that log back to the last
-   * roll-up.
+   * Caps the roll-up interval in a large fleet. If a log's writer fails together with its clients,
+   * each client's recovery must read that log back to the client's last roll-up.
    */
   private static final Duration MAX_INTERVAL = Duration.ofSeconds(4);
 

@@ -72,8 +72,10 @@ final class SegmentPacer {
   }
 
   /**
-   * A millisecond is worth more to a busier fleet, but less than in proportion, so that a small
-   * fleet stays fast. A longer minimum interval raises the price, and so lengthens every choice.
+   * Returns the predicted latency plus the price of the PUTs, in milliseconds, for
+   * {@code INTERVAL_FACTORS[index]}. The price falls with the square root of
+   * {@code recordsPerSecond}, not linearly, so that a lightly loaded fleet still commits quickly.
+   * It rises with {@code minInterval}, which favors larger factors.
    */
   private double computeCost(int index) {
     return predictionsMillis[index]
@@ -85,7 +87,8 @@ final class SegmentPacer {
     double commitMillis = Double.POSITIVE_INFINITY;
     double totalMillis = 0;
     for (int index = count - 1; index >= 0; index--) {
-      // A record that the next segment holds first commits with that one, or with a later one.
+      // A record commits when the first PUT that holds it completes: that of segment index, or that
+      // of a later segment, which starts at least intervalMillis later.
       commitMillis = Math.min(latenciesMillis[index], commitMillis + intervalMillis);
       totalMillis += commitMillis;
     }

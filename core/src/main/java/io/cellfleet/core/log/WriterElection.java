@@ -23,8 +23,8 @@ import java.util.List;
 final class WriterElection {
 
   /**
-   * With more logs than this, each slows down. The fleet's segments and their deletes then stay
-   * below 60% of S3's write limit per prefix.
+   * If {@code logCount} exceeds this value, each log's segment interval grows in proportion. The
+   * fleet's segment PUTs and deletes then stay below 60% of S3's write limit per prefix.
    */
   private static final double FULL_RATE_LOG_COUNT = 2;
 
@@ -33,7 +33,10 @@ final class WriterElection {
 
   private static final Duration MIN_BATCH_INTERVAL = Duration.ofMillis(1);
 
-  /** Bounds a writer's calls to 12,500 per second. More would queue for longer than this waits. */
+  /**
+   * Limits a writer to 12,500 append calls per second. At a higher rate, calls would queue at the
+   * writer for longer than the batch interval delays them.
+   */
   private static final Duration BATCH_INTERVAL_PER_CLIENT = Duration.ofNanos(80_000);
 
   /** A log is dropped only after it has been unnecessary this long, so the count does not flap. */

@@ -94,7 +94,10 @@ public final class AdmissionControl {
     backlog.retainVersion(sequence, copiedBytes);
   }
 
-  /** The argument of a restore is a whole cell, which may exceed the limit by itself. */
+  /**
+   * Returns the size that {@code request} adds to {@code argumentBytes}. It is capped because the
+   * argument of a restore is a whole cell, which alone may exceed {@code maxArgumentBytes}.
+   */
   private long countArgumentBytes(CellRequest request) {
     return Math.min(request.getArgument().size(), maxArgumentBytes / 4);
   }

@@ -31,7 +31,10 @@ import java.util.function.Function;
  */
 public final class CellAccess {
 
-  /** Longer than the backoff of a wakeup, or of a client that follows {@code Retry-After}. */
+  /**
+   * How long {@link #retainForRetry} prevents eviction. It exceeds the backoff of a wakeup, and
+   * that of a client that follows {@code Retry-After}.
+   */
   private static final Duration RETRY_RETENTION = Duration.ofSeconds(6);
 
   /** A step that runs on a cell, in the same event loop task as the check. */
@@ -151,7 +154,9 @@ public final class CellAccess {
   }
 
   /**
-   * If the load outlasted the request, the retry must find the cell, or it would fare no better.
+   * Protects the loaded cell from eviction for {@code RETRY_RETENTION} if {@code invocation} has
+   * waited for at least {@code SOCKET_TIMEOUT}. Such a request may already have timed out, and if
+   * the cell were evicted before the retry, the retry would time out on the same slow load.
    */
   private void retainForRetry(Invocation invocation, Shard shard) {
     if (scope.hasElapsed(invocation.arrivalNanos(), RequestDeadline.SOCKET_TIMEOUT)) {

@@ -22,7 +22,11 @@ public final class CellErrors {
           "overloaded",
           "This node has reached its limit of result bytes in progress");
 
-  /** The same for a command, which has already run and therefore must not be refused. */
+  /**
+   * Replaces a command's result that does not fit the node's memory for results. The command has
+   * already run, so the kind is {@code OUTCOME_UNKNOWN}: {@code OVERLOADED} would claim that it had
+   * no effect.
+   */
   public static final CellResponse COMMAND_RESULT_DISCARDED =
       buildResponse(
           ErrorKind.OUTCOME_UNKNOWN,

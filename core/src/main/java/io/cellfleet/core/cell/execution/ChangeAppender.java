@@ -84,7 +84,8 @@ final class ChangeAppender {
       LogRecord.Builder record,
       Shard shard,
       ResidentCell cell) {
-    // Under the same generation the state is unchanged: this command is still first in its queue.
+    // The cell's version cannot have changed: accessCell has checked the shard's generation, and
+    // this command is still the first in the cell's queue.
     checkState(
         cell.getAppliedState().version() == write.change().getPreviousVersion(),
         "Cell %s changed while a command ran on version=%s",

@@ -55,14 +55,16 @@ record CommandEvaluator(
     if (keyOutcome.isPresent()) {
       return keyOutcome;
     }
-    // After the lookup, because the refusal says that the command has not been applied.
+    // Check the lock after the idempotency lookup. CELL_LOCKED tells the client that the command
+    // has not been applied, which would be false for a repeat.
     if (RestoreSteps.isLocked(state.data()) && !invocation.request().hasRestoreStep()) {
       return Optional.of(RestoreRequests.CELL_LOCKED);
     }
     if (!hasCapacityForRecord(state)) {
       return Optional.of(TOO_MANY_RECORDS);
     }
-    // After the lookup, because a command's own write makes the precondition of its repeat false.
+    // Check the precondition after the idempotency lookup. A command's own write changes the cell's
+    // version, so its repeat would fail the precondition instead of getting the stored reply.
     CellRequest request = invocation.request();
     Optional<ExecutionResult> failure =
         request.hasRefusal()
@@ -84,8 +86,10 @@ record CommandEvaluator(
   }
 
   /**
-   * An incarnation that starts without a peer expires no record for as long as the retention lasts.
-   * Meanwhile it has capacity for the previous owner's records beside its own.
+   * Returns whether {@code state} may get another idempotency record. An incarnation that starts
+   * without a peer expires no record for one retention period. So records from before
+   * {@code retentionStartSeconds} do not count towards {@code getMaxReplyBytes()} while the total
+   * is below twice that limit.
    */
   private boolean hasCapacityForRecord(CellState state) {
     long limitBytes = config.getMaxReplyBytes();
@@ -131,8 +135,8 @@ record CommandEvaluator(
         && !(usesFormat2 && FinalFailures.isFinal(error) && !invocation.request().getRestore())) {
       return false;
     }
-    // A system command checks the state for its own repeats, and its record would count as a
-    // receipt.
+    // A system command gets no idempotency record: it detects its repeats from the cell's state,
+    // and Inbox would take a record under a message's key for a receipt.
     return !invocation.attempt().getSoleAttempt()
         && !SystemCommands.isSystemCommand(invocation.request());
   }

@@ -42,7 +42,10 @@ sealed interface CommandOutcome {
    */
   record Deferral(Supplier<CompletableFuture<Invocation>> preparation) implements CommandOutcome {}
 
-  /** The command has run, and {@link CommandEvaluator#evaluateResult} has yet to. */
+  /**
+   * The command has run, but {@link CommandEvaluator#evaluateResult} has not yet processed
+   * {@code result}.
+   */
   record Unevaluated(ExecutionResult result) implements CommandOutcome {}
 
   /** The command has run and changes nothing. */

@@ -36,7 +36,8 @@ final class CommandQueue {
       new ArrayDeque<>(1);
 
   /**
-   * How long the latest command to start had waited, since {@link #handlerTimeoutNanos} at most.
+   * The queue wait of the most recently started command, measured from its arrival or from
+   * {@link #handlerTimeoutNanos}, whichever is later.
    */
   private long latestWaitNanos;
 
@@ -91,7 +92,8 @@ final class CommandQueue {
       return scope.compute(() -> RestoreRequests.executeCommand(first, state, evaluator));
     }
     if (first.request().hasRefusal()) {
-      // The executor keeps state for each method, and must not see the names that clients invent.
+      // Bypass the executor. It keeps state per method name, and a refused request may have any
+      // name that a client sent, so that state would grow without limit.
       return completedFuture(evaluator.findEarlyOutcome(first, state).orElseThrow());
     }
     if (SystemCommands.isSystemCommand(first.request())) {

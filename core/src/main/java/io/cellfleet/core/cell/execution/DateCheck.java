@@ -65,7 +65,11 @@ public final class DateCheck {
     return true;
   }
 
-  /** A message whose predecessor is missing may have overtaken it here, and so follows it. */
+  /**
+   * Returns whether {@code result} requires a second run after the round trip. That includes
+   * {@code message_out_of_order}: the sender's previous message may be waiting in {@code retries},
+   * and deferring this one too restores their order.
+   */
   private static boolean needsCheck(ExecutionResult result) {
     return result instanceof ExecutionResult.Failed(CellError error)
         && (error.getCode().equals(CellErrors.TIME_UNAVAILABLE_CODE)

@@ -39,8 +39,9 @@ final class EvaluatorFactory {
   }
 
   /**
-   * Returns whether {@code result} is a failure that the end of a deploy may resolve. This visits
-   * every member, so it is no part of the evaluator that each command needs.
+   * Returns whether {@code result} is a failure that the end of a deploy may resolve. This may
+   * iterate over all members, so {@link #createEvaluator}, which runs for every command, does not
+   * compute it.
    */
   boolean isFailureOfDeploy(ExecutionResult result) {
     return result instanceof ExecutionResult.Failed(CellError error)

@@ -6,7 +6,7 @@ import io.cellfleet.core.proto.CellError;
  * Decides which failures of a command are recorded under its idempotency key.
  *
  * <p>A record stops a delayed attempt from applying a command that has been reported as failed. It
- * also makes every repeat fail, so a failure that ends by itself must have none.
+ * also makes every repeat fail, so a transient failure must not be recorded.
  */
 public final class FinalFailures {
   private FinalFailures() {}

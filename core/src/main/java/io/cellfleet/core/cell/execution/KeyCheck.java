@@ -31,7 +31,10 @@ import java.util.concurrent.CompletableFuture;
  * <p>The node's event loop owns each instance, and any thread may use a {@link Snapshot}.
  */
 public final class KeyCheck {
-  /** The owner refuses before the entry node gives up with an unknown outcome. */
+  /**
+   * Limits the read of the key files. It is shorter than {@code ROUTING_TIMEOUT}, so that the
+   * client gets a definite refusal instead of the entry node's {@code outcome_unknown}.
+   */
   private static final Duration READ_TIMEOUT = RequestDeadline.SOCKET_TIMEOUT;
 
   private static final CellResponse NO_MEMORY =

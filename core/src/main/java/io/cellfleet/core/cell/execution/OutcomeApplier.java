@@ -50,7 +50,8 @@ final class OutcomeApplier {
 
   /** Completes when the cell's next command may run, which is before the change commits. */
   CompletableFuture<Void> applyOutcome(CommandTurn turn, CommandOutcome outcome) {
-    // A record expires by its date, which therefore must not be older than its command's turn.
+    // An idempotency record expires by its date. If outcome was computed speculatively with another
+    // stampSeconds, evaluate it again, so that the record does not expire early.
     long stampSeconds = evaluators.getStampSeconds();
     return applyCurrentOutcome(
         turn,
@@ -68,7 +69,8 @@ final class OutcomeApplier {
     switch (outcome) {
       case CommandOutcome.Repeat(IdempotencyRecord record) -> {
         if (!invocation.isRepeatOf(record.reply())) {
-          // The other command's record may expire before an earlier attempt of this one arrives.
+          // The key belongs to a different command. This is not a definite refusal: that command's
+          // record may expire before a delayed attempt of this one arrives, which would then run.
           gate.releaseObservation(invocation, turn.observedSequence(), CellErrors.KEY_REUSED);
         } else if (tryRetainReplay(invocation, record.reply())) {
           return answerRepeat(turn, record);

@@ -27,7 +27,10 @@ public final class RequestDeadline {
   /** The longest wait for the event loop, at the entry node and again at the owner. */
   public static final Duration QUEUE_TIMEOUT = computePercentage(10);
 
-  /** Replaces {@link #QUEUE_TIMEOUT} for a few requests, whose refusal would help no other. */
+  /**
+   * Replaces {@link #QUEUE_TIMEOUT} while few requests are queued, because refusing them would not
+   * speed up any other request.
+   */
   public static final Duration LIGHT_LOAD_QUEUE_TIMEOUT = computePercentage(30);
 
   /** No owner runs the request later. Allows for the age and the resolution of the store date. */

@@ -60,12 +60,15 @@ public final class ResponseGate {
   }
 
   /**
-   * A successor may have deleted the object, so even this error needs ownership to be confirmed.
+   * Answers {@code invocation} with the error for {@code corruption}. A missing or damaged object
+   * is reported only after an ownership check, because a successor may have deleted it
+   * legitimately.
    */
   void releaseCorruption(Invocation invocation, CorruptObjectException corruption) {
     CellResponse error = CellErrors.buildCorruptionResponse(corruption);
     if (corruption.isUnreadable()) {
-      // A refusal has no generation, so it settles no earlier attempt of the command.
+      // refuseRequest sets no generation, so the entry node does not take this error as the outcome
+      // of earlier attempts of the command.
       invocation.refuseRequest(error);
     } else {
       releaseObservation(invocation, 0, error);

@@ -79,7 +79,9 @@ final class RestoreRequests {
               RestoreSteps.executeStep(request.getRestoreStep(), request.getArgument(), state))
           : NOT_FINALIZED;
     }
-    // A restore with locks does not wait for the deadline of this request, but changes the version.
+    // This replacement has no lock and may be delayed past a restore with locks, which does not
+    // wait for its deadline. If such a restore has run, accept the replacement only with If-Match,
+    // which detects that restore because it changes the cell's version.
     return RestoreSteps.hasProgress(state.data()) && !request.getPrecondition().hasIfMatch()
         ? LOCK_REQUIRED
         : new CommandOutcome.Unevaluated(

@@ -96,7 +96,9 @@ public final class SystemCommands {
   }
 
   /**
-   * A rejection is the handler's decision, and consumes the trigger. After a failure it is retried.
+   * Runs the handler on {@code state} with {@code consumption}, the write that consumes the alarm
+   * or message. If the handler returns or rejects, that write is part of the result. If it fails,
+   * the write is dropped, so the alarm or message is retried.
    */
   private static CompletableFuture<ExecutionResult> runHandler(
       CellRequest request, CellState state, ExecutionResult consumption, CellExecutor executor) {

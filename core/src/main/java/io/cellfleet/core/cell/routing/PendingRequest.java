@@ -91,7 +91,10 @@ final class PendingRequest {
     return attemptRoute;
   }
 
-  /** Returns the encoded answer that replaces an owner's for which this node has no memory. */
+  /**
+   * Returns the encoded error that replaces the owner's response if this node has no memory for
+   * that response.
+   */
   ByteString getOverloadResponse() {
     return request.getCommand() ? COMMAND_OVERLOAD_RESPONSE : QUERY_OVERLOAD_RESPONSE;
   }
@@ -160,7 +163,9 @@ final class PendingRequest {
   }
 
   /**
-   * A replay of one of this request's own attempts is no replay to the client, which sent it once.
+   * Returns the response in {@code answer}. If it replays one of {@code sentCommands}, clears
+   * {@code replayed} and restores that attempt's generation and owner, because the client sent the
+   * command only once.
    */
   private CellResponse restoreOriginalReply(ForwardResponse answer) {
     for (SentCommand sent : sentCommands) {

@@ -145,7 +145,10 @@ public final class Router {
     pendingRequests.listElements().forEach(pending -> pending.completeWithResponse(error));
   }
 
-  /** With a key, a command whose response was lost can be forwarded again. */
+  /**
+   * Gives a command without an idempotency key a random one, so that it can safely be forwarded
+   * again if its response is lost.
+   */
   private ClientRequest addMissingKey(ClientRequest original) {
     if (original.hasIdempotencyKey() || !original.request().getCommand()) {
       return original;

@@ -21,12 +21,18 @@ import java.util.function.Supplier;
 final class CommandBudget {
   private static final int COMMAND_OVERHEAD_BYTES = 4 << 10;
 
-  /** One full page can be in flight. */
+  /**
+   * The ratio of the node's capacity to {@code maxPageBytes}, which also limits the bytes in
+   * flight.
+   */
   private static final int PAGES_PER_NODE = 8;
 
   private static final int PAGES_PER_CELL = 2;
 
-  /** It takes this many slow receivers to delay the commands of all others. */
+  /**
+   * One receiver may have {@code maxPageBytes / RECEIVERS_PER_PAGE} in flight, so fewer slow
+   * receivers than this cannot fill {@code nodeLimiter}.
+   */
   private static final int RECEIVERS_PER_PAGE = 4;
 
   private static final int MAX_IN_FLIGHT_COMMANDS_PER_CELL = 128;

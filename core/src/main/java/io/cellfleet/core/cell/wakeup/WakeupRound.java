@@ -45,7 +45,10 @@ final class WakeupRound {
   /** Passed on to the next round. */
   private final List<SlowReceivers> slowReceivers;
 
-  /** Without their arguments, which would stay in memory after the cell's eviction. */
+  /**
+   * The alarms that have failed in this round. Their arguments are cleared, because they would
+   * otherwise stay in memory after the cell's eviction.
+   */
   private final Set<Alarm> failedAlarms = new HashSet<>();
 
   /** Those of this and the previous round's failed alarms whose own handler has failed. */
@@ -190,7 +193,8 @@ final class WakeupRound {
       }
       selected.add(alarm);
     }
-    // A handler that exceeds a limit quarantines its method, and with it the alarms behind it.
+    // Run defectiveAlarms last: a handler that exceeds a limit quarantines its method, which would
+    // also fail the alarms that follow it.
     selected.sort(Comparator.comparing(alarm -> defectiveAlarms.contains(removeArgument(alarm))));
     return selected;
   }
@@ -214,7 +218,11 @@ final class WakeupRound {
     return queues;
   }
 
-  /** An entry takes two steps, so only the second selection of a page frees its space. */
+  /**
+   * Advances {@code firstReceiverHash} past {@code lastReceiverHash} on every second call. An
+   * outbox entry needs a delivery and then a release of its receipt, so a page must be selected
+   * twice before its entries are removed.
+   */
   private void finishFullPage(long lastReceiverHash) {
     if (pageRepeated) {
       firstReceiverHash = lastReceiverHash + 1;

@@ -94,7 +94,8 @@ public final class WakeupRunner {
 
   /** Returns the errors that require a backoff. */
   CompletableFuture<List<CellError>> wakeCell(CellId cell, long generation, WakeupRound round) {
-    // The deadline precedes the read; Inbox says why.
+    // Compute the deadline before reading the state. Inbox explains why deduplication needs this
+    // order.
     long deadline = router.computeDeadline();
     CommandSender sender =
         command ->
@@ -113,7 +114,9 @@ public final class WakeupRunner {
   }
 
   /**
-   * A command that cannot succeed fails without delay, so that it holds no budget of the others.
+   * Routes {@code command} within its {@link CommandBudget}. It fails with {@code NOT_SENT} if
+   * {@code deadline} has passed or the receiver's owner is unreachable, so that it holds no budget
+   * that other commands need.
    */
   private CompletableFuture<CellResponse> submitCommand(
       CellRequest command, long deadline, WakeupRound round) {

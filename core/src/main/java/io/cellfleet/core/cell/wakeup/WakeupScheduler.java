@@ -56,7 +56,10 @@ public final class WakeupScheduler {
 
   private static final Duration OVERFLOW_LOG_INTERVAL = Duration.ofSeconds(30);
 
-  /** A round that ends at {@code retryNanos}, the last of {@code failureCount} that failed. */
+  /**
+   * A cell's wait for its next round, which starts at {@code retryNanos}. {@code failureCount}
+   * counts the rounds that have failed.
+   */
   private record Backoff(WakeupRound round, int failureCount, long retryNanos) {
     long estimateHeapBytes() {
       return 2_048 + 256L * round.countFailures();
@@ -137,7 +140,8 @@ public final class WakeupScheduler {
   }
 
   private void startFirstWakeup(CellId cell) {
-    // With a random start, failing receivers hide no others even if every round is a first one.
+    // Start at a random receiver hash. If the backoff table is full, every round is a first round,
+    // and with a fixed start the same failing receivers would always fill the page.
     var round =
         new WakeupRound(
             alarmBudget.createShare(),

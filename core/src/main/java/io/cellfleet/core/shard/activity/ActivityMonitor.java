@@ -70,7 +70,10 @@ public final class ActivityMonitor {
     }
   }
 
-  /** The statistics outlive the incarnation, and so use a clock with another origin. */
+  /**
+   * Passes {@code methods} a duration instead of {@code arrivalNanos}, because the statistics
+   * outlive the incarnation and use a clock with another origin.
+   */
   public void recordResponse(
       CellRequest request, long cellHash, CellResponse response, long arrivalNanos) {
     methods.recordResponse(

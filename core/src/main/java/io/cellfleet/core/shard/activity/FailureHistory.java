@@ -28,7 +28,10 @@ public final class FailureHistory {
     this.dateSeconds = dateSeconds;
   }
 
-  /** Records a failure, unless the peer has ended {@code lease} itself, and so had rejoined. */
+  /**
+   * Records the end of {@code lease} as a failure. If the peer retired the lease itself, only sets
+   * {@code rejoined} on that node's earlier failure.
+   */
   public void recordDeparture(Lease lease) {
     if (lease.getState() == LeaseState.RETIRED && lease.getFencedBy().isEmpty()) {
       failuresByNodeId.computeIfPresent(

@@ -52,8 +52,8 @@ public final class CheckpointScheduler {
   private final long backlogTargetBytes;
 
   /**
-   * Recovery reads the log from the oldest uncheckpointed record, however small that shard's share
-   * of it.
+   * A shard is checkpointed once this many log bytes follow its oldest uncheckpointed record. A
+   * recovery reads all of them, however few belong to that shard.
    */
   private final long logTargetBytes;
 

@@ -214,7 +214,8 @@ public final class Checkpointer {
                   keys.deleteDroppedRuns(keyUpdate.resultNow());
                   counters.increment(Counters.Event.CHECKPOINTS);
                 });
-    // A drain would have to repeat a checkpoint that merges no layer.
+    // A checkpoint that merges no layer is not registered in merges: if abandonMerges cancelled it,
+    // the drain would have to write the same changes again.
     return replaced.isEmpty()
         ? written.thenCompose(_ -> publish.get())
         : awaitMerge(written, finished, () -> deleteLayers(newLayers))
@@ -288,7 +289,8 @@ public final class Checkpointer {
                     .thenCompose(changes ->
                         finished.isDone() ? completedFuture(null) : writer.apply(changes));
     long layerBytes = LayerStore.countBytes(content.layers(), hashes);
-    // The backlog's budget bounds the changes by themselves, so they need not wait for the buffers.
+    // If no layer is read, skip the buffer limiters, because BacklogBudget already bounds
+    // changeBytes.
     return layerBytes == 0
         ? memory.runAfterEviction(changeBytes, merge)
         : memory.runMerge(layerBytes + changeBytes, merge);

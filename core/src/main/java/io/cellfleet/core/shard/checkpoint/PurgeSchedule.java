@@ -50,7 +50,8 @@ public final class PurgeSchedule {
     long stampSeconds = horizon.getStampSeconds();
     for (CellChange change : changes) {
       if (CellChanges.requiresPurge(change)) {
-        // Any of these dates may be far ahead, and must not postpone what the others can erase.
+        // Schedule a purge for stampSeconds and one for each idempotency record's date. Any of them
+        // may be far in the future, so using only the latest would delay erasing the other data.
         dates.add(getPeriodEnd(stampSeconds));
         IdempotencyRecords.streamDatesSeconds(change)
             .map(PurgeSchedule::getPeriodEnd)

@@ -136,7 +136,8 @@ public final class TransferBuilder {
         .resolveReferences(batch, Priority.RECOVERY)
         .thenCompose(resolved -> {
           List<CellChange> changes = Lists.transform(resolved, LogRecord::getChange);
-          // No checkpoint sees a deletion that has been spilled.
+          // Add the purge dates now. A checkpoint derives them only from inline and logged changes,
+          // so it would miss a deletion that is spilled into a layer.
           PurgeSchedule.addDates(transfer, changes, horizon);
           return keys.addEntries(transfer, KeyFileStore.collectEntries(changes))
               .thenCompose(_ ->

@@ -84,8 +84,9 @@ public final class HandoffReceiver {
   }
 
   /**
-   * A cache fills whatever its node owns, so a full node still takes a shard from one that owns far
-   * more.
+   * Returns whether a target may evict cells to accept a shard, which requires
+   * {@code newTargetShare} to be well below {@code sourceShare}. A cache can fill up at any share,
+   * so full memory alone must not prevent balancing.
    */
   public static boolean allowsEviction(double newTargetShare, double sourceShare) {
     return newTargetShare <= 0.7 * sourceShare;
@@ -152,8 +153,9 @@ public final class HandoffReceiver {
     if (!completion.hasRecord()) {
       return;
     }
-    // An attempt must expire here no later than the idempotency record that the source dropped.
-    // The date of an outdated notice is not needed, and the store may have corrected it since.
+    // Advance the clock to the source's date, so that this node refuses as expired any attempt
+    // whose idempotency record the source has dropped. Skip an outdated completion: its date is not
+    // needed, and the store may have corrected that date since.
     if (!isOutdated(completion.getRecord())) {
       clock.advanceTo(completion.getDateSeconds());
     }
@@ -173,7 +175,9 @@ public final class HandoffReceiver {
   }
 
   /**
-   * This node may have read {@code record} from the bucket already, and still serve its generation.
+   * Returns whether this node has activated the generation of {@code record}, or a later one, and
+   * does not serve that generation now. Activation alone is not enough, because the node may have
+   * read {@code record} from the bucket before the completion arrived.
    */
   private boolean isOutdated(OwnershipRecord record) {
     Shard served = shards.findShard(ShardId.of(record).getStartHash());
@@ -189,7 +193,8 @@ public final class HandoffReceiver {
             offer.getKeyFilterBytes(), /* urgent= */ terms instanceof HandoffTerms.Drain)
         && switch (terms) {
           case HandoffTerms.Drain _, HandoffTerms.Offload _, HandoffTerms.Evacuation _ -> true;
-          // The target must end with less than the source had, so no sequence of moves can cycle.
+          // Require newShare < sourceShare, so that every move reduces the imbalance and moves
+          // cannot cycle.
           case HandoffTerms.Balance balance ->
               newShare < balance.sourceShare()
                   && (offer.getResidentBytes() <= memory.getSpareBytes()
@@ -198,8 +203,9 @@ public final class HandoffReceiver {
   }
 
   /**
-   * A silent source may have written the record and failed before its notice, so the record is
-   * read.
+   * Removes the reservations that have been inactive for {@code RESERVATION_TIMEOUT}. Calls
+   * {@code resolveShard} first, because the source may have written the ownership record and failed
+   * before it sent the completion.
    */
   private CompletableFuture<Void> expireReservations() {
     var expired =

@@ -61,10 +61,16 @@ public final class HandoffSender {
 
   private static final int MAX_RECORDED_MOVES = 4;
 
-  /** After this many, as on a slow link, a shard moves without its resident cells. */
+  /**
+   * After this many failed transfers of its resident cells, as on a slow link, a shard moves
+   * without them.
+   */
   private static final int MAX_FAILED_TRANSFERS = 2;
 
-  /** Each failed attempt would otherwise add a layer, which every later load has to read. */
+  /**
+   * A shard with this many layers is not checkpointed before an offer. Otherwise each failed
+   * handoff would add a layer, which every later load has to read.
+   */
   private static final int MAX_UNCOMPACTED_LAYERS = 6;
 
   /** A target needs seconds to load larger filters, during which the shard's changes accumulate. */
@@ -170,7 +176,8 @@ public final class HandoffSender {
 
   private CompletableFuture<Outcome> transferShard(
       Shard shard, Member target, HandoffOffer offer, long reservedBytes, long stateDeadlineNanos) {
-    // The shard may have grown since the offer; a full reservation covers that too.
+    // If the target reserved all of the offered resident_bytes, send every cell, even if the shard
+    // has grown since the offer.
     long budgetBytes =
         reservedBytes > 0 && reservedBytes == offer.getResidentBytes()
             ? Long.MAX_VALUE
@@ -219,7 +226,10 @@ public final class HandoffSender {
         });
   }
 
-  /** After a conflict the record has moved on, and the snapshot may not match its layers. */
+  /**
+   * Includes the ownership record only if {@code result} is {@code Applied}. After a conflict the
+   * stored record is a later one, whose layers may not match {@code snapshot}.
+   */
   private HandoffCompletion.Builder buildCompletion(
       CasResult<OwnershipRecord> result, ShardSnapshot snapshot) {
     HandoffCompletion.Builder completion = HandoffCompletion.newBuilder();

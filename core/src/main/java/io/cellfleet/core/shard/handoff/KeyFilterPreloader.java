@@ -21,7 +21,7 @@ record KeyFilterPreloader(TaskScope scope, PeerClient peers, KeyIndex keys) {
   /** The target answers within this time, even if it is still loading. */
   static final Duration POLL_DURATION = PeerClient.CONTROL_TIMEOUT.dividedBy(2);
 
-  /** The shard has no checkpoint while its source waits. */
+  /** Limits the wait for the target's load, because the shard cannot be checkpointed meanwhile. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(15);
 
   long getFilterBytes(Shard shard) {

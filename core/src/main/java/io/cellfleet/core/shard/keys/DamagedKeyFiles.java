@@ -12,7 +12,10 @@ import org.slf4j.LoggerFactory;
 final class DamagedKeyFiles {
   private static final Logger logger = LoggerFactory.getLogger(DamagedKeyFiles.class);
 
-  /** A failed load of filters is repeated sooner, so its file counts until it is repaired. */
+  /**
+   * How long a failure is counted. A failed load of filters is retried within this time, so a
+   * damaged file stays counted until it is repaired.
+   */
   private static final Duration RETENTION = Duration.ofSeconds(30);
 
   private final TaskScope scope;

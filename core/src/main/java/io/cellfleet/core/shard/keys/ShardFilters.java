@@ -98,7 +98,7 @@ final class ShardFilters {
     return RunIndex.estimateHeapBytes(runs) - getUnrequestedBytes();
   }
 
-  /** Returns the size of the required filters that are neither. */
+  /** Returns the size of the required filters that are neither resident nor being loaded. */
   long getUnrequestedBytes() {
     return loadedRuns != null ? 0 : RunIndex.estimateHeapBytes(listUnrequestedRuns());
   }

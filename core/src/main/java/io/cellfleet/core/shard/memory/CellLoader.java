@@ -44,7 +44,10 @@ public final class CellLoader {
    */
   private static final Duration MAX_QUEUE_DELAY = Duration.ofSeconds(4);
 
-  /** Cells in use become evictable about one commit after their commands are refused. */
+  /**
+   * How long a load waits while {@code memory.isExhausted()}. Commands are refused in that state,
+   * so the cells in use become evictable after about one commit.
+   */
   private static final Duration MAX_EXHAUSTION_WAIT = Duration.ofMillis(500);
 
   private final TaskScope scope;
@@ -122,7 +125,9 @@ public final class CellLoader {
   }
 
   /**
-   * Dozens of nearly empty ranges surround a large cell, so one step covers {@code RANGE_BYTES}.
+   * Loads consecutive unloaded ranges of {@code shard} until they total {@code RANGE_BYTES}. One
+   * range per call would be slow, because {@link #chooseRange} yields dozens of nearly empty ranges
+   * around a large cell.
    */
   private CompletableFuture<Void> prefetchRanges(Shard shard, Priority priority) {
     List<ShardId> ranges = new ArrayList<>();
@@ -174,7 +179,9 @@ public final class CellLoader {
   }
 
   /**
-   * A load keeps its turn through a short exhaustion, or the same cells could lose it each time.
+   * Returns whether the load that was queued at {@code queuedNanos} may start. Waits up to
+   * {@code MAX_EXHAUSTION_WAIT} for memory instead of failing at once, because otherwise the loads
+   * of the same cells could be refused on every retry.
    */
   private CompletableFuture<Boolean> awaitMemory(long queuedNanos) {
     long startNanos = scope.readNanos();

@@ -47,7 +47,8 @@ public final class MemoryBudget {
   private final WeightedSemaphore largeOperations;
 
   /**
-   * Merges enter {@code largeOperations} one capacity at a time, so a load never waits for more.
+   * Admits merges to {@code largeOperations} only up to that limiter's capacity, so that a load
+   * never queues behind more merge bytes than that.
    */
   private final WeightedSemaphore largeMerges;
 

@@ -30,7 +30,10 @@ public final class CellCache {
   private final ShardId shardId;
   private final NavigableMap<CellId, ResidentCell> cells = new TreeMap<>();
 
-  /** The same cells. A search of the tree costs a request about twenty cache misses. */
+  /**
+   * A hash index of {@code cells}, because a lookup in the tree costs about twenty CPU cache
+   * misses.
+   */
   private final Map<CellId, ResidentCell> cellsById = new HashMap<>();
 
   private final RangeSet<Long> unloadedHashes;
@@ -113,7 +116,8 @@ public final class CellCache {
     cells.remove(id);
     cellsById.remove(id);
     countCell(cell, -1);
-    // Marking the whole gap between the neighbours keeps the set no larger than the resident cells.
+    // Mark the whole range between the resident neighbors as unloaded, so that the number of ranges
+    // in unloadedHashes is bounded by the number of resident cells.
     CellId lower = cells.lowerKey(id);
     CellId higher = cells.higherKey(id);
     unloadedHashes.add(

@@ -192,7 +192,8 @@ public final class OwnedShards {
     return endOnCorruption(store.finishSplit(pendingRecord))
         .thenCompose(results -> Futures.mapAll(results, this::requireApplied))
         .thenAccept(children -> {
-          // The upper child goes first, because the lower one replaces the parent's entry.
+          // Add the upper child first. The lower child has the parent's start hash, so adding it
+          // replaces the parent in shardsByStartHash.
           children.reversed().forEach(child -> addShard(parent.extractChild(child)));
         });
   }

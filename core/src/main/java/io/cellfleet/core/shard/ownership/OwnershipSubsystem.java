@@ -46,7 +46,10 @@ public final class OwnershipSubsystem {
         "uncheckpointed_bytes", () -> shards.sumOverShards(Shard::getUncheckpointedBytes));
   }
 
-  /** The source announces a handoff, because its target has often just started. */
+  /**
+   * Sends this node's status, which lists {@code route}, when a shard has left. The target has
+   * often just started, and may be too busy to announce the route itself.
+   */
   private void announceDeparture(Route route) {
     if (!route.getOwner().equals(incarnation)) {
       statuses.announceChange();

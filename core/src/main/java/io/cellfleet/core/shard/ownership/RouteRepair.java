@@ -11,6 +11,9 @@ public interface RouteRepair {
    */
   Optional<CorruptObjectException> reportWaitingRequest(Route route);
 
-  /** Notes that the node that the route names denies owning the shard, and knows no better. */
+  /**
+   * Reports that the owner in {@code route} denies owning the shard, and knows no route with a
+   * later generation.
+   */
   void reportStaleRoute(Route route);
 }

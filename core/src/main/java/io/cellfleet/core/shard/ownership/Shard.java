@@ -206,7 +206,8 @@ public final class Shard {
     var child = new Shard(childRecord, cache.extractChild(ShardId.of(childRecord.value())));
     loggedChanges.copyChangesTo(
         child.loggedChanges, child.id, childRecord.value().getCheckpointSequence());
-    // No block handle has the wakeup of a cell that changed during the split and was then evicted.
+    // Replay the changes to rebuild the child's WakeupIndex: if a cell changed during the split and
+    // was then evicted, no block handle has its wakeup date.
     child.loggedChanges.getChangesUpTo(Long.MAX_VALUE).forEach(child.cache::replayChange);
     child.loggedChanges.getChangesUpTo(Long.MAX_VALUE).forEach(child.unindexedKeys::addChange);
     return child;

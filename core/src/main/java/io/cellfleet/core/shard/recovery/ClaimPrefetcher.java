@@ -21,8 +21,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * While a fenced node is being recovered, reads the ownership records, layers and key filters of
- * the shards that this node is likely to claim. Nothing is wrong if it does not: a claim is
- * conditional on its record.
+ * the shards that this node is likely to claim. An unused or outdated prefetch is harmless, because
+ * a claim is a conditional write of the record.
  */
 final class ClaimPrefetcher {
   private static final Duration RETENTION = Duration.ofSeconds(2);

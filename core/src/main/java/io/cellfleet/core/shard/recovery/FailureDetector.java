@@ -45,7 +45,10 @@ public final class FailureDetector {
    */
   private static final Duration CONGESTED_TTL = LeaseKeeper.TTL.multipliedBy(2);
 
-  /** How long each rank leaves a fenced lease to the nodes before it. */
+  /**
+   * A node waits this long per rendezvous rank before it recovers a fenced lease, so that the nodes
+   * ranked before it can do so first.
+   */
   private static final Duration RECOVERY_DELAY_PER_RANK = Duration.ofSeconds(2);
 
   private static final Duration THROTTLED_RECOVERY_DELAY_PER_RANK = Duration.ofSeconds(15);
@@ -53,7 +56,10 @@ public final class FailureDetector {
   /** With more suspects than this, later ranks poll proportionally less often. */
   private static final int MAX_FULL_RATE_WATCHES = 4;
 
-  /** The same bound for the second rank, which stands in if the first has failed too. */
+  /**
+   * Like {@code MAX_FULL_RATE_WATCHES}, for the node of rank 2, which takes over if the node of
+   * rank 1 has failed too.
+   */
   private static final int MAX_SECOND_RANK_WATCHES = 32;
 
   /** Ranks above this one are unlikely to be needed, and check less often whether they are. */
@@ -161,7 +167,10 @@ public final class FailureDetector {
         });
   }
 
-  /** In a quiet fleet, this node may be the only one that has called the suspect. */
+  /**
+   * Asks the healthy peer that ranks first for the suspect to observe it. In an idle fleet, this
+   * node may be the only one that has called the suspect and noticed the failure.
+   */
   private void alertFirstRank(Watch watch) {
     if (membership.findMember(watch.incarnation) != null) {
       membership.listMembers(this::isHealthy).stream()
