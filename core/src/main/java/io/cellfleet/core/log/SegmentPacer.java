@@ -72,10 +72,10 @@ final class SegmentPacer {
   }
 
   /**
-   * Returns the predicted latency plus the price of the PUTs, in milliseconds, for
-   * {@code INTERVAL_FACTORS[index]}. The price falls with the square root of
-   * {@code recordsPerSecond}, not linearly, so that a lightly loaded fleet still commits quickly.
-   * It rises with {@code minInterval}, which favors larger factors.
+   * Returns the predicted latency plus the price of the PUTs, in milliseconds, for {@code
+   * INTERVAL_FACTORS[index]}. The price falls with the square root of {@code recordsPerSecond}, not
+   * linearly, so that a lightly loaded fleet still commits quickly. It rises with {@code
+   * minInterval}, which favors larger factors.
    */
   private double computeCost(int index) {
     return predictionsMillis[index]

@@ -91,8 +91,8 @@ final class ExpirySubsystem {
 
   /**
    * Returns the samples in the lease of a stopped node. Their ages omit the time since that lease's
-   * write, and so are lower bounds. Of several leases, uses the one with the lowest
-   * {@code earliest_seconds}, which is 0 for a lease without samples.
+   * write, and so are lower bounds. Of several leases, uses the one with the lowest {@code
+   * earliest_seconds}, which is 0 for a lease without samples.
    */
   private CompletableFuture<ExpirySamples> readStoredSamples() {
     return storage

@@ -87,9 +87,9 @@ record CommandEvaluator(
 
   /**
    * Returns whether {@code state} may get another idempotency record. An incarnation that starts
-   * without a peer expires no record for one retention period. So records from before
-   * {@code retentionStartSeconds} do not count towards {@code getMaxReplyBytes()} while the total
-   * is below twice that limit.
+   * without a peer expires no record for one retention period. So records from before {@code
+   * retentionStartSeconds} do not count towards {@code getMaxReplyBytes()} while the total is below
+   * twice that limit.
    */
   private boolean hasCapacityForRecord(CellState state) {
     long limitBytes = config.getMaxReplyBytes();

@@ -43,8 +43,8 @@ sealed interface CommandOutcome {
   record Deferral(Supplier<CompletableFuture<Invocation>> preparation) implements CommandOutcome {}
 
   /**
-   * The command has run, but {@link CommandEvaluator#evaluateResult} has not yet processed
-   * {@code result}.
+   * The command has run, but {@link CommandEvaluator#evaluateResult} has not yet processed {@code
+   * result}.
    */
   record Unevaluated(ExecutionResult result) implements CommandOutcome {}
 

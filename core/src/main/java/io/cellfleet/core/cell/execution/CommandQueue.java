@@ -36,8 +36,8 @@ final class CommandQueue {
       new ArrayDeque<>(1);
 
   /**
-   * The queue wait of the most recently started command, measured from its arrival or from
-   * {@link #handlerTimeoutNanos}, whichever is later.
+   * The queue wait of the most recently started command, measured from its arrival or from {@link
+   * #handlerTimeoutNanos}, whichever is later.
    */
   private long latestWaitNanos;
 

@@ -66,9 +66,9 @@ public final class DateCheck {
   }
 
   /**
-   * Returns whether {@code result} requires a second run after the round trip. That includes
-   * {@code message_out_of_order}: the sender's previous message may be waiting in {@code retries},
-   * and deferring this one too restores their order.
+   * Returns whether {@code result} requires a second run after the round trip. That includes {@code
+   * message_out_of_order}: the sender's previous message may be waiting in {@code retries}, and
+   * deferring this one too restores their order.
    */
   private static boolean needsCheck(ExecutionResult result) {
     return result instanceof ExecutionResult.Failed(CellError error)

@@ -84,9 +84,9 @@ public final class HandoffReceiver {
   }
 
   /**
-   * Returns whether a target may evict cells to accept a shard, which requires
-   * {@code newTargetShare} to be well below {@code sourceShare}. A cache can fill up at any share,
-   * so full memory alone must not prevent balancing.
+   * Returns whether a target may evict cells to accept a shard, which requires {@code
+   * newTargetShare} to be well below {@code sourceShare}. A cache can fill up at any share, so full
+   * memory alone must not prevent balancing.
    */
   public static boolean allowsEviction(double newTargetShare, double sourceShare) {
     return newTargetShare <= 0.7 * sourceShare;
@@ -203,9 +203,9 @@ public final class HandoffReceiver {
   }
 
   /**
-   * Removes the reservations that have been inactive for {@code RESERVATION_TIMEOUT}. Calls
-   * {@code resolveShard} first, because the source may have written the ownership record and failed
-   * before it sent the completion.
+   * Removes the reservations that have been inactive for {@code RESERVATION_TIMEOUT}. Calls {@code
+   * resolveShard} first, because the source may have written the ownership record and failed before
+   * it sent the completion.
    */
   private CompletableFuture<Void> expireReservations() {
     var expired =

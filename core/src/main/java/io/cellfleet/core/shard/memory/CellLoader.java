@@ -179,9 +179,9 @@ public final class CellLoader {
   }
 
   /**
-   * Returns whether the load that was queued at {@code queuedNanos} may start. Waits up to
-   * {@code MAX_EXHAUSTION_WAIT} for memory instead of failing at once, because otherwise the loads
-   * of the same cells could be refused on every retry.
+   * Returns whether the load that was queued at {@code queuedNanos} may start. Waits up to {@code
+   * MAX_EXHAUSTION_WAIT} for memory instead of failing at once, because otherwise the loads of the
+   * same cells could be refused on every retry.
    */
   private CompletableFuture<Boolean> awaitMemory(long queuedNanos) {
     long startNanos = scope.readNanos();
