@@ -120,7 +120,8 @@ public final class FleetNode implements Node {
   }
 
   private CompletableFuture<Void> checkBucketAndJoin(Bucket bucket, LeaseStore leases) {
-    // These checks run beside the probe, which takes more round trips than they do.
+    // Start these checks now, concurrently with BucketProbe, which takes more round trips than they
+    // do.
     List<String> cellTypes = SchemaHistory.listCellTypes(config.schema().getMembersList());
     var applicationCheck = new ApplicationCheck(leases, cellTypes);
     var versionCheck =

@@ -130,7 +130,8 @@ final class JoinSequence {
 
   private void fencePredecessor(String predecessor) {
     recovery.detector.fencePredecessor(predecessor);
-    // After a long pause, the predecessor may have written once its sweeps had ended.
+    // Request the sweeps again: after a long pause, the predecessor may have written objects after
+    // LateObjectSweeper's last sweep of it.
     scope.spawn(LateObjectSweeper.requestSweeps(storage.bucket, predecessor));
   }
 }

@@ -92,8 +92,9 @@ final class LeaveSequence {
   }
 
   /**
-   * Peers stop using this node once they know that it drains. Any that have not yet fall back by
-   * themselves.
+   * Completes once no client has used this node's logs for {@code ROLE_IDLE_PERIOD}, or after
+   * {@code ROLE_HANDOVER_TIMEOUT}. Peers choose another writer when they learn of the drain, and
+   * any that have not fail over to their standby log.
    */
   private CompletableFuture<Void> awaitRoleHandover() {
     long startNanos = scope.readNanos();

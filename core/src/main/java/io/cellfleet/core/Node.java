@@ -81,7 +81,10 @@ public interface Node {
    */
   long getDateSeconds();
 
-  /** Names the latest stored version of this node's lease. Empty while the node joins. */
+  /**
+   * Returns the incarnation and {@code renewal_count} of this node's published lease, as one
+   * string. It is empty while the node joins.
+   */
   String getLeaseVersion();
 
   /**

@@ -151,7 +151,8 @@ final class Reporter {
 
   private CompletableFuture<NodeDescription> describePeer(Member peer) {
     NodeDescription unreachable = describeLease(peer.getLease()).setState("unreachable").build();
-    // A peer also counts as unreachable after a call that it could not answer without the store.
+    // Test isGone() and not isReachable(): a running peer also counts as unreachable after a call
+    // that timed out while it waited for the store, and it can still describe itself.
     return !peer.isGone()
         ? peers
             .sendControl(peer, PeerRequest.newBuilder().setDescribeNode(true))

@@ -55,10 +55,16 @@ public interface CellExecutor {
   /** Counts {@code result} in the node's memory for results until {@code response} completes. */
   default void retainResult(ExecutionResult result, CompletableFuture<?> response) {}
 
-  /** The same for a result that is also in its idempotency record, and in the upload of that. */
+  /**
+   * Like {@link #retainResult}, for a {@code result} that is also held by its idempotency record
+   * and by the upload of that record.
+   */
   default void retainRecordedResult(ExecutionResult result, CompletableFuture<?> response) {}
 
-  /** The same for a stored reply, which has no reservation yet. Returns whether it fits. */
+  /**
+   * Like {@link #retainResult}, for a stored reply of {@code bodyBytes}, which has no reservation
+   * yet. Returns whether it fits.
+   */
   default boolean tryRetainReplay(int bodyBytes, CompletableFuture<?> response) {
     return true;
   }

@@ -33,7 +33,8 @@ public final class CoalescingTask {
         Duration.ofNanos(intervalNanos),
         () -> {
           scheduled = false;
-          // Late timers do not lower the rate, and a stall causes no burst.
+          // Count the next interval from dueNanos, so that a late timer does not lower the rate,
+          // but from at most half an interval ago, so that a stall causes no burst of runs.
           lastDueNanos = Math.max(dueNanos, scope.readNanos() - intervalNanos / 2);
           task.run();
         });

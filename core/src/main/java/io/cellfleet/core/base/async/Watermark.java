@@ -26,7 +26,8 @@ public final class Watermark {
   }
 
   public void advanceTo(long newValue) {
-    // The value follows the waiters, so that a callback never sees one that has not been announced.
+    // Advance value one waiter at a time, so that getValue() in a callback never returns a value
+    // whose waiters have not been completed.
     while (!waiters.isEmpty() && waiters.firstKey() <= newValue) {
       Map.Entry<Long, CompletableFuture<Void>> waiter = waiters.pollFirstEntry();
       value = waiter.getKey();

@@ -35,8 +35,9 @@ public record NodeConfig(
   }
 
   /**
-   * Returns the size of one cell's recent idempotency records at which its commands are refused. A
-   * new owner permits twice as much in all, and a merge holds that up to three more times.
+   * Returns the size of one cell's recent idempotency records at which its commands are refused.
+   * Together with older records that a new owner has not expired, a cell may hold twice this size,
+   * and a merge holds up to three further copies of that.
    */
   public long getMaxReplyBytes() {
     return Math.clamp(memoryLimitBytes / 8, 16L << 20, 192L << 20);

@@ -19,7 +19,10 @@ final class ClockRateEstimator {
   /** Limits the effect of a date that runs fast, which looks like a slow clock. */
   private static final double MIN_RATE = 0.25;
 
-  /** A window's bound includes its first round trip, so a faster response replaces a longer one. */
+  /**
+   * A window's rate bound includes the round trip of its first response. If that exceeded this
+   * value, the window restarts at the next faster response.
+   */
   private static final long MAX_START_ROUND_TRIP_MICROS = 500_000;
 
   private final Queue<Double> windowRates = EvictingQueue.create(WINDOW_COUNT);

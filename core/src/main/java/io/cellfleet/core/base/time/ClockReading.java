@@ -6,7 +6,10 @@ package io.cellfleet.core.base.time;
  * @param number orders the node's readings, even while its clocks stand still
  */
 public record ClockReading(long number, long monotonicMicros, long wallMicros) {
-  /** Far above an oscillator's drift, so that an estimate soon loses an error that it has got. */
+  /**
+   * The assumed drift of the local clocks. It far exceeds real drift, so that extrapolated bounds
+   * widen quickly and new headers soon correct an error in them.
+   */
   private static final long MAX_DRIFT_PERCENT = 2;
 
   /**

@@ -41,7 +41,7 @@ public final class ExpiryHorizon {
   /** After a smaller step back of the date, fresh deadlines are still valid. */
   private static final long MAX_DATE_DECREASE_SECONDS = 10;
 
-  /** The last two components describe the interval since the previous sample. */
+  /** {@code peerSeconds} and {@code shardArrived} cover the interval since the previous sample. */
   private record Sample(
       long nanos, long dateSeconds, long earliestSeconds, long peerSeconds, boolean shardArrived) {}
 
@@ -64,7 +64,10 @@ public final class ExpiryHorizon {
 
   private boolean unsampledShardArrived;
 
-  /** These two combine the unsampled values with those of {@code samples}. */
+  /**
+   * {@code peerSeconds} and {@code shardArrived} combine the unsampled values with those of {@code
+   * samples}.
+   */
   private long peerSeconds = Long.MAX_VALUE;
 
   private boolean shardArrived;
@@ -198,8 +201,10 @@ public final class ExpiryHorizon {
     peerSeconds = samples.stream().mapToLong(Sample::peerSeconds).reduce(Long.MAX_VALUE, Math::min);
     shardArrived = samples.stream().anyMatch(Sample::shardArrived);
     highestHorizonSeconds = Math.max(highestHorizonSeconds, horizonDateSeconds);
-    // Every deadline would stay invalid until the date caught up. Lowering the bound would admit
-    // delayed attempts, whereas none of them can run under a successor's generation.
+    // The store's date has moved back so far that isDeadlineInvalid would refuse every request
+    // until the date caught up. Lowering highestHorizonSeconds would admit delayed attempts whose
+    // records are deleted. Ending the incarnation is safe, because those attempts name this
+    // generation and cannot run under a successor's.
     if (highestHorizonSeconds > 0
         && minStampSeconds + MAX_DATE_DECREASE_SECONDS
             < highestHorizonSeconds + RETENTION.toSeconds()) {

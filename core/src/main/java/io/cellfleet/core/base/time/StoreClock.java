@@ -30,7 +30,10 @@ public final class StoreClock {
   /** Clocks that differ by at most this agree. The servers of one store can differ too. */
   static final long TOLERANCE_SECONDS = 5;
 
-  /** Ticks are headers with a new second. Unlike a duration, their count ignores a pause. */
+  /**
+   * A jump is confirmed after this many ticks, which are headers with a higher second than the
+   * previous one. Unlike a duration, a tick count does not advance while the process is paused.
+   */
   private static final int JUMP_CONFIRMATION_TICKS = 90;
 
   /** After this many ticks that contradict {@code dateSeconds}, it decreases. */
@@ -231,7 +234,11 @@ public final class StoreClock {
     }
   }
 
-  /** Returns the date for a peer's {@link #advanceTo}, which must not get an outlier's error. */
+  /**
+   * Returns the date to send for a peer's {@link #advanceTo}. An outlier sends {@link
+   * #getEarliestSeconds} instead of {@code dateSeconds}, so that it does not advance the peer to a
+   * wrong date.
+   */
   public long getDateSecondsForPeers() {
     return isOutlier() ? getEarliestSeconds() : dateSeconds;
   }
@@ -241,7 +248,10 @@ public final class StoreClock {
     dateSeconds = Math.max(dateSeconds, observedDateSeconds);
   }
 
-  /** Confirms a jump forwards if a peer's earliest time is closer to its end than to its start. */
+  /**
+   * Confirms a forward jump if {@code peerEarliestSeconds} is closer to {@code reported}, the time
+   * after the jump, than to {@code trusted}, the time before it.
+   */
   public void confirmJump(long peerEarliestSeconds) {
     if (Math.abs(reported.getMinSeconds() - peerEarliestSeconds)
         < peerEarliestSeconds - trusted.getMaxSeconds()) {

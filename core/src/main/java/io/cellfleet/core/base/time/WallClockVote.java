@@ -17,8 +17,9 @@ import java.util.SequencedMap;
  */
 final class WallClockVote {
   /**
-   * Bounds the cost of a recount. A minority of the fleet is often the majority of a small sample,
-   * but a third of it is half of this many samples with a probability below 0.01%.
+   * Limits {@code samples}, and so the cost of a recount. In a small sample, a minority of wrong
+   * clocks is often the majority. If a third of the fleet is wrong, it makes up half of this many
+   * samples with a probability below 0.01%.
    */
   private static final int MAX_PEER_COUNT = 128;
 

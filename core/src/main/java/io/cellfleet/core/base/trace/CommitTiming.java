@@ -26,8 +26,9 @@ public record CommitTiming(long lostNanos, long roundTripNanos, WriterTiming wri
   }
 
   /**
-   * Divides the {@code waitNanos} of a record, from their end backwards: a record that waited for
-   * an earlier batch saw only the last part of that batch's time.
+   * Attributes a record's {@code waitNanos} to stages in {@code durations}, starting with the
+   * latest stage. A record that waited for an earlier batch overlaps only the end of that batch's
+   * timing, so {@code waitNanos} may be shorter than that timing.
    */
   void divideWait(long waitNanos, StageDurations durations) {
     long tripNanos = Math.min(waitNanos, roundTripNanos);

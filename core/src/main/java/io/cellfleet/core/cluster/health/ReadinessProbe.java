@@ -24,7 +24,10 @@ public final class ReadinessProbe {
 
   private static final Duration PEER_TIMEOUT = Duration.ofMillis(500);
 
-  /** Below the time in which peers can vote. */
+  /**
+   * How long {@code result} is reused. It is shorter than the observation period of a {@link
+   * FailureVote}.
+   */
   private static final Duration RESULT_TTL = Duration.ofMillis(200);
 
   private final TaskScope scope;
@@ -56,8 +59,10 @@ public final class ReadinessProbe {
   }
 
   /**
-   * A vote needs a majority, so half of the nodes include one that would know of it. Without two
-   * peers there is no vote, and only the lease's expiry fences this node.
+   * Completes {@code confirmed} with true once half of the sampled peers have answered a heartbeat
+   * without {@code caller_fenced}. A {@link FailureVote} needs a majority, so one of those peers
+   * would know of it. With fewer than two peers no vote can succeed, and only the lease's expiry
+   * fences this node.
    */
   private CompletableFuture<Boolean> askPeers(CompletableFuture<Boolean> confirmed) {
     List<Member> peers =

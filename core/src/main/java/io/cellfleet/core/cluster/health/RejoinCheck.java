@@ -28,8 +28,8 @@ public final class RejoinCheck {
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
   /**
-   * A stuttering process answers in time between its stalls, so it must also run this long without
-   * one.
+   * How long the process must run without a stall before it rejoins. Observations alone are not
+   * enough, because a process that stalls repeatedly answers in time between its stalls.
    */
   private static final Duration STALL_FREE_DURATION = Duration.ofMillis(1_200);
 
@@ -72,7 +72,10 @@ public final class RejoinCheck {
         .thenCompose(_ -> awaitResponsiveness(cancelled));
   }
 
-  /** Without a peer that can own the cells, even a stuttering node is better than none. */
+  /**
+   * Completes after {@code STALL_FREE_DURATION} without a stall, or as soon as no peer accepts
+   * shards, because a stalling owner is then better than none.
+   */
   private CompletableFuture<Void> awaitStallFreePeriod(BooleanSupplier cancelled) {
     pollNanos = scope.readNanos();
     stallNanos = pollNanos;

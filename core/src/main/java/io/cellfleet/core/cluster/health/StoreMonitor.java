@@ -18,7 +18,10 @@ public final class StoreMonitor implements ObjectStore {
 
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
-  /** After this time the peers have decided, and probes would only burden a failing store. */
+  /**
+   * Probing stops after this time. Peers have finished any failure vote by then, so further probes
+   * would only add load to a failing store.
+   */
   private static final Duration MAX_PROBING_DURATION = Duration.ofSeconds(1);
 
   private final TaskScope scope;

@@ -51,13 +51,17 @@ public final class BucketChallenger {
   private final Bucket bucket;
   private final NavigableSet<String> tokens = new TreeSet<>();
 
-  /** A race usually yields the token of the peers that wait behind it. */
+  /**
+   * Runs one race at a time. A race adds its peer's token to {@code tokens}, and the waiting peers
+   * usually have the same token, so they then need no race.
+   */
   private final WeightedSemaphore races = new WeightedSemaphore(1);
 
   public BucketChallenger(TaskScope scope, Bucket bucket, Lease ownLease) {
     this.scope = scope;
     this.bucket = bucket;
-    // The date keeps a later node from changing the token of a running fleet.
+    // The token starts with the start date, so a node that starts later never has the lowest token
+    // and does not change that of a running fleet.
     tokens.add(
         HexFormat.of().toHexDigits(ownLease.getStartDateSeconds()) + ownLease.getIncarnation());
   }

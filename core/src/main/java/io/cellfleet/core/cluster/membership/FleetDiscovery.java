@@ -40,7 +40,10 @@ public final class FleetDiscovery {
     return runRound(selectUnknown(shuffled), FIRST_READ_COUNT);
   }
 
-  /** Answers a joining peer. A recovery reads the roll-ups from the lease in the bucket. */
+  /**
+   * Returns the known leases of the incarnations in a joining peer's {@code query}. Roll-ups are
+   * omitted, because a recovery reads them from the lease in the bucket.
+   */
   public LeaseList findLeases(LeaseQuery query) {
     LeaseList.Builder found = LeaseList.newBuilder();
     for (String incarnation : query.getIncarnationsList()) {

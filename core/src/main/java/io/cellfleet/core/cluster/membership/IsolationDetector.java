@@ -27,7 +27,10 @@ public final class IsolationDetector {
   /** Applies instead if this node reaches no peer, and one that reaches others is alive. */
   private static final Duration MIN_CONFIRMED_DURATION = Duration.ofSeconds(4);
 
-  /** Of a dead peer's lease, this node can see an outdated version and the last one. */
+  /**
+   * A peer is alive once this node has seen this many versions of its lease. Two are not enough:
+   * even for a dead peer it can see an outdated version and then the last one.
+   */
   private static final int LIVE_LEASE_VERSION_COUNT = 3;
 
   private final TaskScope scope;
@@ -100,7 +103,8 @@ public final class IsolationDetector {
     if (isolated) {
       isolationDateSeconds = clock.getDateSeconds();
     }
-    // A draining node takes no shard, so no peer must give its shards up in its favor.
+    // A draining node publishes 0, because it accepts no shards: a higher count could make a peer
+    // consider itself isolated and release its own.
     int publishedCount = draining.getAsBoolean() ? 0 : countReachablePeers();
     var _ =
         lease.updateLease(

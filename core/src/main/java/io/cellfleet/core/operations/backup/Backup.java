@@ -112,9 +112,9 @@ public record Backup(
   }
 
   /**
-   * Beside a lease, every release regards a missing root record as damage instead of as a new
-   * fleet. The root is the last shard to be written, so a partial copy is never taken for an empty
-   * one.
+   * Writes a retired lease to {@code target}. In a bucket that has a lease, every release treats a
+   * missing root ownership record as damage instead of creating a new fleet. The root is written
+   * last, so a partial copy never opens as an empty fleet.
    */
   private CompletableFuture<Void> writeRetiredLease() {
     Lease lease =
@@ -174,7 +174,10 @@ public record Backup(
                     SettingsStore.KEY, found.get().value(), FleetSettings.parser()));
   }
 
-  /** The operator may have deleted the copy, and begun another, while this process was paused. */
+  /**
+   * Fails unless the target's {@code incomplete_copy} mark still has {@code expectedEtag}. The
+   * operator may have deleted the copy, and begun another, while this process was paused.
+   */
   private CompletableFuture<Void> checkMark(String expectedEtag) {
     return new BackupRequestStore(scope, target)
         .findRequest()

@@ -45,7 +45,10 @@ final class BackupParticipant {
     this.deletions = deletions;
   }
 
-  /** The incarnation's marker must exist, so that a backup either lists it or is seen by it. */
+  /**
+   * Starts polling. The incarnation's marker under {@code members/} must already exist, so that
+   * either a backup lists this incarnation, or the first poll sees that backup's request.
+   */
   void startTimers() {
     scope.spawn(
         pollRequest()

@@ -36,7 +36,10 @@ public record BackupRequestStore(TaskScope scope, Bucket bucket) {
     return bucket.find(KEY, BackupRequest.parser(), Priority.OWNERSHIP);
   }
 
-  /** Damage counts as a revocation, because the backup's next conditional write fails too. */
+  /**
+   * Like {@link #findRequest}, but treats a damaged request as absent, and so as revoked. That is
+   * safe because the backup's next conditional write of it fails too.
+   */
   CompletableFuture<Optional<Versioned<BackupRequest>>> findIntactRequest() {
     return CorruptObjectException.recoverWith(
         findRequest(), _ -> completedFuture(Optional.empty()));

@@ -80,7 +80,8 @@ final class CopyWriter {
     this.pacer = new Pacer(scope, backup.maxBytesPerSecond());
     this.sourceLayers = new LayerStore(scope, backup.source(), Tuning.DEFAULT.blockBytes());
     this.targetLayers = new LayerStore(scope, target, Tuning.DEFAULT.blockBytes());
-    // This clock gets no date, so a merge expires no idempotency record.
+    // This StoreClock never observes a Date header, so the horizon stays 0 and a merge expires no
+    // idempotency record.
     this.horizon = new ExpiryHorizon(scope, new StoreClock(scope), _ -> {});
     this.keyCopier = new KeyCopier(backup, this::runLimited, writtenKeys::add);
     this.cut = cut;

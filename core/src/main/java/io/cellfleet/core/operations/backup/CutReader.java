@@ -69,7 +69,10 @@ final class CutReader {
                         : Optional.empty()));
   }
 
-  /** The announcement shortens the pause, since nodes notice it only with their slow poll. */
+  /**
+   * Reads the cut while messages are paused. It first announces the backup without a pause, so that
+   * all nodes switch to their short poll interval, which keeps the pause short.
+   */
   private CompletableFuture<List<ShardImage>> readWithPause() {
     return requester
         .announceBackup()

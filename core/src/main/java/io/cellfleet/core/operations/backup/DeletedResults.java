@@ -30,7 +30,8 @@ record DeletedResults(List<CellChange> remainingChanges, Duration expiryDelay) {
           CellChanges.mergeByCell(
               List.of(change), Math.max(resultDateSeconds, horizonDateSeconds)));
     }
-    // Whatever its date, each record was written before now.
+    // Cap the delay at RETENTION: every record was written before now, even if its date is in the
+    // future.
     return new DeletedResults(
         remaining, Duration.ofSeconds(Math.min(delaySeconds, ExpiryHorizon.RETENTION.toSeconds())));
   }

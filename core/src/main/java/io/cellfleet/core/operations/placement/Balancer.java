@@ -31,13 +31,18 @@ final class Balancer {
   private static final double SEVERE_RATIO = 2;
 
   /**
-   * When deploys never pause, a node that they skip would otherwise collect more and more shards.
+   * Balancing resumes during a deploy once the imbalance has lasted this long and this node's share
+   * exceeds {@code OVERDUE_RATIO} times the mean. Otherwise, under continuous deploys, a node that
+   * is never restarted would accumulate shards.
    */
   private static final Duration MAX_DEPLOY_DELAY = Duration.ofMinutes(1);
 
   private static final double OVERDUE_RATIO = 1.5;
 
-  /** A full target must free this share of its limit, or fluctuations would cause late moves. */
+  /**
+   * The fraction of its memory limit that is subtracted from the available bytes of a node in
+   * {@code fullTargets}, so that small fluctuations of its memory use trigger no further moves.
+   */
   private static final double MEMORY_HYSTERESIS = 0.1;
 
   private final TaskScope scope;

@@ -11,7 +11,10 @@ final class HotShardOffloader {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
   private static final Duration STATE_TRANSFER_TIMEOUT = Duration.ofSeconds(5);
 
-  /** Sources that compared all peers would all choose the same one. */
+  /**
+   * Only this many random peers are considered as targets. If every source compared all peers, all
+   * sources would choose the same one.
+   */
   private static final int TARGET_SAMPLE_COUNT = 8;
 
   private final TaskScope scope;

@@ -102,7 +102,8 @@ record PlacementPolicy(long hotRequestRate) {
         target -> Math.max(OVERFLOW_RATIO * meanShare, inheritedShare.applyAsDouble(target));
     Predicate<NodeLoad> overflows =
         target -> shard.computeNewShare(target) > maxShare.applyAsDouble(target);
-    // The shard has to move anyway, so a return is better than an overloaded node.
+    // Avoid the shard's recent owners only if another target stays within maxShare. The shard has
+    // to move, and returning it is better than overloading a node.
     boolean avoidsReturn =
         targets.stream()
             .anyMatch(target -> !shard.wouldReturnTo(target) && !overflows.test(target));

@@ -52,7 +52,10 @@ final class ShardMover {
   private final Map<Shard, Member> targetsInFlight = new LinkedHashMap<>();
   private final Set<String> refusingTargets = new HashSet<>();
 
-  /** From recent refusals. They count other sources' moves in flight, which no route shows yet. */
+  /**
+   * The shares that targets reported in recent refusals. They include other sources' moves in
+   * flight, which {@code routes} does not show yet.
+   */
   private final Map<Member, Double> reportedShares = new HashMap<>();
 
   ShardMover(
@@ -148,7 +151,10 @@ final class ShardMover {
             .toList());
   }
 
-  /** A node that was isolated has given up all its shards, and counts as a new one. */
+  /**
+   * Returns whether the source of {@code move} has been isolated since. Such a node has given up
+   * all its shards, so it does not count as a recent owner.
+   */
   private boolean precedesIsolation(Move move) {
     Member source = membership.findMember(move.getSourceIncarnation());
     return source != null && move.getDateSeconds() <= source.getStatus().getIsolationDateSeconds();

@@ -34,7 +34,10 @@ final class CellLocker {
   /** The cells that were locked after the previous scan had begun. */
   private Set<CellId> recentCells = Set.of();
 
-  /** Whether the previous scan may have missed a cell that has exchanged a message with those. */
+  /**
+   * Whether the previous scan may have missed a cell that has exchanged a message with {@code
+   * recentCells}.
+   */
   private boolean needsRound = true;
 
   CellLocker(RestorePlan plan, RestoreTarget target, CellSource fleet, long number) {

@@ -37,7 +37,8 @@ public final class RestorePlan {
       if (options.filter().test(cell)) {
         backupCells.add(cell);
       }
-      // A copy does not retain the block of the layer that holds the key.
+      // Copy each key, because the original shares the array of its layer block and would keep that
+      // whole block in memory.
       Inbox.streamReceiptKeys(state.data())
           .forEach(key -> receiptKeys.add(ByteString.copyFrom(key.toByteArray())));
       Outbox.streamEntries(state.data())

@@ -100,7 +100,10 @@ final class MethodSampleFetcher {
         .findFirst();
   }
 
-  /** Uses the oldest baseline that has samples, so that a fix is not compared with the fault. */
+  /**
+   * Evaluates the first of {@code pairs} whose baseline has samples, which is the oldest such
+   * version. A version that fixes a faulty one is then not compared with the faulty one.
+   */
   private CompletableFuture<GateDecision> compareVersions(List<VersionPair> pairs) {
     if (pairs.isEmpty()) {
       return completedFuture(GateDecision.OPEN);

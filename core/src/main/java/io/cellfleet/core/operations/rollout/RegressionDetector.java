@@ -18,7 +18,10 @@ import java.util.function.ToIntFunction;
  * {@code journal/version-comparison.md}.
  */
 final class RegressionDetector {
-  /** A deploy repeats the test for each method and node, so several thousand times. */
+  /**
+   * The maximum p-value of a regression. It is low because a deploy runs the test for each method
+   * and node, several thousand times in all.
+   */
   private static final double SIGNIFICANCE_LEVEL = 1e-5;
 
   private static final double FAILURE_ODDS_RATIO = 2;
@@ -63,8 +66,9 @@ final class RegressionDetector {
     }
 
     /**
-     * A rejection is no worse than a failure, so the baseline's count includes those. A baseline
-     * that lacks the method has nothing else.
+     * Compares the candidate's {@code counter} with the baseline's {@code counter} plus its
+     * failures, because a rejection is no worse than a failure. A baseline that lacks the method
+     * has only failures.
      */
     Optional<String> compareRejections(String symptom, ToIntFunction<MethodSample> counter) {
       return describeRegression(
@@ -75,9 +79,11 @@ final class RegressionDetector {
     }
 
     /**
-     * A version that lacks a field of a message rejects it without running the handler. Those cells
-     * are omitted, which can leave no baseline, unless the candidate's handler never succeeds, and
-     * the baseline's rejects or fails for at most half of the cells for which it has run.
+     * Compares the rejections of alarms and messages by their handlers. A version that lacks a
+     * field of a message rejects it without running the handler, so such cells are omitted, which
+     * can leave the baseline empty. All cells are therefore compared too if the candidate's handler
+     * never succeeds, and the baseline's handler rejects or fails for at most half of the cells on
+     * which it has run.
      */
     Optional<String> compareHandlerRejections() {
       String symptom = "rejects an alarm or message";

@@ -118,8 +118,9 @@ record VersionPair(String candidate, String baseline, Duration candidateAge) {
   }
 
   /**
-   * A join can take longer than the timeout. A node that has not answered has no {@code
-   * joined_millis}.
+   * Returns whether a candidate node joined at least {@code FIRST_REQUEST_TIMEOUT} ago. This uses
+   * {@code joined_millis}, because the join itself can outlast the timeout, and {@code
+   * candidateAge} only if no node has reported that field.
    */
   private boolean hasFirstRequestTimedOut(List<MethodSamples> nodes) {
     return nodes.stream()

@@ -140,8 +140,9 @@ final class IncarnationSweeper {
   }
 
   /**
-   * An owner names a log before it uses it, so a lease that is read after the sealing tells for
-   * good.
+   * Seals the shared logs of {@code writerLease}, and returns whether no owner still needs them. An
+   * owner lists a log in its lease before it appends to it, so a lease that is read after the
+   * sealing and lacks the log can never need it.
    */
   private CompletableFuture<Boolean> checkSharedLogsUnused(Lease writerLease) {
     List<LogDescriptor> sharedLogs =
@@ -180,7 +181,10 @@ final class IncarnationSweeper {
                     records.isEmpty() ? completedFuture(true) : failedFuture(corruption)));
   }
 
-  /** The marker goes last, so an interrupted cleanup is repeated. */
+  /**
+   * Deletes the objects of the retired {@code lease}. Its marker under {@code members/} is deleted
+   * last, so that a later sweep repeats an interrupted cleanup.
+   */
   private CompletableFuture<Void> deleteObjects(Lease lease) {
     return Futures.runAll(
             lease.getWrittenLogsList(),

@@ -56,7 +56,10 @@ public final class LateObjectSweeper {
     this.leases = leases;
   }
 
-  /** Has {@code incarnation} swept until no write that it has sent so far can take effect. */
+  /**
+   * Creates the marker under {@code sweeps/} for {@code incarnation}. It is then swept for {@link
+   * Bucket#MAX_WRITE_DELAY}, after which none of its earlier writes is expected to arrive.
+   */
   public static CompletableFuture<Void> requestSweeps(Bucket bucket, String incarnation) {
     return bucket.createUnique(
         MARKER_PREFIX + incarnation, ByteString.EMPTY, Priority.GARBAGE_COLLECTION);

@@ -44,7 +44,10 @@ public final class OrphanScanner implements RouteRepair {
   private static final Duration SCAN_INTERVAL = Duration.ofMillis(250);
   private static final Duration CLAIM_DELAY_PER_RANK = Duration.ofMillis(1_200);
 
-  /** Each rank costs a read per orphan, so the delay grows with more orphans than this. */
+  /**
+   * {@code CLAIM_DELAY_PER_RANK} is multiplied by {@code orphanCount} divided by this value,
+   * because each further rank that becomes due costs one read per orphan.
+   */
   private static final int ORPHANS_PER_DELAY = 256;
 
   /** A shard with a waiting request is resolved after at most the delay of this rank. */
@@ -54,13 +57,20 @@ public final class OrphanScanner implements RouteRepair {
   private static final Duration DAMAGE_RETRY_INTERVAL = Duration.ofSeconds(10);
   private static final int MAX_CONCURRENT_RESOLUTIONS = 24;
 
-  /** Bounds the duplicate work when the whole fleet is behind, as after a cold start. */
+  /**
+   * While this many resolutions are running, {@link #computeDueRank} returns 0, so the node
+   * resolves only shards for which it ranks first. That bounds duplicate work when all nodes are
+   * behind, as after a cold start.
+   */
   private static final int MAX_CONCURRENT_FALLBACKS = 6;
 
   /** More orphans than this come from a fleet of several nodes, which may be starting too. */
   private static final int MAX_SINGLE_NODE_ORPHANS = 32;
 
-  /** The first node of such a fleet to join waits this long for the others to appear. */
+  /**
+   * With more than {@code MAX_SINGLE_NODE_ORPHANS} orphans, the first node to join waits this long
+   * for peers before it claims unowned shards.
+   */
   private static final Duration PEER_DISCOVERY_TIMEOUT = Duration.ofSeconds(1);
 
   /** After its join, a node waits this long for joining peers before it claims in their place. */
@@ -126,8 +136,9 @@ public final class OrphanScanner implements RouteRepair {
   }
 
   /**
-   * Returns this node's route for an attempt that it cannot run, and checks the bucket if that is
-   * no news.
+   * Returns this node's route for {@code attempt}, which it cannot run. If that route's generation
+   * is not above the attempt's, the redirect cannot help, so this also starts a read of the
+   * ownership record.
    */
   public Route findRedirect(ForwardRequest attempt) {
     Route route = routes.findRoute(attempt.getCellHash());
@@ -206,7 +217,9 @@ public final class OrphanScanner implements RouteRepair {
   }
 
   /**
-   * This happens when the source of a handoff fails between its conditional write and its notice.
+   * Returns whether {@code route} names this incarnation, which has not activated the shard. That
+   * happens if the source of a handoff fails after writing the record and before sending the
+   * completion.
    */
   private boolean isOwnedButNotServed(Route route) {
     return route.getOwner().equals(membership.getOwnIncarnation())
@@ -221,7 +234,8 @@ public final class OrphanScanner implements RouteRepair {
             orphan.attemptNanos, orphan.failure == null ? RETRY_INTERVAL : DAMAGE_RETRY_INTERVAL)) {
       return;
     }
-    // Nobody will claim the shard of an unrecoverable owner, so a request gets its error at once.
+    // No node can claim the shard of an owner whose recovery has failed, so skip the rank delay and
+    // give the waiting request its error at once.
     boolean awaitsError = orphan.requested && detector.findFailure(route.getOwner()).isPresent();
     if (!isOwnedButNotServed(route) && !awaitsError && !hasRankDelayElapsed(route, orphan)) {
       return;

@@ -74,8 +74,8 @@ final class PeerProber {
   }
 
   /**
-   * Returns whether {@code observer} finds the process of {@code incarnation} gone. If it gets no
-   * answer, it suspects it too.
+   * Returns whether {@code observer} finds the process of {@code incarnation} gone. If the
+   * observer's own probe gets no answer, the observer suspects {@code incarnation} too.
    */
   CompletableFuture<Boolean> askObserver(Member observer, String incarnation) {
     return peers

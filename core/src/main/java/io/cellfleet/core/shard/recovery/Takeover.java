@@ -51,7 +51,9 @@ public final class Takeover {
   }
 
   /**
-   * A live writer refuses just this client. Sealing stops the log for all, but needs nobody's help.
+   * Stops {@code log} from accepting this incarnation's records, and returns those that it has. If
+   * a peer writes the log and answers, it fences only this client. Otherwise the log is sealed,
+   * which stops it for all clients but needs no cooperation from the writer.
    */
   CompletableFuture<List<LogRecord>> stopAndRead(LogDescriptor log) {
     String incarnation = version.value().getIncarnation();

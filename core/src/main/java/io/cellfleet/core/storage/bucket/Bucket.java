@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Bucket {
   /**
-   * Erasure, but no safety property, assumes that a write takes effect within this time or never.
+   * A write is assumed to take effect within this time or never. Only the erasure of deleted data
+   * relies on that assumption; no safety property does.
    */
   public static final Duration MAX_WRITE_DELAY = Duration.ofMinutes(5);
 
@@ -49,7 +50,7 @@ public final class Bucket {
     return sender;
   }
 
-  /** Returns a time that has passed, by the store's responses so far. */
+  /** Returns a lower bound of the current time, derived from the store's responses so far. */
   public long getEarliestSeconds() {
     return clock.getEarliestSeconds();
   }

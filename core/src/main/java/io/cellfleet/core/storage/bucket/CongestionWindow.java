@@ -50,8 +50,8 @@ final class CongestionWindow {
     if (scope.hasElapsed(
             startNanos, SLOW_LATENCY.plusMillis(bytes / EXPECTED_BYTES_PER_MILLISECOND))
         && scope.hasElapsed(decreaseNanos, EPISODE)) {
-      // A second episode in a row starts from what is actually in flight, which may be far below
-      // the limit.
+      // If the window is already reduced, halve inFlightBytes instead, which may be far below the
+      // limit, so that the decrease has an effect.
       double currentBytes =
           getLimitBytes() < MAX_BYTES
               ? Math.min(getLimitBytes(), (double) inFlightBytes)

@@ -163,7 +163,8 @@ public final class DeletionQueue {
       peakBacklogSize = 0;
     } else {
       if (peakBacklogSize == 0) {
-        // The earlier rate of arrivals is one that the store no longer permits.
+        // Throttling has just begun. Reset the arrival counts, which reflect a write rate that the
+        // store no longer permits.
         arrivalCount = 0;
         previousArrivalCount = 0;
       }
@@ -174,7 +175,8 @@ public final class DeletionQueue {
               (double) previousArrivalCount / PERIOD.toSeconds()
                   + (double) peakBacklogSize / CATCH_UP_PERIOD.toSeconds());
     }
-    // At a low limit, a full batch would stop all other writes for a large part of a second.
+    // Shrink batches under throttling. Each key counts against the store's write rate, so a full
+    // batch could block all other writes for a large part of a second.
     batchSize =
         peakBacklogSize == 0
             ? Bucket.DELETE_BATCH_SIZE

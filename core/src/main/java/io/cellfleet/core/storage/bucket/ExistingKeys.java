@@ -31,7 +31,8 @@ final class ExistingKeys {
     } else if (result instanceof StoreResult.NotFound) {
       keys.remove(key);
     } else if (keys.remove(key)) {
-      // The key may be unreadable too, or the store unavailable.
+      // The request failed, so this key may be unreadable or the store unavailable. Move the key to
+      // the end, so that findOtherKey prefers the others.
       keys.addLast(key);
     }
   }

@@ -29,7 +29,10 @@ final class RangeReader {
   private static final int MIN_CONFIRMED_FAILURES = 10;
   private static final Duration MIN_FAILURE_DURATION = Duration.ofSeconds(15);
 
-  /** For a key that has been unreadable, so that its cells get the error within their deadline. */
+  /**
+   * Replaces {@code MIN_CONFIRMED_FAILURES} for a key in {@code unreadableKeys}, so that requests
+   * for its cells get the error before their deadline.
+   */
   private static final int MIN_REPEATED_FAILURES = 3;
 
   private static final int MAX_UNREADABLE_KEYS = 1024;

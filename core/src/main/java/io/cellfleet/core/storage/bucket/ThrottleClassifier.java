@@ -32,7 +32,8 @@ final class ThrottleClassifier {
       return throttleNanosByKey.size() > MAX_LIMITED_KEYS
           && !scope.hasElapsed(throttleNanosByKey.pollFirstEntry().getValue(), WINDOW);
     }
-    // A batch can exceed a limit that leaves room for every single write.
+    // A throttled batch delete does not lower the rate limit: its many keys can exceed a limit that
+    // still permits every single write.
     return !(request instanceof StoreRequest.Delete);
   }
 }

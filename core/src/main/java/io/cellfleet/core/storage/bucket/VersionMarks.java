@@ -114,7 +114,11 @@ public final class VersionMarks<T> {
                 : completedFuture(object)));
   }
 
-  /** The first read may have preceded the write that {@code mark} names. */
+  /**
+   * Reads the object {@code key} again, and fails if it is still below {@code mark}. The first read
+   * ran concurrently with that of the mark, so it may have preceded the write that {@code mark}
+   * names.
+   */
   private CompletableFuture<Void> requireCurrentVersion(
       String key, VersionMark mark, Priority priority) {
     return bucket

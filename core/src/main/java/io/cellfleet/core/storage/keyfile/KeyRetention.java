@@ -9,7 +9,10 @@ import io.cellfleet.core.proto.LayerRun;
  * @param pastDateSeconds a date that has certainly passed, or 0
  */
 public record KeyRetention(long seconds, long pastDateSeconds) {
-  /** A run spans at most this part of the retention, so expired keys hold no more of the memory. */
+  /**
+   * The dates in a merged run span at most {@code seconds / SPAN_DIVISOR}. A run expires as a
+   * whole, so this also bounds the fraction of filter memory that expired keys occupy.
+   */
   private static final int SPAN_DIVISOR = 8;
 
   public boolean hasExpired(long entryDateSeconds) {

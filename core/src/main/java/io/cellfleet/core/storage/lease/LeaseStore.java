@@ -132,7 +132,11 @@ public final class LeaseStore {
     return marks.verifyVersion(getKey(incarnation), read, priority);
   }
 
-  /** Fencing is no version of its own, because a lease that loses it is fenced again. */
+  /**
+   * Returns the fields by which versions of {@code lease} are ordered. {@code FENCED} does not
+   * count as a new version, because a lease that is reverted to {@code LIVE} is simply fenced
+   * again.
+   */
   static VersionMark getVersion(Lease lease) {
     return VersionMark.newBuilder()
         .setGeneration(lease.getLogChangeCount())

@@ -183,7 +183,10 @@ public final class OwnershipStore {
         .thenCompose(_ -> written);
   }
 
-  /** Completes once {@code record} has its mark, which its writer may not have lived to write. */
+  /**
+   * Completes once {@code record} has its version mark. The record's writer may have failed before
+   * it wrote that mark.
+   */
   public CompletableFuture<Void> raiseMark(OwnershipRecord record, Priority priority) {
     return marks.raiseMark(getKey(ShardId.of(record)), completedFuture(record), priority);
   }
@@ -216,7 +219,9 @@ public final class OwnershipStore {
   }
 
   /**
-   * Damage to the parent does not affect a child that exists, and a missing child reports itself.
+   * Finishes the split of the parent of {@code child}, and ignores a {@link
+   * CorruptObjectException}. A damaged parent does not affect an existing child, and if the child
+   * is missing, the caller's next read reports that.
    */
   private CompletableFuture<Void> finishParentSplit(ShardId child, Priority priority) {
     return child.equals(ShardId.ROOT)

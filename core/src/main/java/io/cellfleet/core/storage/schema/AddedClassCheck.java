@@ -40,8 +40,9 @@ final class AddedClassCheck {
 
   /** Describes each component of {@code added} that may have been renamed, and the remedies. */
   List<String> listProblems(StoredClass added) {
-    // Computed names stand for unrelated states, an indirectly scanned class may be another cell
-    // type's, and a first open may be that of an unchanged application.
+    // Check only directly scanned classes of states with constant names. A wildcard path stands for
+    // unrelated states, an INDIRECT_SCAN class may belong to another cell type, and a FIRST_OPEN
+    // class may come from an unchanged application.
     if (added.getOrigin() != StoredClass.Origin.DIRECT_SCAN
         || added.getPath().contains(SchemaPaths.WILDCARD)) {
       return List.of();

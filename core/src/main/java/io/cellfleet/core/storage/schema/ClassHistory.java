@@ -105,8 +105,9 @@ public final class ClassHistory {
     long fingerprint = SchemaHistory.computeFingerprint(schema);
     long classFingerprint = computeClassFingerprint(schema);
     boolean newClasses = !recorded.getClassFingerprintsList().contains(classFingerprint);
-    // A release that recorded no classes has accepted these members. Only the first version with
-    // them is taken for that one, since a later one may differ in its classes.
+    // If the members' fingerprint is recorded without classes, an earlier cellfleet release
+    // accepted this version, so its classes are not checked. That applies only to the first version
+    // with this fingerprint, because a later one may have other classes.
     boolean ranOnEarlierRelease =
         hasRun && !recorded.getFingerprintsWithClassesList().contains(fingerprint);
     var comparison = new ClassComparison(recorded.getClassesList(), schema);
@@ -121,7 +122,8 @@ public final class ClassHistory {
     if (!newClasses && added.isEmpty()) {
       return recorded;
     }
-    // A version that has run before may only be restarting during the deploy of a later one.
+    // Drop superseded classes only if newClasses is true. A version that has run before may be
+    // restarting during the deploy of a later version, whose classes are still in use.
     List<StoredClass> retained =
         recorded.getClassesList().stream()
             .filter(entry -> !(newClasses && comparison.isSuperseded(entry)))

@@ -41,7 +41,8 @@ final class LayoutComparison {
         problems.add(describeRemoval(member));
       }
     }
-    // The same version may also widen a type, so two members can have one type in either class.
+    // Group the members by their earlier types and by their later types, because a version that
+    // swaps two members may also widen the type of one.
     problems.addAll(listReorderings(earlierMembers));
     problems.addAll(listReorderings(laterMembers));
     // SchemaComparison checks the types and required components of directly scanned classes.

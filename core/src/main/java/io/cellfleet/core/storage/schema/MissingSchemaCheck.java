@@ -40,7 +40,10 @@ public record MissingSchemaCheck(Bucket bucket, LeaseStore leases, String appVer
                 : failIfStillMissing(versions));
   }
 
-  /** The leases may be those of nodes that have started on a new bucket since the first read. */
+  /**
+   * Reads the schema again before it fails. The leases of {@code versions} may belong to nodes that
+   * have started on a new bucket, and recorded the schema, since the first read.
+   */
   private CompletableFuture<Void> failIfStillMissing(List<String> versions) {
     return bucket
         .find(SchemaStore.KEY, RecordedSchema.parser(), Priority.OWNERSHIP)

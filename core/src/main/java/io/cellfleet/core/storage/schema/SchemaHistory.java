@@ -121,7 +121,10 @@ public final class SchemaHistory {
         && !recorded.getPartialFingerprintsList().contains(schema.getPartialFingerprint());
   }
 
-  /** A recorded version writes nothing, even if the release that recorded it lacked this flag. */
+  /**
+   * Returns {@code members} without {@code trigger_target}, for comparison. An earlier release did
+   * not record that flag, and a difference in it alone must not cause a write of the schema.
+   */
   private static Set<RecordedMember> clearTriggerTargets(List<RecordedMember> members) {
     return members.stream()
         .map(entry ->
@@ -142,7 +145,10 @@ public final class SchemaHistory {
         .toList();
   }
 
-  /** The example types, which a node without an application serves, could misread its cells. */
+  /**
+   * Refuses a node without an application if {@code recorded} has cell types. Such a node serves
+   * the example types, which could misread the stored cells.
+   */
   private static void checkNothingRecorded(RecordedSchema recorded) {
     List<String> cellTypes =
         listCellTypes(recorded.getMembersList().stream().map(RecordedMember::getMember).toList());
@@ -154,7 +160,10 @@ public final class SchemaHistory {
     }
   }
 
-  /** Identifies a version by its members, as every release does, so it omits later fields. */
+  /**
+   * Hashes the members of {@code schema}. It omits {@code trigger_target}, which earlier releases
+   * lack, so that all releases compute the same fingerprint.
+   */
   public static long computeFingerprint(ApplicationSchema schema) {
     ApplicationSchema.Builder hashed = ApplicationSchema.newBuilder();
     for (SchemaMember member : schema.getMembersList()) {

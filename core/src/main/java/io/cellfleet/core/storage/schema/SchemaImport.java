@@ -69,7 +69,8 @@ public record SchemaImport(SchemaStore store, BooleanSupplier hasMixedAppVersion
           List.of(
               "The backup is of another fleet, and this fleet runs several versions: finish the deploy first."));
     }
-    // --record-schema vouches for the fleet's own data only.
+    // Clear unchecked: --record-schema skips the check against this fleet's data only, not against
+    // the backup's.
     RecordedSchema checked =
         SchemaHistory.addVersion(backup, declared.toBuilder().clearUnchecked().build());
     Map<String, RecordedMember> members = new LinkedHashMap<>();

@@ -32,7 +32,8 @@ public final class LogGarbage {
   /**
    * Returns whether {@code key}, which belongs to the incarnation of {@code lease}, may be deleted.
    *
-   * @param cleanupEnded if false, the keys that a paced deletion will still reach do not count
+   * @param cleanupEnded whether the incarnation's cleanup has finished. If false, a retired lease
+   *     is treated like a live one, so the keys that the cleanup will delete are not yet garbage.
    */
   public static boolean isGarbage(String key, Lease lease, boolean cleanupEnded) {
     boolean retired = cleanupEnded && lease.getState() == LeaseState.RETIRED;

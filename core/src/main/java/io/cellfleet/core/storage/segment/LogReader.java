@@ -130,7 +130,8 @@ public final class LogReader {
         .thenCompose(last -> {
           addBatches(content, extent.lastSlot(), last);
           CompletableFuture<Void> read = completedFuture(null);
-          // In rounds, so that the weight of later segments follows the size of the earlier ones.
+          // Read the cover slots in rounds, so that limitRead weights later reads by the
+          // largestSegmentBytes of the earlier rounds.
           for (List<Long> slots :
               Lists.partition(
                   last.getCoverSlotsList(), (int) (2 * MAX_READING_BYTES / MIN_SEGMENT_BYTES))) {
@@ -189,7 +190,10 @@ public final class LogReader {
         .thenApply(dataSlot -> new Extent(floorSlot, dataSlot.orElse(floorSlot)));
   }
 
-  /** If any data slot follows the start of a listing, the last one is that of the whole log. */
+  /**
+   * Finds the last data slot by listing from the highest marked slot, which skips the keys before
+   * it. Lists from {@code floorSlot} only if that finds no data slot.
+   */
   private CompletableFuture<Optional<Long>> searchFromMarks(long floorSlot) {
     return CorruptObjectException.recoverWith(marks.readMarkedSlot(), _ -> completedFuture(0L))
         .thenCompose(markedSlot ->

@@ -174,7 +174,8 @@ public final class LogSealer {
                   if (complete) {
                     return completedFuture(new Extent(written.getFloorSlot(), lastSlot));
                   }
-                  // A live writer outruns these rounds, so one seal far ahead of it makes it stop.
+                  // A live writer can advance faster than these rounds. A seal far ahead of it
+                  // stops it when it reaches that slot.
                   long distantSlot =
                       Math.max(lastSlot, written.getFloorSlot()) + 8L * round * log.getWindow();
                   return createSeal(distantSlot)

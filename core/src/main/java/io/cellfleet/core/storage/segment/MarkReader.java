@@ -49,7 +49,11 @@ final class MarkReader {
             });
   }
 
-  /** A mark is deleted only after the lease has stopped listing it. */
+  /**
+   * Returns the highest slot in the marks that {@code written} lists. A mark is deleted only after
+   * the lease stops listing it, so a failed read is damage only if the lease still lists the same
+   * marks. Otherwise the read is repeated with the current ones.
+   */
   private CompletableFuture<Long> readMarks(WrittenLog written) {
     return CorruptObjectException.recoverWith(
         Futures.mapAll(
@@ -66,7 +70,10 @@ final class MarkReader {
                         : readMarks(current)));
   }
 
-  /** A damaged lease lists no mark, so that the log's other clients can still be recovered. */
+  /**
+   * Returns the log's entry in its writer's lease. If that lease is damaged, returns an entry
+   * without marks, so that the log's other clients can still be recovered.
+   */
   private CompletableFuture<WrittenLog> findWrittenLog() {
     return CorruptObjectException.recoverWith(
         leases

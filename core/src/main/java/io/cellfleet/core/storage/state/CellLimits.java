@@ -35,7 +35,8 @@ public final class CellLimits {
       long outboxBytes = Outbox.countBytes(data);
       long receiptBytes =
           data.countBytes(SystemKeys.RECEIPT_PREFIX, SystemKeys.EQUIVALENT_VERSIONS);
-      // Keys of a fixed size count towards no limit, because nothing could free them.
+      // Exclude all of runtimeBytes from stateBytes. Its fixed-size keys count towards no limit,
+      // because no command could delete them.
       long runtimeBytes = data.countBytes(SystemKeys.OUTBOX_PREFIX, SystemKeys.RANGE_TOMBSTONE);
       return new Usage(data.getEncodedBytes() - runtimeBytes, outboxBytes, receiptBytes);
     }
@@ -64,7 +65,8 @@ public final class CellLimits {
           "The command would grow the cell to %d bytes, above the limit of %d"
               .formatted(after.stateBytes(), tuning.maxCellBytes()));
     }
-    // A locked cell cannot free any space, and a restore adds only messages that existed together.
+    // A restore step is exempt from the message limits: a locked cell cannot free any space, and
+    // the step adds only messages that were pending at the same time.
     if (command.hasRestoreStep()) {
       return Optional.empty();
     }

@@ -34,9 +34,9 @@ public record CellState(long version, Table data, Table replies, long wakeupDate
   }
 
   /**
-   * Returns false if this state includes {@code change}, which is from the same cell's history. The
-   * version cannot tell that of a change that only adds records, but applying one twice is
-   * harmless.
+   * Returns false if this state includes {@code change}, which is from the same cell's history. A
+   * change that only adds idempotency records keeps the version, so this may return true for one
+   * that is already included. Applying it twice is harmless.
    */
   public boolean mayLackChange(CellChange change) {
     return change.getVersion() > version || change.getPreviousVersion() == version;

@@ -98,7 +98,8 @@ public final class IdempotencyRecords {
 
   static ByteString encodeRecord(
       CellRequest command, long version, ExecutionResult result, long dateSeconds) {
-    // No record answers a restore step, and the reply to a lock can be as large as an outbox.
+    // A restore step's record stores no result: repeats of a step are never answered from it, and
+    // the reply to a lock step can be as large as the outbox.
     StoredReply reply =
         (command.hasRestoreStep() ? StoredReply.newBuilder() : encodeResult(result))
             .setFingerprint(computeFingerprint(command))

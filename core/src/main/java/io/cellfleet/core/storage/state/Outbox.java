@@ -13,7 +13,10 @@ import java.util.stream.Stream;
  * that fails delays only its own. {@link Inbox} describes their life cycle.
  */
 public final class Outbox {
-  /** Above what one wakeup selects, except on a node of protocol revision 0. */
+  /**
+   * Limits each key list of one acknowledgement. A wakeup selects fewer entries, except on a node
+   * of protocol revision 0.
+   */
   private static final int MAX_ACKNOWLEDGED_KEYS = 2_048;
 
   private Outbox() {}

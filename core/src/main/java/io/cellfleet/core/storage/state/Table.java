@@ -32,7 +32,9 @@ public final class Table implements StateSnapshot {
   /** A leaf's entries. A branch shares its first leaf's page, which gives it its lowest key. */
   private final byte[] page;
 
-  /** Of the lowest key. It spares a search the cache miss on {@link #page}. */
+  /**
+   * The first 8 bytes of the lowest key, so that a search avoids a CPU cache miss on {@link #page}.
+   */
   private final long keyPrefix;
 
   private final Table[] children;
