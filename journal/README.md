@@ -115,6 +115,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Design review](design-review.md)
 - [Areas of `core`](core-areas.md)
 - [A trial from the release archive](new-user-trial.md)
+- [A second trial: types, tracing, the edit loop and bulk commands](new-user-trial-format-2.md)
 
 ## Measurement
 
