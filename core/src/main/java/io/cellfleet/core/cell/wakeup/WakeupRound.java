@@ -219,7 +219,7 @@ final class WakeupRound {
   }
 
   /**
-   * Advances {@code firstReceiverHash} past {@code lastReceiverHash} on every second call. An
+   * Advances {@link #firstReceiverHash} past {@code lastReceiverHash} on every second call. An
    * outbox entry needs a delivery and then a release of its receipt, so a page must be selected
    * twice before its entries are removed.
    */
