@@ -23,6 +23,7 @@ import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
+import tools.jackson.databind.deser.bean.BeanDeserializerBase;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedMember;
@@ -40,6 +41,8 @@ import tools.jackson.databind.util.TokenBuffer;
  * one, so the client requests {@code null} instead. An {@code Optional} that is still absent is
  * then unknown to the application, and may be the old name of an unknown member beside it. Where
  * the result is read as a map or a tree, those nulls are removed again.
+ *
+ * <p>In a class that is no record, each primitive property must be present.
  */
 final class ResultMembers {
   static final String NULLS_HEADER = "Cell-Nulls";
@@ -105,23 +108,35 @@ final class ResultMembers {
       if (description.getBeanClass() == Object.class) {
         return new NullRemover(deserializer);
       }
-      if (!description.getBeanClass().isRecord()) {
+      boolean isRecord = description.getBeanClass().isRecord();
+      if (!isRecord && !isBoundByProperties(deserializer)) {
         return deserializer;
       }
       Map<String, String> componentsByMember = new HashMap<>();
       Set<String> optionalComponents = new HashSet<>();
+      Set<String> primitiveProperties = new HashSet<>();
       for (BeanPropertyDefinition property : description.get().findProperties()) {
         componentsByMember.put(property.getName(), property.getName());
         property
             .findAliases()
             .forEach(alias -> componentsByMember.put(alias.getSimpleName(), property.getName()));
-        if (OPTIONAL_TYPES.contains(property.getRawPrimaryType())) {
+        if (isRecord && OPTIONAL_TYPES.contains(property.getRawPrimaryType())) {
           optionalComponents.add(property.getName());
+        } else if (!isRecord
+            && property.couldDeserialize()
+            && property.getRawPrimaryType().isPrimitive()) {
+          primitiveProperties.add(property.getName());
         }
       }
-      return optionalComponents.isEmpty()
+      return optionalComponents.isEmpty() && primitiveProperties.isEmpty()
           ? deserializer
-          : new RenameCheck(deserializer, componentsByMember, optionalComponents);
+          : new RenameCheck(
+              deserializer, componentsByMember, optionalComponents, primitiveProperties);
+    }
+
+    private static boolean isBoundByProperties(ValueDeserializer<?> deserializer) {
+      return deserializer instanceof BeanDeserializerBase bean
+          && !bean.getValueInstantiator().canCreateUsingDelegate();
     }
   }
 
@@ -153,23 +168,28 @@ final class ResultMembers {
     }
   }
 
-  /** Buffers one record's members, to compare their names before the record is created. */
+  /** Buffers one object's members, to compare their names before the instance is created. */
   private static final class RenameCheck extends DelegatingDeserializer {
     private final Map<String, String> componentsByMember;
     private final Set<String> optionalComponents;
 
+    /** Those of a class that is no record. Jackson enforces only required creator parameters. */
+    private final Set<String> primitiveProperties;
+
     RenameCheck(
         ValueDeserializer<?> delegate,
         Map<String, String> componentsByMember,
-        Set<String> optionalComponents) {
+        Set<String> optionalComponents,
+        Set<String> primitiveProperties) {
       super(delegate);
       this.componentsByMember = componentsByMember;
       this.optionalComponents = optionalComponents;
+      this.primitiveProperties = primitiveProperties;
     }
 
     @Override
     protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> delegate) {
-      return new RenameCheck(delegate, componentsByMember, optionalComponents);
+      return new RenameCheck(delegate, componentsByMember, optionalComponents, primitiveProperties);
     }
 
     @Override
@@ -177,10 +197,12 @@ final class ResultMembers {
       // After a type id, the parser is at the next member's name.
       boolean isObject =
           parser.isExpectedStartObjectToken() || parser.hasToken(JsonToken.PROPERTY_NAME);
-      if (!isObject || !Boolean.TRUE.equals(context.getAttribute(NULLS_HEADER))) {
+      boolean hasExplicitNulls = Boolean.TRUE.equals(context.getAttribute(NULLS_HEADER));
+      if (!isObject || (!hasExplicitNulls && primitiveProperties.isEmpty())) {
         return super.deserialize(parser, context);
       }
       Set<String> absentComponents = new TreeSet<>(optionalComponents);
+      Set<String> absentProperties = new TreeSet<>(primitiveProperties);
       Set<String> unknownMembers = new TreeSet<>();
       TokenBuffer buffer = context.bufferForInputBuffering(parser);
       buffer.writeStartObject();
@@ -193,10 +215,15 @@ final class ResultMembers {
           unknownMembers.add(parser.currentName());
         } else {
           absentComponents.remove(component);
+          absentProperties.remove(component);
         }
         buffer.copyCurrentStructure(parser);
       }
       buffer.writeEndObject();
+      if (!absentProperties.isEmpty()) {
+        return context.reportInputMismatch(
+            this, "it lacks the members %s of %s", absentProperties, handledType().getSimpleName());
+      }
       // The name of a sealed type's alternative is no component's new name.
       unknownMembers.remove("@type");
       if (!absentComponents.isEmpty() && !unknownMembers.isEmpty()) {

@@ -42,6 +42,15 @@ class ResultTypeTest {
   record AliasedBalance(
       @JsonAlias("amountCents") long cents, @JsonAlias("remark") Optional<String> note) {}
 
+  static final class BalanceBean {
+    public long cents;
+    public Optional<String> note = Optional.empty();
+
+    public boolean isOverdrawn() {
+      return cents < 0;
+    }
+  }
+
   private static final String VALID_MEMBERS =
       "'count':19,'index':2,'ratio':3,'price':20,'active':true,'name':'','day':'MONDAY',"
           + "'time':'1970-01-01T00:00:00Z','date':'1970-01-01','ttl':'PT1M',"
@@ -112,6 +121,17 @@ class ResultTypeTest {
             () -> decodeResult("{'amountCents':500,'note':null}", Balance.class, hasExplicitNulls))
         .isInstanceOf(IllegalStateException.class)
         .hasMessageContaining("'cents'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void requiresMembersOfClassThatIsNoRecord(boolean hasExplicitNulls) {
+    assertThatThrownBy(
+            () -> decodeResult("{'amountCents':500}", BalanceBean.class, hasExplicitNulls))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("[cents]");
+    assertThat(decodeResult("{'cents':500}", BalanceBean.class, hasExplicitNulls).cents)
+        .isEqualTo(500);
   }
 
   @Test
