@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.SchemaMember;
 import io.cellfleet.core.storage.schema.SchemaPaths;
+import io.cellfleet.core.storage.schema.SchemaTypes;
 import io.cellfleet.executor.codec.StoredTypes;
 import io.cellfleet.executor.codec.ValueCodec;
 import java.util.HashSet;
@@ -46,7 +47,7 @@ final class SchemaChecker {
         .forEach(entry -> {
           SchemaMember member = entry.getMember();
           addMember(member.getPath(), member);
-          if (member.getRequired() && !entry.getRemoved() && !member.getPath().contains("()")) {
+          if (!entry.getRemoved() && SchemaTypes.isRequiredInStoredValue(member)) {
             int nameIndex = member.getPath().lastIndexOf('.');
             requiredNamesByPath.put(
                 member.getPath().substring(0, nameIndex),

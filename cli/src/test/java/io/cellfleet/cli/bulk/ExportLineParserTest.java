@@ -62,6 +62,18 @@ class ExportLineParserTest {
     assertThat(cell.run().toStringUtf8()).contains("Europe/Paris", "AQID", "09:30:00");
   }
 
+  @Test
+  void acceptsAlarmArgumentWithoutMembersThatHaveEmptyValue() {
+    ExportLineParser.ExportedCell cell =
+        parseSections(
+            """
+            "alarms": {"entries": [{"name": "a", "method": "ship", "time": "2027-01-10T00:00:00Z",
+                                    "argument": {"date": "2027-01-11", "status": "OPEN"}}]}\
+            """);
+
+    assertThat(cell.run().toStringUtf8()).contains("2027-01-11");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -84,6 +96,7 @@ class ExportLineParserTest {
           "values": {"shop": {"parent": {"zone": "Atlantis"}}}                 | cart.shop.zone is no ZoneId
           "values": {"shop": {"parent": {"@type": "Shop"}}}                    | no cart.shop.@type
           "alarms": {"entries": [{"name": "a", "method": "expire"}]}           | no cart.expire()
+          "alarms": {"entries": [{"name": "a", "method": "ship", "time": "2027-01-10T00:00:00Z"}]} | cart.ship() lacks its member date
           """)
   void refusesLineThatNodeWouldMisread(String sections, String expectedMessage) {
     assertThatThrownBy(() -> parseSections(sections)).hasMessageContaining(expectedMessage);
@@ -99,6 +112,15 @@ class ExportLineParserTest {
     addState(schema, "cart.order", Order.class);
     addState(schema, "cart.shop", Shop.class);
     addState(schema, "cart.year-*[Long]", Line.class);
+    schema
+        .addMembersBuilder()
+        .getMemberBuilder()
+        .setPath("cart.ship()")
+        .setKind(SchemaMember.Kind.METHOD);
+    // A node records no component of an argument as required.
+    StoredTypes.listMembers("cart.ship()", Order.class)
+        .forEach(
+            member -> schema.addMembersBuilder().setMember(member.toBuilder().clearRequired()));
     return schema.build();
   }
 

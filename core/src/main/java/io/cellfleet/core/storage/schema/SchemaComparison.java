@@ -227,7 +227,7 @@ final class SchemaComparison {
     return member.getRequired() && !isInArgument(member);
   }
 
-  private static boolean isInArgument(SchemaMember member) {
+  static boolean isInArgument(SchemaMember member) {
     return SchemaPaths.isInMethod(member.getPath());
   }
 

@@ -1,16 +1,25 @@
 package io.cellfleet.core.storage.schema;
 
+import io.cellfleet.core.proto.SchemaMember;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Compares the {@code types} of two versions of a schema member. */
-final class SchemaTypes {
+public final class SchemaTypes {
   private static final Pattern TYPE_WITH_EMPTY_VALUE =
       Pattern.compile(
           "(Optional|List|Set|Map)<.*|String|boolean|int|long|double|BigDecimal|byte\\[]");
 
   private SchemaTypes() {}
+
+  /** Returns whether a stored state or argument that lacks {@code member} cannot be read. */
+  public static boolean isRequiredInStoredValue(SchemaMember member) {
+    return member.getRequired()
+        || (member.getKind() == SchemaMember.Kind.RECORD_COMPONENT
+            && SchemaComparison.isInArgument(member)
+            && lacksEmptyValue(member.getTypesList()));
+  }
 
   /** Returns whether a record that lacks a component of these types cannot be read. */
   static boolean lacksEmptyValue(List<String> types) {
