@@ -170,6 +170,17 @@ class RestoreMessagesIT {
 
     assertThat(runRefusedRestore("--all", "--delete-newer", "--bucket", COPY_URL))
         .contains("--bucket is not the bucket");
+    assertThat(runRefusedRestore("--all", "--dry-run", "--delete-newer", "--bucket", COPY_URL))
+        .contains("--bucket is not the bucket");
+    runSuccessfully(
+        "restore",
+        "--from",
+        COPY_URL,
+        "--all",
+        "--dry-run",
+        "--delete-newer",
+        "--bucket",
+        "s3://cellfleet/live");
     assertThat(fleet.runCommand("restore", "--from", "s3://cellfleet/live", "--all").stderr())
         .contains("nodes have run on --from");
     assertThat(fleet.sendRequest("warehouse/sender/getSummary", "").statusCode()).isEqualTo(200);

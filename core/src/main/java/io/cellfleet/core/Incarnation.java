@@ -31,6 +31,7 @@ import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.storage.StorageSubsystem;
 import io.cellfleet.core.storage.bucket.FormatVersion;
 import io.cellfleet.core.storage.lease.LeaseStore;
+import io.cellfleet.core.storage.lease.LeaseVersion;
 import io.cellfleet.core.storage.schema.SchemaHistory;
 
 /**
@@ -112,7 +113,7 @@ final class Incarnation {
   /** Returns the empty string until the incarnation has joined. */
   String getLeaseVersion() {
     return lifecycle.isJoined()
-        ? SuccessionCheck.formatLeaseVersion(storage.lease.getPublishedLease())
+        ? LeaseVersion.formatVersion(storage.lease.getPublishedLease())
         : "";
   }
 

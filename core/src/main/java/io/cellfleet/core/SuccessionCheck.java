@@ -2,29 +2,23 @@ package io.cellfleet.core;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.lease.LeaseStore;
+import io.cellfleet.core.storage.lease.LeaseVersion;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Decides whether another fleet id belongs to an earlier run of this fleet: the bucket then has the
- * latest version of a lease that the client has seen, or else the lease of the id's creator. Leases
- * are never deleted, a backup copies none, and a plain copy lacks the renewals after it was made.
+ * latest {@link LeaseVersion} that the client has seen, or else the lease of the id's creator.
  *
  * <p>Not thread-safe. The node's event loop owns the instance, which outlives incarnations.
  */
 final class SuccessionCheck {
   /** A lookup is retried for as long as the store is unavailable. */
   private static final int MAX_PENDING_LOOKUPS = 16;
-
-  private static final Pattern LEASE_VERSION_FORMAT =
-      Pattern.compile("(?<incarnation>[0-9a-f]{16})-(?<renewalCount>[0-9]{1,18})");
 
   private static final long NO_LEASE = -1;
 
@@ -39,10 +33,6 @@ final class SuccessionCheck {
     this.leases = leases;
   }
 
-  static String formatLeaseVersion(Lease lease) {
-    return lease.getIncarnation() + "-" + lease.getRenewalCount();
-  }
-
   /** {@code leaseVersion} is empty if the client has seen none. */
   CompletableFuture<Boolean> isSuccessorOf(String fleetId, String leaseVersion) {
     Optional<String> creator = identity.findCreator(fleetId);
@@ -52,10 +42,9 @@ final class SuccessionCheck {
     if (leaseVersion.isEmpty()) {
       return hasRenewal(creator.get(), 0);
     }
-    Matcher version = LEASE_VERSION_FORMAT.matcher(leaseVersion);
-    return version.matches()
-        ? hasRenewal(version.group("incarnation"), Long.parseLong(version.group("renewalCount")))
-        : completedFuture(false);
+    return LeaseVersion.parseVersion(leaseVersion)
+        .map(version -> hasRenewal(version.incarnation(), version.renewalCount()))
+        .orElseGet(() -> completedFuture(false));
   }
 
   private CompletableFuture<Boolean> hasRenewal(String incarnation, long renewalCount) {

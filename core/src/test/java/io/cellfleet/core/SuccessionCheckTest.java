@@ -7,6 +7,7 @@ import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
 import io.cellfleet.core.storage.lease.LeaseStore;
+import io.cellfleet.core.storage.lease.LeaseVersion;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -69,7 +70,7 @@ class SuccessionCheckTest {
   }
 
   private String getLeaseVersion() {
-    return SuccessionCheck.formatLeaseVersion(keeper.getPublishedLease());
+    return LeaseVersion.formatVersion(keeper.getPublishedLease());
   }
 
   private boolean isSuccessor(TestEnvironment environment, String leaseVersion) {

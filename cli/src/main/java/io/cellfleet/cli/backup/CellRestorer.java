@@ -56,6 +56,9 @@ final class CellRestorer implements RestoreRun.Listener {
     if (options.deleteNewer() && !fleetFinalized) {
       throw new CommandException("--delete-newer needs a fleet whose upgrade is finalized");
     }
+    if (options.deleteNewer() && dryRun) {
+      buckets.checkFleetLease(client.readLeaseVersion());
+    }
     this.plan = buckets.readPlan(options);
   }
 

@@ -9,6 +9,7 @@ import io.cellfleet.core.operations.restore.RestoreOptions;
 import io.cellfleet.core.operations.restore.RestorePlan;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.RestoreRecord;
+import io.cellfleet.core.storage.lease.LeaseVersion;
 import io.cellfleet.core.storage.schema.SchemaImport;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
@@ -78,6 +79,16 @@ record RestoreBuckets(
           cells.forEach(handler);
           return true;
         });
+  }
+
+  /** Identifies the fleet's bucket in a dry run, which writes no record. */
+  void checkFleetLease(LeaseVersion expectedVersion) {
+    try (BucketConnection connection = fleet.orElseThrow().openConnection()) {
+      if (!connection.hasLeaseVersion(expectedVersion)) {
+        throw new CommandException(
+            "--bucket is not the bucket of the --admin node: it lacks that node's current lease");
+      }
+    }
   }
 
   /** Fails unless the fleet's bucket has the record that this run has written through its node. */

@@ -18,6 +18,7 @@ import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.RestoreRecord;
 import io.cellfleet.core.proto.RestoreRecordUpdate;
+import io.cellfleet.core.storage.lease.LeaseVersion;
 import io.cellfleet.core.storage.state.CellId;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -76,6 +77,13 @@ public final class RestoreClient implements RestoreTarget {
     return requestJson("GET", AdminClient.RESTORE_STATUS_PATH, new byte[0], "finalized")
         .path("finalized")
         .asBoolean();
+  }
+
+  LeaseVersion readLeaseVersion() {
+    JsonNode status =
+        requestJson("GET", AdminClient.RESTORE_STATUS_PATH, new byte[0], "leaseVersion");
+    return LeaseVersion.parseVersion(status.path("leaseVersion").asString())
+        .orElseThrow(() -> new CommandException("the --admin node is joining the fleet"));
   }
 
   /**

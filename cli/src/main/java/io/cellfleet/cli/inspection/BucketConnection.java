@@ -23,6 +23,7 @@ import io.cellfleet.core.storage.bucket.BucketProbe;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.bucket.RequestSender;
 import io.cellfleet.core.storage.bucket.Versioned;
+import io.cellfleet.core.storage.lease.LeaseVersion;
 import io.cellfleet.core.storage.reader.BucketReader;
 import io.cellfleet.core.storage.restore.RestoreRecordStore;
 import io.cellfleet.core.storage.schema.SchemaStore;
@@ -136,6 +137,13 @@ public final class BucketConnection implements AutoCloseable {
 
   public RestoreRecord readRestoreRecord() {
     return callBucket((_, bucket) -> new RestoreRecordStore(bucket).readRecord());
+  }
+
+  /** Returns whether the bucket has {@code version} of its lease, or a later one. */
+  public boolean hasLeaseVersion(LeaseVersion version) {
+    return callReader(BucketReader::listIncarnations).contains(version.incarnation())
+        && callReader(leases -> leases.readLease(version.incarnation())).getRenewalCount()
+            >= version.renewalCount();
   }
 
   public Optional<RecordedSchema> findSchema() {

@@ -41,7 +41,10 @@ final class RestoreEndpoint {
   /** Returns the store's date, from which the deadlines are computed. */
   static final String DATE_PATH = PATH + "/date";
 
-  /** Returns the {@link RestoreRecord}, and whether the cluster version is finalized. */
+  /**
+   * Returns the {@link RestoreRecord}, the node's lease version, and whether the cluster version is
+   * finalized.
+   */
   static final String STATUS_PATH = PATH + "/status";
 
   /** Applies a {@link RestoreRecordUpdate}, and answers like {@link #STATUS_PATH}. */
@@ -166,7 +169,14 @@ final class RestoreEndpoint {
       Node node, CompletableFuture<RestoreRecord> record) {
     return CorruptObjectException.recoverWith(
         record.thenApply(stored ->
-            encodeJson(Map.of("record", stored.toByteArray(), "finalized", node.isFinalized()))),
+            encodeJson(
+                Map.of(
+                    "record",
+                    stored.toByteArray(),
+                    "finalized",
+                    node.isFinalized(),
+                    "leaseVersion",
+                    node.getLeaseVersion()))),
         RestoreEndpoint::encodeCorruption);
   }
 
