@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The members' wall clocks outvote a wrong {@code Date}, and one wrong wall clock changes nothing.
@@ -219,6 +220,28 @@ class WrongDateTest {
 
     assertAlarmsFireAt(dueSeconds);
     assertThat(nodes.subList(0, 2)).noneMatch(node -> node.node.isReady());
+  }
+
+  /** Two of four wall clocks confirm the second node's {@code Date}, so the vote is tied. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void joiningNodeTakesNoShardIfHalfOfWallClocksConfirmItsWrongDate() {
+    startNodes(2);
+    String wrongIncarnation = createNode("first", 600, 600).start().getIncarnation();
+    TestNode joining = createNode("second", 600, 600);
+    // If both correct peers answer first, they start a dispute that outlasts the tie.
+    joining.transport =
+        (target, request) ->
+            request.hasStatus() && !target.incarnation().equals(wrongIncarnation)
+                ? environment
+                    .scope
+                    .sleep(Duration.ofMillis(20))
+                    .thenCompose(_ -> fleet.deliverCall(target, request))
+                : fleet.deliverCall(target, request);
+
+    joining.startFor(Duration.ofSeconds(30));
+
+    assertThat(joining.node.getReport().ownedShards()).isEmpty();
   }
 
   /** The periodic statuses would take over 5 s to replace half of a node's samples. */

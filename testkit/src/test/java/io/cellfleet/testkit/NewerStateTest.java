@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An old version edits bookings whose phone numbers only the new version declares. In the expected
@@ -412,6 +413,16 @@ class NewerStateTest {
         .callMethod(SalonWithoutPhones::editMap, request);
 
     assertThat(formatMap()).isEqualTo("bob2 carol alice!");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void showsReplacedFieldOnNoOtherRecordAfterRollback() {
+    deploySalon(SalonWithoutPhones.class)
+        .callMethod(
+            SalonWithoutPhones::editMap, new MapRequest(MapEdit.REFUSED_REBUILD_ONTO_OTHER));
+
+    assertThat(formatMap()).doesNotContain("alice!2");
   }
 
   private <C> TestCell<C> deploySalon(Class<C> cellClass) {

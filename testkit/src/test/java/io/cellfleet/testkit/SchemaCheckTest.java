@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Compiles and deploys successive versions of a cell class. A row gives the part that differs, with
@@ -475,6 +476,18 @@ class SchemaCheckTest {
         SEVERAL_CLASSES_TEMPLATE + "record Copy(" + components + ") {}",
         "open(AC.class) => open(AC.class); open(Copy.class)",
         expectedError);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void refusesRenamedCopyOfClassInStateWithComputedName() throws Exception {
+    checkDeploys(
+        """
+        record AC(long a, long c) {} record BC(long b, long c) {}
+        void run(String id) { %s; }
+        private void open(String id, Class<?> type) { context.openMap("x-" + id, Long.class, type); }
+        """,
+        "open(id, AC.class) => open(id, AC.class); open(id, BC.class)", "@StoredAs(\"a\")");
   }
 
   @Test

@@ -11,9 +11,11 @@ import io.cellfleet.api.Query;
 import io.cellfleet.api.Replaces;
 import io.cellfleet.api.StoredAs;
 import io.cellfleet.api.StoredMap;
+import io.cellfleet.executor.codec.NewerStateException;
 import java.lang.reflect.InvocationTargetException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** State that only reflection opens is recorded at its first open, and checked from then on. */
 @SuppressWarnings({"SameNameButDifferent", "UnusedVariable"}) // Versions of reflected records.
@@ -32,10 +34,13 @@ class UnscannedStateTest {
 
     @Command
     public void setAmount(Access access) throws ReflectiveOperationException {
-      var constructor = loadClass(access).getDeclaredConstructors()[0];
-      Object[] values =
-          Stream.generate(access::amount).limit(constructor.getParameterCount()).toArray();
-      openMap(access).put(1L, constructor.newInstance(values));
+      openMap(access).put(1L, createRecord(access, access.amount()));
+    }
+
+    /** Reads the stored record, and stores a new instance under another key. */
+    @Command
+    public void copyAmount(Access access) throws ReflectiveOperationException {
+      openMap(access).put(2L, createRecord(access, getAmount(access).amount()));
     }
 
     @Query
@@ -58,6 +63,12 @@ class UnscannedStateTest {
               .invoke(context, access.state(), Long.class, loadClass(access));
     }
 
+    private Object createRecord(Access access, long amount) throws ReflectiveOperationException {
+      var constructor = loadClass(access).getDeclaredConstructors()[0];
+      return constructor.newInstance(
+          Stream.generate(() -> amount).limit(constructor.getParameterCount()).toArray());
+    }
+
     private Class<?> loadClass(Access access) throws ClassNotFoundException {
       return Class.forName(getClass().getName() + "$" + access.className());
     }
@@ -68,6 +79,8 @@ class UnscannedStateTest {
     record Balance(long cents, long fee) {}
 
     record Bonus(long points) {}
+
+    record RenamedCopy(long amountCents, long fee) {}
 
     Original(CellContext context) {
       super(context);
@@ -83,6 +96,8 @@ class UnscannedStateTest {
     record Retyped(String cents, long fee) {}
 
     record Annotated(@StoredAs("cents") long amountCents, long fee) {}
+
+    record Shortened(long cents) {}
 
     record Extended(long cents, long fee, long tax) {}
 
@@ -170,6 +185,38 @@ class UnscannedStateTest {
 
     assertThat(original.getAmount("balance", "Balance")).isEqualTo(500);
     assertThat(original.getAmount("balance", "Bonus")).isEqualTo(500);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void refusesAnotherNameForTheState() {
+    original.setAmount("balance", "Balance");
+    fleet.deployVersion(Changed.class);
+
+    assertThatThrownBy(() -> changed.getAmount("funds", "Annotated"))
+        .hasMessageContaining("account.balance[Long]");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void refusesRenamedCopyOfClass() {
+    original.setAmount("balance", "Balance");
+
+    assertThatThrownBy(() -> original.getAmount("balance", "RenamedCopy"))
+        .hasMessageContaining("@StoredAs(\"cents\")");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = NewerStateException.class)
+  void copiesRecordWhoseFieldWasRemovedWithoutReplaces() {
+    original.setAmount("balance", "Balance");
+    fleet.deployVersion(Changed.class);
+
+    fleet
+        .getCell(Changed.class, "alice")
+        .callMethod(Changed::copyAmount, new Access("balance", "Shortened", 0));
+
+    assertThat(changed.getAmount("balance", "Shortened")).isEqualTo(500);
   }
 
   @Test

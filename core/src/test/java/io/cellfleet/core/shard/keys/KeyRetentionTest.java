@@ -30,6 +30,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands are repeated after their idempotency records have expired. */
 class KeyRetentionTest {
@@ -128,6 +129,25 @@ class KeyRetentionTest {
     for (int start = 0; start < 20_000; start += 2_000) {
       assertExpired(sendCommands(start, start + 100, spread));
     }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void countsEachKeyOnceAfterSplitWithoutLoadedFilters() {
+    sendCommands(
+        0, 20_000, command -> command.setId("cell" + command.getIdempotencyKey().hashCode() % 500));
+    fleet.runSeconds(60);
+    node.kill();
+    node = fleet.createNode("second", 1L << 30);
+    node.delayStoreRequests(Duration.ofHours(1), KeyRetentionTest::isKeyFileRead);
+    node.start();
+    fleet.runSeconds(60);
+
+    fleet.startNode("third");
+    fleet.runSeconds(60);
+
+    // Both children count the block at their boundary.
+    assertThat(listRuns().stream().mapToLong(LayerRun::getEntryCount).sum()).isLessThan(30_000);
   }
 
   @Test
