@@ -44,4 +44,6 @@ not nullable, so `@JsonAlias` and `@JsonProperty` keep working. Only a record wi
 ## Independent check
 
 A model that had not written the code found the nulls in nested maps. Missing and renamed members were detected in lists, maps, `Optional`s and sealed types.
-A result class that is no record, which the manual does not offer, still gets default values.
+A result class that is no record, which the manual does not offer, read a missing `long` as 0. Its primitive properties are now required
+(`ResultTypeTest.requiresMembersOfClassThatIsNoRecord`). Its other properties still keep their initial value: such classes commonly map an empty `Optional` to a
+null field, which requiring them would break. Refusing these classes would break the same programs.

@@ -78,5 +78,4 @@ restored. After finalization the refused backup gave 88 orders for 88 units. A m
 
 The alarms of 20 locked cells did not fire, and all had fired once within 12 s of an abort, although no client called those cells.
 
-A [mistyped type](bugs/backup/mistyped-selection.md) gave a false success. Still open: `--dry-run` writes no record by which it could recognize
-the fleet's `--bucket`, so with another one it lists the wrong newer cells. The real run refuses that bucket.
+A [mistyped type](bugs/backup/mistyped-selection.md) gave a false success. So did [a dry run with another `--bucket`](bugs/backup/dry-run-bucket.md).

@@ -237,6 +237,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`call` could not be resumed after a few minutes](backup/call-expired-responses.md)
 - [`import` refused or changed what `export` had printed](backup/import-round-trip.md)
 - [`restore` and `call` skipped a mistyped type and reported a success](backup/mistyped-selection.md)
+- [A dry run of `restore` accepted another fleet's bucket](backup/dry-run-bucket.md)
+- [`import` accepted an alarm that could never run](backup/import-alarm-argument.md)
 - [Commands refused a token that nodes accept, and quotes disabled its fleet id](backup/token-text.md)
 - [`doctor` passed a gateway behind which no recovery ends](backup/doctor-body-limit.md)
 - [`doctor` rejected a store that returns short listing pages](backup/doctor-short-page.md)
