@@ -17,7 +17,10 @@ import java.util.concurrent.CompletableFuture;
  * <p>Not thread-safe. The node's event loop owns the instance, which outlives incarnations.
  */
 final class SuccessionCheck {
-  /** A lookup is retried for as long as the store is unavailable. */
+  /**
+   * Limits {@code pendingLookups}, which would otherwise grow during a store outage, because each
+   * lookup is retried until the store answers.
+   */
   private static final int MAX_PENDING_LOOKUPS = 16;
 
   private static final long NO_LEASE = -1;
@@ -56,7 +59,11 @@ final class SuccessionCheck {
     return lookup.thenApply(storedCount -> storedCount >= renewalCount);
   }
 
-  /** A corrupt lease must not cut off the fleet's clients, so it has every renewal. */
+  /**
+   * Returns the {@code renewal_count} of the lease of {@code incarnation}, or {@code NO_LEASE}. A
+   * corrupt lease yields {@link Long#MAX_VALUE}, so that the damage does not make clients reject
+   * this fleet.
+   */
   private CompletableFuture<Long> readRenewalCount(String incarnation) {
     return CorruptObjectException.recoverWith(
         leases
