@@ -47,6 +47,10 @@ With 512 MiB and four cores the heap is now 288 MiB, and the node peaked at 476 
 `--memory-limit` (115 instead of 143 MiB) also lowers the budget of uncheckpointed changes. In that run 23% of the closed-loop
 commands got 429.
 
+**That estimate was too low between its measurements.** With 512 MiB and 13 cores, the same load reached 520 MiB. The threads' memory grows by about
+6 MiB for each of the first cores, and hardly at all from 12 to 32. The estimate now has 6 MiB for each core up to 12, so the heap is 272 MiB with four cores and 232 from 12 on.
+With 4, 13 and 32 cores, the node then peaked at 456, 456 and 481 MiB, in one run each on a busy machine, and 27-37% of the commands got 429.
+
 ## Inside the heap
 
 | Option | Verdict |

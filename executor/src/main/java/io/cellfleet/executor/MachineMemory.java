@@ -13,10 +13,10 @@ public record MachineMemory(long totalBytes, int coreCount) {
   /** Classes, compiled code, the collector's tables, and the main threads. */
   private static final long BASE_BYTES = 168L << 20;
 
-  /** Compiler, collector and I/O threads, whose number grows up to {@link #MAX_COUNTED_CORES}. */
-  private static final long BYTES_PER_CORE = 2L << 20;
+  /** Compiler, collector and I/O threads, whose memory grows up to {@link #MAX_COUNTED_CORES}. */
+  private static final long BYTES_PER_CORE = 6L << 20;
 
-  private static final int MAX_COUNTED_CORES = 32;
+  private static final int MAX_COUNTED_CORES = 12;
 
   /** Netty sizes its arenas of network buffers at up to a sixth of the heap. */
   private static final int HEAP_BYTES_PER_NETWORK_BYTE = 6;
