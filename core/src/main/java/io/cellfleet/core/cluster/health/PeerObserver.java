@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An observer blames the peer only if it had no trouble itself (Lifeguard, arXiv 1707.00788):
  * its timers ran on time and, if the peer reports a silent store, the store answered the observer.
+ * A node whose lease is retired is no member, so it must not complete a majority.
  */
 public final class PeerObserver {
   public static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(50);
@@ -108,6 +109,7 @@ public final class PeerObserver {
         boolean conclusive =
             !scope.hasElapsed(startNanos, OBSERVATION_TIMEOUT)
                 && !eventLoop.isOverloaded()
+                && !lease.isRetired()
                 && (storeProbe == null || storeProbe.getNow(false));
         result.complete(conclusive ? Observation.UNRESPONSIVE : Observation.INCONCLUSIVE);
       } else if (!result.isDone()) {

@@ -116,6 +116,11 @@ public final class LeaseKeeper {
     return isRenewedWithin(TTL);
   }
 
+  /** Returns whether the lease is retired, or a pending write retires it. */
+  public boolean isRetired() {
+    return draft.getState() == LeaseState.RETIRED;
+  }
+
   /** Returns the time since the start of the latest successful renewal. */
   public Duration getAge() {
     return Duration.ofNanos(scope.readNanos() - renewalStartNanos);
