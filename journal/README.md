@@ -109,6 +109,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [How the simulator checks the core](simulator.md)
 - [Modelling the protocol as built](models.md)
 - [Checking histories by version](history-checker.md)
+- [Checking the promises with format 2](promise-check-format-2.md)
 - [Fault tests on real processes](fault-tests.md)
 - [Bugs, and the layer that found each](bugs.md)
 - [Final audit](final-audit.md)

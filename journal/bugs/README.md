@@ -22,6 +22,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The only serving node gave up its shards in favor of drained nodes](ownership/drained-majority-isolation.md)
 - [Failed handoffs added layers until no node could load a cell](ownership/failed-handoff-layers.md)
 - [A fenced node reported ready](ownership/ready-after-fence.md)
+- [A retired node completed a majority against a healthy peer](ownership/retired-voter.md)
 - [A shard with a large cell never moved over a slow peer link](ownership/slow-peer-link-balance.md)
 - [`--read-check witness` served stale reads](ownership/suspended-witness.md)
 - [A drain on a throttled store could reach its deadline](ownership/throttled-drain.md)

@@ -1,0 +1,56 @@
+# Checking the promises with format 2
+
+Key files, finalization, the vote on the `Date`, the memory plan and subsystems had each been tested mostly alone. A model that had written none of them
+checked them together. It found [one fault](bugs/ownership/retired-voter.md), which cost a needless failover, and no wrong answer.
+
+## Recorded histories
+
+An external checker recorded every request and response of five real nodes, on a store with 20-150 ms of latency. Each run ended with SIGKILL for all nodes and a
+read of every cell. The fleets were finalized from their start. All processes shared four busy cores, at times with a second fleet.
+
+| Commit | Faults | Attempts | Acknowledged writes | 410s | Slowest answer | Slowest stop | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| f356deb6 | 120 s of crashes, partitions, clock faults and restarts, with 5% store errors | 36,245 | 14,689 | 0 | 8.0 s | 28.9 s | 0 |
+| f356deb6 | 270 s of those, pauses and two crashes of all nodes | 68,146 | 19,858 | 0 | 8.2 s | 28.2 s | 0 |
+| f356deb6 | 390 s with a pause of 225 s, and 16 crashes, stops and isolations | 40,916 | 17,398 | 161 | 7.3 s | 27.3 s | 0 |
+
+The checker detected all 46 corruptions of the first record. Deadlines exclude nodes that were paused or had a wrong monotonic clock.
+
+**The second run missed its purpose,** which was a long pause and late repeats. A crash of all nodes ended the pause after 19 s. And every answered repeat
+got the stored response, although it came over 170 s later. The probable cause is that `ExpiryHorizon` needs 35 samples, which dense faults delay. That is allowed, but a run
+that is meant to test 410 must count them. The third run has fewer faults for that reason.
+
+| Promise | In the records |
+| --- | --- |
+| Durability, one order, fresh reads, no write of a former owner | Checked |
+| 10 s per request, 40 s per drain, readiness only with a lease | Checked, with 400 cells and 80-150 operations per second |
+| One effect per key; replays, recorded failures, 410 and 422; no effect of a refused attempt | Checked, for repeats of up to about 260 s |
+| Alarms and messages: once, in order, not early; deletion as a change of state | Checked, with a correct `Date` |
+| Statuses, `Cell-Version`, `ETag` and `Idempotent-Replayed` | Checked |
+| Keys for 24 hours, their expiry and memory limit, and unreadable key files | Not covered |
+| Conditional requests, `Cell-Nulls`, `Cell-Decimals`, gzip, tokens, 421, limits on sizes and connections | Not covered |
+| A wrong `Date`, damaged objects, erasure from the bucket, backups and restores | Not covered |
+| A fleet with 60a4fa4, finalization, and the rollout gate's decisions | Not covered |
+| 60 nodes, 30,000 requests per second, cells of 20 MB, and memory pressure | Not covered |
+
+## Reading the code
+
+**The vote on the `Date` (e3851696).** Abstention only makes a dispute harder to end, so the result cannot oscillate. Two doubts remain, and neither was reproduced:
+
+- A sample is an offset from the node's monotonic clock, and with 60 nodes it is now up to 15 s old instead of 2 s. By calculation, a node whose clock runs at
+  less than 60% of the true speed then disputes a correct `Date` at times, which gives a retryable 503. In virtual time, one of 40 nodes disputed nothing at 80% or 20%,
+  but at 20% it was ready for only 10 s of the test.
+- Above 129 nodes, a broadcast leaves the samples of the last 128 peers to answer. They are not the random sample that the probability in `WallClockVote` assumes.
+
+**`finalize` (9dbc9742)** sums a gauge of the owners, so it does not count a shard without an owner. That is almost always harmless, because a claim writes the format
+of the claimer's lease. But the nodes' reports are not simultaneous. If the last shard of format 1 moves between two of them, the command can end before its new owner has
+upgraded it, normally some 200 ms later. This was not reproduced or changed.
+
+**Subsystems.** Each of the 34 `startTimers` methods has a call. No gauge name or kind of listener of 60a4fa4 has fewer uses in `core`.
+
+**The memory plan.** Each reservation is closed where its counter was decremented, and `close` is idempotent. Real nodes started with 4 GiB of memory, as in
+the Kubernetes manifest, and with a limit of 70% on a heap of 512 MiB. With 172 MiB on 256 MiB, the node exited with an error that names every share, as the changelog announces.
+
+## Simulator
+
+With the fix, the seeds of CI passed.
