@@ -13,6 +13,7 @@ read of every cell. The fleets were finalized from their start. All processes sh
 | f356deb6 | 120 s of crashes, partitions, clock faults and restarts, with 5% store errors | 36,245 | 14,689 | 0 | 8.0 s | 28.9 s | 0 |
 | f356deb6 | 270 s of those, pauses and two crashes of all nodes | 68,146 | 19,858 | 0 | 8.2 s | 28.2 s | 0 |
 | f356deb6 | 390 s with a pause of 225 s, and 16 crashes, stops and isolations | 40,916 | 17,398 | 161 | 7.3 s | 27.3 s | 0 |
+| 5a5a47ea, with the fix | 75 s of crashes, pauses and partitions, with 5% store errors | 14,876 | 6,084 | 0 | 7.5 s | 22.4 s | 0 |
 
 The checker detected all 46 corruptions of the first record. Deadlines exclude nodes that were paused or had a wrong monotonic clock.
 
@@ -53,4 +54,5 @@ the Kubernetes manifest, and with a limit of 70% on a heap of 512 MiB. With 172 
 
 ## Simulator
 
-With the fix, the seeds of CI passed.
+With the fix, the seeds of `SimulationTest` passed, and so did 161 new seeds from 100000: 60 in `mixed`, 30 in `fencing`, 20 in `ownership`, 20 in `fault_free`, 15 in `corruption`, 10 in `messaging`, 6 in `restore`.
+That is a small sample, limited by CPU time. The search for seeds that detect the mutations was not repeated.
