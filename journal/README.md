@@ -9,6 +9,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [The commit path](commit-path.md)
 - [One log, a standby, and a paced interval](one-log.md)
 - [What the fixes since 83c3b02 cost](fix-cost.md)
+- [What the fixes of format 2 cost](format-2-cost.md)
 - [Large runs on one machine](one-machine-runs.md)
 - [Two suspicions about backups and restores](leads-backup-restore.md)
 - [Reads without a clock](read-barrier.md)
@@ -115,6 +116,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Final audit](final-audit.md)
 - [Design review](design-review.md)
 - [Areas of `core`](core-areas.md)
+- [The time of CI](ci-time.md)
 - [A trial from the release archive](new-user-trial.md)
 - [A second trial: types, tracing, the edit loop and bulk commands](new-user-trial-format-2.md)
 
