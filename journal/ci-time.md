@@ -43,5 +43,5 @@ The clock, join and gateway scenarios, two of finalization, 32 mutations and the
 
 ## What stands in the way
 
-The cores were 90% busy from the second minute to the thirteenth. Most of that is JVMs that start and warm up in the scenarios and the process tests. More
-fleets at once would only slow each other; the next gain needs a cheaper start of a node.
+The cores were 84-96% busy from the second minute to the thirteenth, so more fleets at once would only slow each other. I did not divide that time among
+the stages. My guess is that most of it goes to nodes that start and warm up, in the scenarios and the process tests.
