@@ -43,6 +43,20 @@ Only the last one was built. The others failed on paper.
 - **A node asks four peers a second,** so in a fleet of 600 a status is up to 150 s old. At first only the latest eight samples voted, which [was wrong](bugs/wakeups/date-vote-minority.md).
 - **When the `Date` jumps for all,** each node is an outlier until it hears its peers' results. It waits 5 s before it gives shards away, except at its join.
 
+## Tied votes
+
+With an even number of voters, either middle clock used to confirm the `Date`. So a node that joined with a wrong `Date` and wall clock beside one
+like it and two correct nodes took shards. Each node now retains the last median with which more than half of *all* members agreed, as an offset from
+its monotonic clock. At a tie the middle clock closer to it wins. A node without one disputes its `Date`.
+
+| Rejected on paper | Why |
+| --- | --- |
+| Every tie is a dispute | Two wrong nodes among four would take the time from the two correct ones |
+| Peers that report a dispute abstain | If two nodes become wrong together, a correct one may notice first, abstain, and so hand them the majority |
+| Retain any median | A joining node's first three samples can have a wrong majority |
+
+The cost: a node with a correct `Date` that joins at a tie owns no shard until the tie ends. The rule replaces a disputed node's abstention.
+
 ## Tests
 
 `WrongDateTest` has the fleets, and `StoreClockTest` the single rules. The simulator's fault `GATEWAY_DATE` starts a node with a wrong `Date`,

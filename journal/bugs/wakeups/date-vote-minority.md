@@ -18,8 +18,8 @@ and so became unready after 5 s. During those 5 s a node now asks all peers, twi
 
 **Test.** Four in `WrongDateTest`, each seen to fail without its part: the two that end in `InLargeFleet`, `wrongDatesOfTwoAmongFiveNodes…` and `largeFleetStaysReady…`.
 
-**What remains.** A node that joins when exactly half of the wall clocks agree with its wrong `Date` accepts it, unless the correct peers answer
-first. `WrongDateTest` has an expected failure. Its first version waited for an early alarm and passed, since balancing gave the node only empty shards.
+**What remained,** until [a later rule](../../date-vote.md#tied-votes): a node that joined when exactly half of the wall clocks agreed with its wrong `Date` accepted it, unless the correct peers answered
+first. The first version of that test waited for an early alarm and passed, since balancing gave the node only empty shards.
 Abstaining in every tie would close the gap, but two wrong wall clocks among four nodes would then take the time from the two correct ones.
 
 **Cost.** A recount sorts up to 129 values instead of 9. It was not timed.

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The members' wall clocks outvote a wrong {@code Date}, and one wrong wall clock changes nothing.
@@ -224,12 +223,11 @@ class WrongDateTest {
 
   /** Two of four wall clocks confirm the second node's {@code Date}, so the vote is tied. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void joiningNodeTakesNoShardIfHalfOfWallClocksConfirmItsWrongDate() {
     startNodes(2);
     String wrongIncarnation = createNode("first", 600, 600).start().getIncarnation();
     TestNode joining = createNode("second", 600, 600);
-    // If both correct peers answer first, they start a dispute that outlasts the tie.
+    // The wrong peer answers first, so two of the first three wall clocks are wrong.
     joining.transport =
         (target, request) ->
             request.hasStatus() && !target.incarnation().equals(wrongIncarnation)
@@ -242,6 +240,19 @@ class WrongDateTest {
     joining.startFor(Duration.ofSeconds(30));
 
     assertThat(joining.node.getReport().ownedShards()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {600, -600})
+  void earlierMajorityDecidesIfHalfOfNodesGetWrongDateAndWallClock(long offsetSeconds) {
+    List<TestNode> nodes = startNodes(4);
+    long dueSeconds = setAlarms(nodes.getLast());
+
+    nodes.subList(0, 2).forEach(node -> shiftClocks(node, offsetSeconds));
+
+    assertAlarmsFireAt(dueSeconds);
+    assertThat(nodes.subList(0, 2)).noneMatch(node -> node.node.isReady());
+    assertThat(nodes.subList(2, 4)).noneMatch(WrongDateTest::isDisputed);
   }
 
   /** The periodic statuses would take over 5 s to replace half of a node's samples. */

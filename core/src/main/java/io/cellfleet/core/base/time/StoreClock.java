@@ -158,9 +158,16 @@ public final class StoreClock {
 
   /** Updates the median with the current value of this node's wall clock. */
   public void recountVote() {
-    medianOffset = vote.computeMedianOffset(readLocalClocks(), isDisputed());
+    long responseMicros = responseReading.monotonicMicros();
+    TimeInterval dateOffset = reported.plus(new TimeInterval(-responseMicros, -responseMicros));
+    medianOffset = vote.computeMedianOffset(readLocalClocks(), dateOffset, isDisputed());
     peersUndisputed = vote.hasUndisputedMajority();
     wasOutlier = isOutlier();
+  }
+
+  /** Retains the median for later ties, if most of this node and {@code peerCount} peers agree. */
+  public void retainMajority(int peerCount) {
+    medianOffset.ifPresent(median -> vote.retainMajority(readLocalClocks(), median, peerCount));
   }
 
   /**

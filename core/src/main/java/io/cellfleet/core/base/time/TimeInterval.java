@@ -35,8 +35,12 @@ record TimeInterval(long minMicros, long maxMicros) {
 
   /** Returns whether at most {@code gapSeconds} separate this interval from {@code other}. */
   boolean isWithin(long gapSeconds, TimeInterval other) {
-    return Math.max(minMicros - other.maxMicros, other.minMicros - maxMicros)
-        <= gapSeconds * MICROS_PER_SECOND;
+    return measureGapMicros(other) <= gapSeconds * MICROS_PER_SECOND;
+  }
+
+  /** Returns the distance to {@code other}, which is negative if the two overlap. */
+  long measureGapMicros(TimeInterval other) {
+    return Math.max(minMicros - other.maxMicros, other.minMicros - maxMicros);
   }
 
   TimeInterval spanWith(TimeInterval other) {

@@ -1,6 +1,8 @@
 package io.cellfleet.core.base.time;
 
+import com.google.common.collect.Comparators;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +33,9 @@ final class WallClockVote {
   /** By incarnation, oldest first. */
   private final SequencedMap<String, Sample> samples = new LinkedHashMap<>();
 
+  /** The latest median with which more than half of all members agreed. */
+  private Optional<TimeInterval> majorityOffset = Optional.empty();
+
   /** Records that the wall clock of {@code peer} showed {@code wallMillis} between the readings. */
   void recordSample(
       String peer,
@@ -57,30 +62,67 @@ final class WallClockVote {
 
   void clearSamples() {
     samples.clear();
+    majorityOffset = Optional.empty();
   }
 
   /**
    * Returns the offset of the median wall clock from the monotonic clock. With an even number of
-   * voters, the interval spans both middle values.
+   * voters, the interval spans both middle values if they agree.
+   *
+   * <p>Otherwise the vote is tied, and a tie confirms nothing new: the middle value that is closer
+   * to {@code majorityOffset} wins. Without an earlier majority, the one that is further from
+   * {@code dateOffset} wins, so that the {@code Date} is disputed.
    *
    * <p>Fewer than three voters have no median. But a dispute must not end merely because a peer
-   * restarts. So while {@code dateDisputed} is set, this node abstains if it could cause a tie, and
-   * a single voter decides.
+   * restarts. So while {@code dateDisputed} is set, a single peer decides, or else this node.
    */
-  Optional<TimeInterval> computeMedianOffset(ClockReading now, boolean dateDisputed) {
-    List<TimeInterval> offsets = new ArrayList<>();
-    samples.values().forEach(sample -> offsets.add(sample.offset()));
-    if (!dateDisputed || offsets.size() % 2 == 0) {
-      long ownOffsetMicros = now.wallMicros() - now.monotonicMicros();
-      offsets.add(new TimeInterval(ownOffsetMicros, ownOffsetMicros + 1_000));
-    }
-    if (offsets.size() < MIN_VOTER_COUNT && !dateDisputed) {
-      return Optional.empty();
+  Optional<TimeInterval> computeMedianOffset(
+      ClockReading now, TimeInterval dateOffset, boolean dateDisputed) {
+    List<TimeInterval> offsets = listOffsets(now);
+    if (offsets.size() < MIN_VOTER_COUNT) {
+      return dateDisputed ? Optional.of(offsets.getFirst()) : Optional.empty();
     }
     long[] minMicros = offsets.stream().mapToLong(TimeInterval::minMicros).sorted().toArray();
     long[] maxMicros = offsets.stream().mapToLong(TimeInterval::maxMicros).sorted().toArray();
-    return Optional.of(
-        new TimeInterval(minMicros[(offsets.size() - 1) / 2], maxMicros[offsets.size() / 2]));
+    int lowerIndex = (offsets.size() - 1) / 2;
+    int upperIndex = offsets.size() / 2;
+    var lower = new TimeInterval(minMicros[lowerIndex], maxMicros[lowerIndex]);
+    var upper = new TimeInterval(minMicros[upperIndex], maxMicros[upperIndex]);
+    if (lower.isWithin(StoreClock.TOLERANCE_SECONDS, upper)) {
+      return Optional.of(lower.spanWith(upper));
+    }
+    Comparator<TimeInterval> preference =
+        majorityOffset
+            .map(WallClockVote::compareByGap)
+            .orElseGet(() -> compareByGap(dateOffset).reversed());
+    return Optional.of(Comparators.min(lower, upper, preference));
+  }
+
+  /**
+   * Retains {@code medianOffset} for later ties if more than half of all voters agree with it. Of
+   * the {@code peerCount} peers, those without a sample count as disagreeing.
+   */
+  void retainMajority(ClockReading now, TimeInterval medianOffset, int peerCount) {
+    long agreeingCount =
+        listOffsets(now).stream()
+            .filter(offset -> offset.isWithin(StoreClock.TOLERANCE_SECONDS, medianOffset))
+            .count();
+    if (2 * agreeingCount > Math.min(peerCount, MAX_PEER_COUNT) + 1) {
+      majorityOffset = Optional.of(medianOffset);
+    }
+  }
+
+  /** Returns the offsets of the peers, followed by that of this node. */
+  private List<TimeInterval> listOffsets(ClockReading now) {
+    List<TimeInterval> offsets = new ArrayList<>();
+    samples.values().forEach(sample -> offsets.add(sample.offset()));
+    long ownOffsetMicros = now.wallMicros() - now.monotonicMicros();
+    offsets.add(new TimeInterval(ownOffsetMicros, ownOffsetMicros + 1_000));
+    return offsets;
+  }
+
+  private static Comparator<TimeInterval> compareByGap(TimeInterval reference) {
+    return Comparator.comparingLong(reference::measureGapMicros);
   }
 
   /** Returns whether more than half of the sampled peers have an undisputed {@code Date}. */

@@ -97,6 +97,7 @@ public final class DateMonitor {
 
   private void checkDate() {
     clock.recountVote();
+    clock.retainMajority(membership.getMembers().size());
     logDispute();
     if (!clock.isOutlier()) {
       agreementNanos = OptionalLong.of(scope.readNanos());

@@ -236,9 +236,23 @@ class StoreClockTest {
   }
 
   @Test
-  void eitherMiddleValueOfFourWallClocksConfirmsDate() {
+  void tiedVoteWithoutEarlierMajorityOfAllMembersDisputesDate() {
     environment.loop.wallOffsetMillis = trueOffsetMillis;
     observeHeaders(20, 0);
+    observeWallClocks(0, 3_600);
+    clock.retainMajority(/* peerCount= */ 3);
+
+    observeWallClocks(0, 3_600, 3_600);
+
+    assertThat(clock.isDisputed()).isTrue();
+  }
+
+  @Test
+  void earlierMajorityDecidesTiedVote() {
+    environment.loop.wallOffsetMillis = trueOffsetMillis;
+    observeHeaders(20, 0);
+    observeWallClocks(0, 3_600);
+    clock.retainMajority(/* peerCount= */ 2);
 
     observeWallClocks(0, 3_600, 3_600);
     assertTimeIsCurrent();
