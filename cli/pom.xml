@@ -132,6 +132,7 @@
           </systemPropertyVariables>
           <environmentVariables>
             <CELLFLEET_SKIP_BUILD>1</CELLFLEET_SKIP_BUILD>
+            <CELLFLEET_NO_LOAD_SHEDDING>true</CELLFLEET_NO_LOAD_SHEDDING>
             <AWS_ACCESS_KEY_ID>test</AWS_ACCESS_KEY_ID>
             <AWS_SECRET_ACCESS_KEY>test</AWS_SECRET_ACCESS_KEY>
             <AWS_REGION>us-east-1</AWS_REGION>

@@ -140,7 +140,11 @@ public final class NodeServer implements AutoCloseable {
         new AdmissionQueue(
             loop,
             System::nanoTime,
+            config.shedsLoad(),
             delayNanos -> nodeFuture.resultNow().recordQueueingDelay(delayNanos));
+    if (config.shedsLoad()) {
+      LagProbe.startProbingAll(loop, admissionQueue.getShedder()::createLagObserver);
+    }
     var adminApi =
         new AdminApi(
             nodeFuture,

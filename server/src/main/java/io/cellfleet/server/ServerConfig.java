@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param shutdownDelay the least time for which the node serves after it stops being ready. With
  *     zero, it does not wait for traffic to cease either
  * @param pauseThreshold a longer pause of the event loop closes all connections
+ * @param shedsLoad whether the node refuses requests when it lacks CPU time
  * @param certificate makes the cell and admin listeners serve HTTPS
  * @param dashboard the page on the admin listener
  */
@@ -27,6 +28,7 @@ public record ServerConfig(
     BearerToken metricsToken,
     Duration shutdownDelay,
     Duration pauseThreshold,
+    boolean shedsLoad,
     @Nullable ApiCertificate certificate,
     Dashboard dashboard) {
   public ServerConfig {
@@ -47,7 +49,8 @@ public record ServerConfig(
       BearerToken apiToken,
       BearerToken adminToken,
       Duration shutdownDelay,
-      Duration pauseThreshold) {
+      Duration pauseThreshold,
+      boolean shedsLoad) {
     this(
         cellAddress,
         peerAddress,
@@ -57,6 +60,7 @@ public record ServerConfig(
         BearerToken.NONE,
         shutdownDelay,
         pauseThreshold,
+        shedsLoad,
         null,
         new Dashboard(List.of()));
   }

@@ -106,7 +106,8 @@ final class LoadBalancerConfigTest {
             BearerToken.NONE,
             BearerToken.NONE,
             Duration.ZERO,
-            PauseDetector.DEFAULT_THRESHOLD);
+            PauseDetector.DEFAULT_THRESHOLD,
+            /* shedsLoad= */ false);
 
     try (NodeServer _ =
         NodeServer.bind(

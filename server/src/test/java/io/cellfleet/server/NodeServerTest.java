@@ -468,7 +468,8 @@ final class NodeServerTest {
         BearerToken.NONE,
         new BearerToken(" "),
         SHUTDOWN_DELAY,
-        PauseDetector.DEFAULT_THRESHOLD);
+        PauseDetector.DEFAULT_THRESHOLD,
+        /* shedsLoad= */ false);
   }
 
   private Response callAdmin(String request) throws IOException {

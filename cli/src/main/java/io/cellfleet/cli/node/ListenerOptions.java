@@ -81,6 +81,10 @@ final class ListenerOptions extends OptionGroup {
       description = "The unencrypted PEM private key of --tls-certificate, RSA or EC.")
   @Nullable Path keyFile;
 
+  /** For tests whose subject is not an overload, which a saturated machine would otherwise fail. */
+  @Option(names = "--no-load-shedding", hidden = true)
+  boolean isLoadSheddingDisabled;
+
   @Nullable ApiCertificate loadCertificate() throws IOException {
     if (certificateFile != null && keyFile != null) {
       return new ApiCertificate(certificateFile, keyFile);
@@ -100,6 +104,7 @@ final class ListenerOptions extends OptionGroup {
         readToken("CELLFLEET_METRICS_TOKEN", adminAddress),
         shutdownDelay,
         PauseDetector.DEFAULT_THRESHOLD,
+        !isLoadSheddingDisabled,
         certificate,
         new Dashboard(dashboardOrigins));
   }

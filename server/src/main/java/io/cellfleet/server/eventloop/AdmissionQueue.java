@@ -72,6 +72,8 @@ public final class AdmissionQueue {
 
   private final Scheduler scheduler;
   private final Clock clock;
+  private final boolean shedsLoad;
+  private final OverloadShedder shedder;
   private final LongConsumer delayObserver;
   private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
   private final AtomicInteger length = new AtomicInteger();
@@ -84,17 +86,30 @@ public final class AdmissionQueue {
   /** The length from which a client's request would wait too long. */
   private volatile int fullLength = Integer.MAX_VALUE;
 
-  /** {@code delayObserver} gets the delay in nanoseconds of the first request of each slice. */
-  public AdmissionQueue(Scheduler scheduler, Clock clock, LongConsumer delayObserver) {
+  /**
+   * Creates an empty queue.
+   *
+   * @param shedsLoad if false, no request is refused, however long it waits
+   * @param delayObserver gets the delay in nanoseconds of the first request of each slice
+   */
+  public AdmissionQueue(
+      Scheduler scheduler, Clock clock, boolean shedsLoad, LongConsumer delayObserver) {
     this.scheduler = scheduler;
     this.clock = clock;
+    this.shedsLoad = shedsLoad;
+    this.shedder = new OverloadShedder(clock);
     this.delayObserver = delayObserver;
     this.sliceEndNanos = clock.readNanos();
   }
 
+  /** Returns the limit on requests in progress, which applies once a loop reports lag to it. */
+  public OverloadShedder getShedder() {
+    return shedder;
+  }
+
   /** Returns whether a client's request that is submitted now would probably be refused. */
   public boolean isFull() {
-    return length.get() >= fullLength;
+    return shedsLoad && length.get() >= fullLength;
   }
 
   public void submitRequest(Source source, Request request) {
@@ -183,6 +198,9 @@ public final class AdmissionQueue {
   }
 
   private long computeMaxDelayNanos(Source source, int queueLength, long nowNanos) {
+    if (!shedsLoad) {
+      return Long.MAX_VALUE;
+    }
     if (queueLength < MAX_LIGHT_LENGTH) {
       return RequestDeadline.LIGHT_LOAD_QUEUE_TIMEOUT.toNanos();
     }

@@ -40,7 +40,7 @@ record DispatchedCall(
       return;
     }
     OverloadShedder.Permit permit =
-        server.admissionQueue.isFull() ? null : server.concurrencyLimit.tryAcquire();
+        server.admissionQueue.isFull() ? null : server.admissionQueue.getShedder().tryAcquire();
     if (permit == null) {
       responseHandler.accept(OVERLOAD_RESPONSE.retain());
       return;

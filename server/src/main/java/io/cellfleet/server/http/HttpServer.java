@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.AdmissionQueue;
-import io.cellfleet.server.eventloop.LagProbe;
 import io.cellfleet.server.eventloop.Listener;
 import io.cellfleet.server.eventloop.NodeEventLoop;
-import io.cellfleet.server.eventloop.OverloadShedder;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.eventloop.TlsChannels;
 import io.netty.channel.Channel;
@@ -22,7 +20,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +49,6 @@ public final class HttpServer {
   final Observer observer;
   final NodeEventLoop loop;
   final AdmissionQueue admissionQueue;
-  final OverloadShedder concurrencyLimit = new OverloadShedder(System::nanoTime);
 
   private final HttpApi api;
 
@@ -93,9 +89,6 @@ public final class HttpServer {
         new Listener(
             loop, ioLoops, pauseDetector, address, limits.connections(), this::installHandlers);
     loop.scheduleRepeating(TrafficMonitor.INTERVAL, traffic::endInterval);
-    Stream.concat(ioLoops.stream(), Stream.of(loop.getNettyLoop()))
-        .distinct()
-        .forEach(probed -> LagProbe.startProbing(probed, concurrencyLimit.createLagObserver()));
   }
 
   /** Returns the bound address. Thread-safe. */

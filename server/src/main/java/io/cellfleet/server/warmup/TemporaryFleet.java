@@ -83,7 +83,8 @@ final class TemporaryFleet implements AutoCloseable {
             new BearerToken(secret),
             new BearerToken(secret),
             /* shutdownDelay= */ Duration.ZERO,
-            PauseDetector.DEFAULT_THRESHOLD);
+            PauseDetector.DEFAULT_THRESHOLD,
+            /* shedsLoad= */ true);
     this.client = client;
   }
 

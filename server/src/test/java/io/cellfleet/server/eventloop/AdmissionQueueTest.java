@@ -44,6 +44,7 @@ final class AdmissionQueueTest {
             }
           },
           () -> nowNanos,
+          /* shedsLoad= */ true,
           delayNanos -> reportedDelayNanos = delayNanos);
 
   @Test

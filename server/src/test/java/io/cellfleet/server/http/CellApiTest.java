@@ -9,6 +9,7 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.server.testing.FakeNode;
 import io.cellfleet.server.testing.RawHttpClient.Response;
+import io.cellfleet.server.testing.TestConfigs;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
@@ -133,7 +134,7 @@ final class CellApiTest extends HttpServerFixture {
 
   @Test
   void answersOnlyPingWithItsFleetIdWithoutToken() throws IOException {
-    startServer(HttpLimits.DEFAULT, new BearerToken("secret"));
+    startServer(TestConfigs.HTTP_LIMITS, new BearerToken("secret"));
 
     assertThat(fetchResponse("GET /v1/ping", "", "Cell-Fleet: fleet1").body())
         .isEqualTo("{\"fleetId\":\"fleet1\"}");
@@ -162,7 +163,7 @@ final class CellApiTest extends HttpServerFixture {
 
   @Test
   void checksTokenBeforeRefusingDuringOverload() throws IOException {
-    startServer(HttpLimits.DEFAULT, new BearerToken("secret"));
+    startServer(TestConfigs.HTTP_LIMITS, new BearerToken("secret"));
     queueingDelay = Duration.ofMinutes(1);
 
     assertThat(fetchResponse(COMMAND, "").status()).isEqualTo(401);
@@ -171,7 +172,7 @@ final class CellApiTest extends HttpServerFixture {
 
   @Test
   void requiresConfiguredToken() throws IOException {
-    startServer(HttpLimits.DEFAULT, new BearerToken("secret\n"));
+    startServer(TestConfigs.HTTP_LIMITS, new BearerToken("secret\n"));
 
     assertProblem(fetchResponse(COMMAND, "{}"), 401, "unauthorized");
     assertProblem(fetchResponse(COMMAND, "{}", "Authorization: Bearer secre"), 401, "unauthorized");
@@ -255,7 +256,7 @@ final class CellApiTest extends HttpServerFixture {
 
   @Test
   void namesFleetButNoNodeUnderPrefixOfCells() throws IOException {
-    startServer(HttpLimits.DEFAULT, new BearerToken("secret"));
+    startServer(TestConfigs.HTTP_LIMITS, new BearerToken("secret"));
 
     assertThat(fetchResponse("GET /v1/cells/fleet", "", "Authorization: Bearer secret").body())
         .contains("\"fleetId\":\"fleet1\"", "\"nodes\":[]");

@@ -86,7 +86,7 @@ final class DashboardTest {
                   address,
                   null,
                   api,
-                  HttpLimits.DEFAULT,
+                  TestConfigs.HTTP_LIMITS,
                   new ResultBudget(ProcessMemory.createDefaultPlan()),
                   (_, _, _) -> {})
               .getAddress();

@@ -15,6 +15,7 @@ import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.executor.Application;
 import io.cellfleet.executor.TransactionRunner;
 import io.cellfleet.server.testing.FakeNode;
+import io.cellfleet.server.testing.TestConfigs;
 import io.cellfleet.server.trace.RequestTracer;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -64,7 +65,7 @@ final class DecimalResultTest extends HttpServerFixture {
   void startAccountServer() throws IOException {
     node.clientHandler = _ -> completedFuture(result);
     startServer(
-        HttpLimits.DEFAULT,
+        TestConfigs.HTTP_LIMITS,
         new CellApi(
             node,
             Application.fromClasses(List.of(Account.class)),

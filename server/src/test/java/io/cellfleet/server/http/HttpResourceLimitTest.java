@@ -9,6 +9,7 @@ import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.server.eventloop.ConnectionLimits;
 import io.cellfleet.server.testing.FakeNode;
 import io.cellfleet.server.testing.RawHttpClient;
+import io.cellfleet.server.testing.TestConfigs;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.SocketException;
@@ -97,7 +98,7 @@ final class HttpResourceLimitTest extends HttpServerFixture {
   @ParameterizedTest
   @ValueSource(strings = {"%s /v1/ping", "GET /%s"})
   void boundsMemoryOfPipelinedRefusals(String requestLineFormat) throws IOException {
-    startServer(HttpLimits.DEFAULT.withResponseTimeout(LONG), BearerToken.NONE);
+    startServer(TestConfigs.HTTP_LIMITS, BearerToken.NONE);
     node.clientHandler = _ -> heldReply;
     String refusedRequest = requestLineFormat.formatted("X".repeat(16_000)) + HEAD_END + "\r\n";
 
@@ -108,7 +109,7 @@ final class HttpResourceLimitTest extends HttpServerFixture {
   @ParameterizedTest
   @ValueSource(strings = {"", "Transfer-Encoding: chunked\r\n\r\n0\r\n"})
   void boundsMemoryOfIncompleteHeadersAndTrailers(String trailerStart) throws IOException {
-    startServer(HttpLimits.DEFAULT, TOKEN);
+    startServer(TestConfigs.HTTP_LIMITS, TOKEN);
     RawHttpClient authenticated = openConnection();
     authenticated.sendRequest(COMMAND, "", AUTHORIZATION).readResponse();
     authenticated.sendText(COMMAND + HEAD_END + "Cookie: " + "x".repeat(10_000) + "\r\n");

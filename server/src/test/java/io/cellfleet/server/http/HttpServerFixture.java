@@ -27,7 +27,10 @@ abstract class HttpServerFixture {
   final ResultBudget resultBudget = new ResultBudget(128 << 20);
   private final List<RawHttpClient> clients = new ArrayList<>();
   private final AtomicLong queueClockNanos = new AtomicLong();
+
+  /** The only source of time for load shedding, so a slow machine causes no refusal. */
   volatile Duration queueingDelay = Duration.ZERO;
+
   HttpServer server;
   ApiCertificate certificate;
 
@@ -50,7 +53,10 @@ abstract class HttpServerFixture {
             loop.getIoLoops(),
             TestConfigs.createPauseDetector(loop),
             new AdmissionQueue(
-                loop, () -> queueClockNanos.addAndGet(queueingDelay.toNanos()), _ -> {}),
+                loop,
+                () -> queueClockNanos.addAndGet(queueingDelay.toNanos()),
+                /* shedsLoad= */ true,
+                _ -> {}),
             RawHttpClient.ANY_PORT,
             certificate,
             api,
@@ -66,7 +72,7 @@ abstract class HttpServerFixture {
   /** Opens a connection, after starting a default server if none is running. */
   RawHttpClient openConnection() throws IOException {
     if (server == null) {
-      startServer(HttpLimits.DEFAULT, BearerToken.NONE);
+      startServer(TestConfigs.HTTP_LIMITS, BearerToken.NONE);
     }
     clients.add(new RawHttpClient(server.getAddress()));
     return clients.getLast();

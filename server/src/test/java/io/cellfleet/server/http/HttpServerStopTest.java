@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cellfleet.server.testing.DelayingProxy;
 import io.cellfleet.server.testing.RawHttpClient;
+import io.cellfleet.server.testing.TestConfigs;
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,7 +21,7 @@ final class HttpServerStopTest extends HttpServerFixture {
 
   @BeforeEach
   void startDefaultServer() throws IOException {
-    startServer(HttpLimits.DEFAULT, BearerToken.NONE);
+    startServer(TestConfigs.HTTP_LIMITS, BearerToken.NONE);
   }
 
   @Test

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.cellfleet.server.eventloop.ConnectionLimits;
 import io.cellfleet.server.testing.RawHttpClient;
 import io.cellfleet.server.testing.TestCertificates;
+import io.cellfleet.server.testing.TestConfigs;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -49,7 +50,7 @@ final class HttpsTest extends HttpServerFixture {
     certificateFile = Files.writeString(directory.resolve("tls.crt"), original.getCertificatePEM());
     keyFile = Files.writeString(directory.resolve("tls.key"), original.getPrivateKeyPEM());
     certificate = new ApiCertificate(certificateFile, keyFile);
-    startServer(HttpLimits.DEFAULT, BearerToken.NONE);
+    startServer(TestConfigs.HTTP_LIMITS, BearerToken.NONE);
   }
 
   @AfterEach

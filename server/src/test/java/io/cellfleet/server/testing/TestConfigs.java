@@ -11,22 +11,42 @@ import io.cellfleet.server.eventloop.AdmissionQueue;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.http.BearerToken;
+import io.cellfleet.server.http.HttpLimits;
 import java.time.Duration;
 import java.time.InstantSource;
 
 /** Settings for servers on free loopback ports. */
 public final class TestConfigs {
+  /** The default limits, with timeouts that a slow machine does not reach. */
+  public static final HttpLimits HTTP_LIMITS =
+      new HttpLimits(
+          HttpLimits.DEFAULT.maxBodyBytes(),
+          HttpLimits.DEFAULT.maxRequestsInProgress(),
+          HttpLimits.DEFAULT.maxBytesInProgress(),
+          /* transferTimeout= */ Duration.ofMinutes(5),
+          /* pipelineTimeout= */ Duration.ofMinutes(5),
+          /* responseTimeout= */ Duration.ofMinutes(5),
+          /* idleTimeout= */ Duration.ofMinutes(5),
+          HttpLimits.DEFAULT.connections());
+
   private TestConfigs() {}
 
-  /** Returns a queue whose clock stands still, so that it refuses nothing on a slow machine. */
+  /** Returns a queue that refuses nothing, however slow the machine is. */
   public static AdmissionQueue createAdmissionQueue(NodeEventLoop loop) {
-    return new AdmissionQueue(loop, () -> 0, _ -> {});
+    return new AdmissionQueue(loop, System::nanoTime, /* shedsLoad= */ false, _ -> {});
   }
 
   public static ServerConfig createServerConfig(
       BearerToken adminToken, Duration shutdownDelay, Duration pauseThreshold) {
     return new ServerConfig(
-        ANY_PORT, ANY_PORT, ANY_PORT, BearerToken.NONE, adminToken, shutdownDelay, pauseThreshold);
+        ANY_PORT,
+        ANY_PORT,
+        ANY_PORT,
+        BearerToken.NONE,
+        adminToken,
+        shutdownDelay,
+        pauseThreshold,
+        /* shedsLoad= */ false);
   }
 
   public static NodeConfig createNodeConfig(
