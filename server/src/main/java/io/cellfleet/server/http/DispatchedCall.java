@@ -25,6 +25,7 @@ record DispatchedCall(
     Channel channel,
     Call call,
     long receivedNanos,
+    boolean isRetry,
     Executor responseExecutor,
     Consumer<FullHttpResponse> responseHandler)
     implements AdmissionQueue.Request {
@@ -53,7 +54,7 @@ record DispatchedCall(
     server.admissionQueue.submitRequest(
         AdmissionQueue.Source.CLIENT,
         new DispatchedCall(
-            server, channel, call, receivedNanos, responseExecutor, releasingHandler));
+            server, channel, call, receivedNanos, isRetry, responseExecutor, releasingHandler));
   }
 
   @Override

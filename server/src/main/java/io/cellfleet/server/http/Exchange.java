@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -26,12 +27,16 @@ final class Exchange {
   /** The objects that represent a request, without its text. */
   private static final int OVERHEAD_BYTES = 256;
 
+  /** Marks a later attempt of a call, which an overloaded node refuses before first attempts. */
+  private static final AsciiString CELL_RETRY = AsciiString.cached("Cell-Retry");
+
   private static final int DECODED_CHUNK_BYTES = 64 << 10;
 
   final long startNanos = System.nanoTime();
   final boolean isHead;
   final boolean isKeepAliveDefault;
   final boolean isAuthenticated;
+  final boolean isRetry;
   final RequestLabels labels;
   boolean awaitsContinue;
   boolean dispatched;
@@ -55,6 +60,7 @@ final class Exchange {
     this.isHead = request.method().equals(HttpMethod.HEAD);
     this.isKeepAliveDefault = request.protocolVersion().isKeepAliveDefault();
     this.isAuthenticated = route.isAuthenticated();
+    this.isRetry = request.headers().contains(CELL_RETRY);
     this.labels = RequestLabels.forRequest(request.method(), route);
     this.awaitsContinue = HttpUtil.is100ContinueExpected(request);
     this.uriBytes = request.uri().length();

@@ -54,12 +54,12 @@ final class HttpConnectionTest extends HttpServerFixture {
     waitForRequestCount(1);
     releaseReplies();
 
-    for (int index = 1; index < HttpConnection.MAX_PIPELINE_DEPTH; index++) {
+    for (int index = 1; index < RequestPipeline.MAX_DEPTH; index++) {
       assertThat(client.readResponse().headers()).doesNotContainKey("Connection");
     }
     assertThat(client.readResponse().headers()).containsEntry("Connection", "close");
     assertThat(client.isClosedByServer()).isTrue();
-    assertThat(node.clientRequests).hasSize(HttpConnection.MAX_PIPELINE_DEPTH);
+    assertThat(node.clientRequests).hasSize(RequestPipeline.MAX_DEPTH);
   }
 
   @Test
