@@ -1,5 +1,7 @@
 package io.cellfleet.core.shard.checkpoint;
 
+import java.util.ArrayList;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Range;
 import com.google.common.math.IntMath;
 import io.cellfleet.core.base.async.TaskScope;
@@ -33,6 +35,11 @@ public final class CheckpointScheduler {
    * by its share of the hashes, so the fleet spends about 1,000 writes per second at any size.
    */
   private static final Duration FLEET_SPLIT_INTERVAL = Duration.ofMillis(4);
+
+  /** The interval of checkpoints grows until the fleet starts this many per second. */
+  private static final int FLEET_CHECKPOINT_RATE = 100;
+
+  private static final int MAX_INTERVAL_FACTOR = 10;
 
   /** A shard splits if it gets this many requests per second for ten seconds. */
   private static final long HOT_REQUEST_RATE = 5_000;
@@ -101,13 +108,13 @@ public final class CheckpointScheduler {
       return;
     }
     dirtyPeriods.keySet().removeIf(shard -> !shards.contains(shard));
-    List<Shard> idleShards =
-        shards.listShards().stream()
-            .filter(shard -> !shard.isBusy())
-            .sorted(Comparator.comparingLong(Shard::getUncheckpointedBytes).reversed())
-            .toList();
+    List<Shard> idleShards = new ArrayList<>(shards.listShards());
+    idleShards.removeIf(Shard::isBusy);
+    startDirtyPeriods(idleShards);
     long backlogBytes = idleShards.stream().mapToLong(Shard::getUncheckpointedBytes).sum();
+    idleShards.sort(chooseOrder(backlogBytes));
     long minDepth = computeMinDepth();
+    Duration intervalByShards = computeIntervalByShards();
     for (Shard shard : idleShards) {
       if (runningCount >= MAX_CONCURRENT_OPERATIONS) {
         return;
@@ -117,7 +124,7 @@ public final class CheckpointScheduler {
           && ((shard.getId().getDepth() < minDepth && isSplitAllowed()) || isOverloaded(shard))) {
         splitNanos = scope.readNanos();
         startOperation(shard, parent -> checkpointer.splitShard(parent, 2 * maxShardBytes));
-      } else if (backlogBytes > backlogTargetBytes || isCheckpointDue(shard)) {
+      } else if (backlogBytes > backlogTargetBytes || isCheckpointDue(shard, intervalByShards)) {
         backlogBytes -= shard.getUncheckpointedBytes();
         startOperation(shard, checkpointer::checkpointAndCompact);
       }
@@ -135,20 +142,58 @@ public final class CheckpointScheduler {
     scope.spawn(shard.runExclusively(() -> operation.apply(shard)).thenRun(() -> runningCount--));
   }
 
-  private boolean isCheckpointDue(Shard shard) {
-    if (shard.getUncheckpointedBytes() == 0 && !checkpointer.isMaintenanceDue(shard)) {
+  /**
+   * Oldest first, because the oldest uncheckpointed record retains all later ones in the log.
+   * Largest first only while {@code backlogBytes} exceeds its target, and the log does not.
+   */
+  private Comparator<Shard> chooseOrder(long backlogBytes) {
+    return backlogBytes > backlogTargetBytes
+            && commitLog.countBytesFrom(shards.getFirstUncheckpointedSequence())
+                < 2 * logTargetBytes
+        ? Comparator.comparingLong(Shard::getUncheckpointedBytes).reversed()
+        : Comparator.<Shard>comparingLong(shard -> {
+              DirtyPeriod period = dirtyPeriods.get(shard);
+              return period == null ? Long.MAX_VALUE : period.startNanos();
+            })
+            .thenComparingLong(Shard::getFirstUncheckpointedSequence);
+  }
+
+  private void startDirtyPeriods(List<Shard> idleShards) {
+    Duration interval = membership.scaleInterval(tuning.checkpointInterval());
+    for (Shard shard : idleShards) {
+      if (shard.getUncheckpointedBytes() == 0 && !checkpointer.isMaintenanceDue(shard)) {
+        dirtyPeriods.remove(shard);
+      } else if (!dirtyPeriods.containsKey(shard)) {
+        dirtyPeriods.put(shard, new DirtyPeriod(scope.readNanos(), scope.addJitter(interval)));
+      }
+    }
+  }
+
+  /**
+   * Hashing spreads even few active cells over all shards, so the cost of checkpoints grows with
+   * the fleet's shard count, which this node estimates from its own shards.
+   */
+  private Duration computeIntervalByShards() {
+    long fleetShardCount = (long) (shards.getShardCount() / shards.getShare());
+    return Comparators.min(
+        Duration.ofSeconds(fleetShardCount / FLEET_CHECKPOINT_RATE),
+        tuning.checkpointInterval().multipliedBy(MAX_INTERVAL_FACTOR));
+  }
+
+  private boolean isCheckpointDue(Shard shard, Duration intervalByShards) {
+    DirtyPeriod period = dirtyPeriods.get(shard);
+    if (period == null) {
       return false;
     }
-    DirtyPeriod period =
-        dirtyPeriods.computeIfAbsent(
-            shard,
-            _ ->
-                new DirtyPeriod(
-                    scope.readNanos(),
-                    scope.addJitter(membership.scaleInterval(tuning.checkpointInterval()))));
     return shard.getUncheckpointedBytes() >= tuning.checkpointBytes()
         || commitLog.countBytesFrom(shard.getFirstUncheckpointedSequence()) >= logTargetBytes
-        || scope.hasElapsed(period.startNanos(), period.length());
+        || (scope.hasElapsed(period.startNanos(), period.length())
+            && (scope.hasElapsed(period.startNanos(), intervalByShards) || hasDeadline(shard)));
+  }
+
+  /** The erasure of a deleted cell has a time limit, which does not grow with the shard count. */
+  private boolean hasDeadline(Shard shard) {
+    return checkpointer.isMaintenanceDue(shard) || !shard.listUncheckpointedDeletions().isEmpty();
   }
 
   /**
