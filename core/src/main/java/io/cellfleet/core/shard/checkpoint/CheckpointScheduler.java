@@ -1,6 +1,5 @@
 package io.cellfleet.core.shard.checkpoint;
 
-import java.util.ArrayList;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Range;
 import com.google.common.math.IntMath;
@@ -17,6 +16,7 @@ import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.storage.layer.LayerStore;
 import java.math.RoundingMode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -151,10 +151,11 @@ public final class CheckpointScheduler {
             && commitLog.countBytesFrom(shards.getFirstUncheckpointedSequence())
                 < 2 * logTargetBytes
         ? Comparator.comparingLong(Shard::getUncheckpointedBytes).reversed()
-        : Comparator.<Shard>comparingLong(shard -> {
-              DirtyPeriod period = dirtyPeriods.get(shard);
-              return period == null ? Long.MAX_VALUE : period.startNanos();
-            })
+        : Comparator.<Shard>comparingLong(
+                shard -> {
+                  DirtyPeriod period = dirtyPeriods.get(shard);
+                  return period == null ? Long.MAX_VALUE : period.startNanos();
+                })
             .thenComparingLong(Shard::getFirstUncheckpointedSequence);
   }
 

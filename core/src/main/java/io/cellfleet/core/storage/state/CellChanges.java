@@ -47,10 +47,19 @@ public final class CellChanges {
 
   /** Fails unless {@code change} continues at {@code version}, so a gap never becomes a state. */
   static void checkSuccessor(long version, CellChange change) {
+    checkWhole(change);
     if (change.getPreviousVersion() != version) {
       throw new IllegalStateException(
           "Change of cell type=%s hash=%x has previous_version=%d, expected %d"
               .formatted(change.getType(), change.getHash(), change.getPreviousVersion(), version));
+    }
+  }
+
+  private static void checkWhole(CellChange change) {
+    if (CellPages.isPage(change)) {
+      throw new IllegalStateException(
+          "Change of cell type=%s hash=%x is a page, expected a whole change"
+              .formatted(change.getType(), change.getHash()));
     }
   }
 
@@ -60,11 +69,13 @@ public final class CellChanges {
     }
     CellChange older = mergeChanges(changes.subList(0, changes.size() / 2));
     CellChange newer = mergeChanges(changes.subList(changes.size() / 2, changes.size()));
+    checkWhole(older);
     checkSuccessor(older.getVersion(), newer);
     boolean keepDeletions = older.getPreviousVersion() > 0;
     return older.toBuilder()
         .setVersion(newer.getVersion())
         .setWakeupDateSeconds(newer.getWakeupDateSeconds())
+        .setDataBytes((advancesVersion(newer) ? newer : older).getDataBytes())
         .setData(mergeRuns(older.getData(), newer.getData(), keepDeletions))
         .setReplies(mergeRuns(older.getReplies(), newer.getReplies(), keepDeletions))
         .build();

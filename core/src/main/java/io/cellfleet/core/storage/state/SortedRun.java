@@ -30,7 +30,27 @@ final class SortedRun {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final byte[] RANGE_TOMBSTONE_BOUND = encodeBound(SystemKeys.RANGE_TOMBSTONE);
 
+  /** A run whose only entry is the range tombstone. */
+  static final ByteString RANGE_TOMBSTONE_RUN =
+      ByteString.copyFrom(
+          encode(Map.of(SystemKeys.RANGE_TOMBSTONE, Optional.of(ByteString.EMPTY))));
+
   private SortedRun() {}
+
+  /** Returns the entries from {@code startKey} to before {@code endKey}, which may be empty. */
+  static ByteString selectRange(ByteString run, ByteString startKey, ByteString endKey) {
+    Cursor cursor = openCursor(run);
+    int startOffset = cursor.advanceTo(encodeBound(startKey)).getRemainingBytes();
+    return endKey.isEmpty()
+        ? run.substring(startOffset)
+        : run.substring(
+            startOffset, startOffset + cursor.advanceTo(encodeBound(endKey)).getRemainingBytes());
+  }
+
+  /** Copies adjacent runs into one array, which {@link #openCursor} need not copy again. */
+  static ByteString concatenate(List<ByteString> runs) {
+    return UnsafeByteOperations.unsafeWrap(ByteString.copyFrom(runs).toByteArray());
+  }
 
   static byte[] encode(Map<ByteString, Optional<ByteString>> mutations) {
     if (mutations instanceof EncodedMutations encoded) {

@@ -34,6 +34,8 @@ final class SystemKeys {
 
   private static final int FIRST_APPLICATION_BYTE = 0x20;
 
+  static final ByteString FIRST_APPLICATION_KEY = createKey(FIRST_APPLICATION_BYTE);
+
   private SystemKeys() {}
 
   static boolean isSystemKey(ByteString key) {
