@@ -2,12 +2,11 @@ package io.cellfleet.core.storage.keyfile;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.cellfleet.core.proto.KeyBlock;
 import io.cellfleet.core.proto.LayerFile;
 import io.cellfleet.core.proto.LayerIndex;
 import io.cellfleet.core.storage.bucket.Frames;
-import io.cellfleet.core.storage.layer.BlockFilter;
+import io.cellfleet.core.storage.layer.IndexedFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -38,31 +37,23 @@ public final class KeyFileFormat {
   }
 
   static EncodedFile encodeFile(String key, List<KeyEntry> sorted, int blockEntryCount) {
-    LayerIndex.Builder index = LayerIndex.newBuilder();
-    List<ByteString> frames = new ArrayList<>();
+    var container = new IndexedFile(key);
     for (List<KeyEntry> entries : Lists.partition(sorted, blockEntryCount)) {
-      ByteString frame =
-          Frames.encode(key, KeyBlock.newBuilder().setEntries(KeyEntries.encode(entries)).build());
-      frames.add(frame);
-      long[] hashes = entries.stream().mapToLong(entry -> entry.key().low()).toArray();
-      index
-          .addBlocksBuilder()
-          .setFirstSortKey(entries.getFirst().key().encode())
-          .setLength(frame.size())
-          .setEntryCount(entries.size())
-          .setFilter(UnsafeByteOperations.unsafeWrap(BlockFilter.encodeHashes(hashes)));
+      container.addBlock(
+          KeyBlock.newBuilder().setEntries(KeyEntries.encode(entries)).build(),
+          entries.getFirst().key().encode(),
+          entries.stream().mapToLong(entry -> entry.key().low()).toArray());
     }
-    ByteString data = ByteString.copyFrom(frames);
-    ByteString indexFrame = Frames.encode(key, index.build());
+    ByteString body = container.encodeBody();
     LayerFile file =
         LayerFile.newBuilder()
             .setKey(key)
-            .setIndexOffset(data.size())
-            .setIndexLength(indexFrame.size())
+            .setIndexOffset(container.getIndexOffset())
+            .setIndexLength(body.size() - container.getIndexOffset())
             .setFirstSortKey(sorted.getFirst().key().encode())
             .setLastSortKey(sorted.getLast().key().encode())
             .build();
-    return new EncodedFile(file, RunIndex.listBlocks(file, index.build()), data.concat(indexFrame));
+    return new EncodedFile(file, RunIndex.listBlocks(file, container.buildIndex()), body);
   }
 
   static List<RunIndex.Block> decodeIndex(LayerFile file, ByteString indexFrame) {

@@ -8,15 +8,22 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.proto.BlockHandle;
+import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.LogRecord;
+import io.cellfleet.core.proto.OwnershipRecordOrBuilder;
 import io.cellfleet.core.proto.RecordBlock;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.state.CellId;
+import io.cellfleet.core.storage.state.CellPages;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -26,23 +33,69 @@ import java.util.stream.Stream;
 /**
  * Writes and reads layers: immutable objects of separately checksummed blocks of records.
  *
- * <p>The block index is in the {@link Layer} that references the object, so any hash range costs
- * one GET. Encoding and decoding run off the event loop.
+ * <p>In format 1, the block index is in the {@link Layer} that references the object, so any hash
+ * range costs one GET. A cell file holds its own index and filters, which cost one more GET until
+ * they are cached. Every read accepts both kinds. Encoding and decoding run off the event loop.
  */
 public final class LayerStore {
+  private static final long DEFAULT_INDEX_CACHE_BYTES = 32 << 20;
+
+  /** The least that a read of a cell file is assumed to fetch. */
+  private static final long MIN_ESTIMATED_BYTES = 64 << 10;
+
+  private static final int MIN_FILE_BLOCKS = 32;
+  private static final int MAX_FILE_BLOCKS = 128;
+  private static final int FILES_PER_RUN = 128;
 
   private record EncodedLayer(Layer layer, ByteString body) {}
+
+  /** Only requests of one priority share a read, so that none waits at a lower priority. */
+  private record IndexRead(String key, Priority priority) {}
 
   private final TaskScope scope;
   private final Bucket bucket;
   private final int blockBytes;
   private final PrefetchedBlocks prefetched;
+  private final IndexCache indexes;
+  private final Map<IndexRead, CompletableFuture<Layer>> indexReads = new HashMap<>();
 
   public LayerStore(TaskScope scope, Bucket bucket, int blockBytes) {
+    this(scope, bucket, blockBytes, new IndexCache(DEFAULT_INDEX_CACHE_BYTES));
+  }
+
+  public LayerStore(TaskScope scope, Bucket bucket, int blockBytes, IndexCache indexes) {
     this.scope = scope;
     this.bucket = bucket;
     this.blockBytes = blockBytes;
     this.prefetched = new PrefetchedBlocks(scope, bucket);
+    this.indexes = indexes;
+  }
+
+  /** Returns the bound on a layer with several cells: 8 MiB, with blocks of 64 KiB. */
+  public long getMaxFileBytes() {
+    return (long) MAX_FILE_BLOCKS * blockBytes;
+  }
+
+  /**
+   * Returns the size of the files of a run of {@code runBytes}. Small files make a purge cheap, and
+   * large ones keep the ownership record small.
+   */
+  public long computeFileBytes(long runBytes) {
+    return Math.clamp(
+        runBytes / FILES_PER_RUN, (long) MIN_FILE_BLOCKS * blockBytes, getMaxFileBytes());
+  }
+
+  /**
+   * Writes {@code sorted}, which has one change per cell, as a run of layers in the format of
+   * {@code record}. Their keys have {@code generation}.
+   */
+  public CompletableFuture<List<Layer>> writeCheckpoint(
+      OwnershipRecordOrBuilder record,
+      long generation,
+      List<CellChange> sorted,
+      Priority priority) {
+    return new CheckpointWriter(this, record, generation, getMaxFileBytes(), priority, _ -> {})
+        .finishRun(sorted);
   }
 
   /** Writes changes that are in hash order, so that {@link #readRange} can read a part of them. */
@@ -57,17 +110,100 @@ public final class LayerStore {
     return writeBlocks(key, () -> List.of(records), /* indexed= */ false, priority);
   }
 
+  /** Returns the records as they are stored, so without joining pages. */
   public CompletableFuture<List<LogRecord>> readAll(Layer layer, Priority priority) {
-    return readBlocks(layer.getKey(), layer.getBlocksList(), _ -> true, priority);
+    return openLayer(layer, priority)
+        .thenCompose(
+            opened -> readBlocks(opened.getKey(), opened.getBlocksList(), _ -> true, priority));
   }
 
+  /** Returns the records in {@code hashes}, each with a whole change. */
   public CompletableFuture<List<LogRecord>> readRange(
       Layer layer, Range<Long> hashes, Priority priority) {
-    return readBlocks(
-        layer.getKey(),
-        selectBlocks(layer, hashes),
-        record -> hashes.contains(LogRecords.getHash(record)),
-        priority);
+    if (selectBlocks(layer, hashes).isEmpty()) {
+      return completedFuture(List.of());
+    }
+    Layer known = findOpened(layer);
+    List<BlockHandle> blocks = selectCandidates(known, hashes);
+
+    if (blocks.isEmpty()) {
+      return completedFuture(List.of());
+    }
+    if (Layers.isCellFile(layer)) {
+      boolean readsMostOfFile =
+          Layers.isCellFile(known) && 2 * countBytes(layer, hashes) >= countBytes(layer);
+      if (readsMostOfFile
+          || prefetched.findBlocks(layer.getKey(), layer.getBlocksList()).isPresent()) {
+        return readWholeFile(layer, hashes, priority);
+      }
+    }
+    if (Layers.isCellFile(known)) {
+      return openLayer(layer, priority).thenCompose(opened -> readRange(opened, hashes, priority));
+    }
+    return fetchBlocks(layer.getKey(), blocks, priority)
+        .thenCompose(
+            body -> scope.compute(() -> decodeRange(layer.getKey(), blocks, body, hashes)));
+  }
+
+  /**
+   * Returns the change of {@code cell} in {@code layer}, if any, or its page that covers {@code
+   * dataKey}. Reads one block, unless several cells have the same hash.
+   */
+  public CompletableFuture<List<CellChange>> readPage(
+      Layer layer, CellId cell, ByteString dataKey, Priority priority) {
+    Range<Long> hashes = Layers.toRange(cell.hash());
+    if (selectBlocks(layer, hashes).isEmpty()) {
+      return completedFuture(List.of());
+    }
+    return openLayer(layer, priority)
+        .thenCompose(opened ->
+            Futures.flatMapAll(
+                selectPages(selectCandidates(opened, hashes), dataKey),
+                block ->
+                    readBlocks(
+                        layer.getKey(),
+                        List.of(block),
+                        record -> CellId.of(record.getChange()).equals(cell),
+                        priority)))
+        .thenApply(records -> records.stream().map(LogRecord::getChange).toList());
+  }
+
+  /** Returns {@code layer} with a handle for each block. Only a cell file needs a read for that. */
+  public CompletableFuture<Layer> openLayer(Layer layer, Priority priority) {
+    Layer known = findOpened(layer);
+    if (!Layers.isCellFile(known)) {
+      return completedFuture(known);
+    }
+    var id = new IndexRead(layer.getKey(), priority);
+    CompletableFuture<Layer> read = indexReads.get(id);
+    if (read == null) {
+      read =
+          bucket
+              .readRange(
+                  layer.getKey(),
+                  CellFileFormat.getIndexOffset(layer),
+                  layer.getIndexLength(),
+                  priority)
+              .thenCompose(frame -> cacheIndex(layer, frame));
+      indexReads.put(id, read);
+      var _ = read.whenComplete((_, _) -> indexReads.keySet().remove(id));
+    }
+    return read;
+  }
+
+  /** Returns the result of {@link #openLayer} if that needs no read, and else {@code layer}. */
+  public Layer findOpened(Layer layer) {
+    Layer opened = Layers.isCellFile(layer) ? indexes.findIndex(layer.getKey()) : null;
+    return opened == null ? layer : opened;
+  }
+
+  /** Returns false if the handles and the cached filters show that no layer has {@code hash}. */
+  public boolean mayContain(List<Layer> layers, long hash) {
+    Range<Long> hashes = Layers.toRange(hash);
+    return layers.stream()
+        .anyMatch(layer ->
+            !selectBlocks(layer, hashes).isEmpty()
+                && !selectCandidates(findOpened(layer), hashes).isEmpty());
   }
 
   /**
@@ -108,9 +244,18 @@ public final class LayerStore {
     prefetched.prefetchBlocks(layer.getKey(), selectBlocks(layer, hashes), maxBytes);
   }
 
-  /** Returns the number of bytes that {@link #readRange} would fetch. */
+  /**
+   * Returns the number of bytes that {@link #readRange} would fetch. For a cell file that has not
+   * been opened, this is an estimate that assumes cells of equal size.
+   */
   public static long countBytes(Layer layer, Range<Long> hashes) {
-    return sumLengths(selectBlocks(layer, hashes));
+    long bytes = sumLengths(selectBlocks(layer, hashes));
+    if (bytes <= MIN_ESTIMATED_BYTES || !Layers.isCellFile(layer)) {
+      return bytes;
+    }
+    Range<Long> span = Layers.getHashes(layer);
+    double fraction = (double) countHashes(span.intersection(hashes)) / countHashes(span);
+    return Math.max(MIN_ESTIMATED_BYTES, (long) (fraction * bytes));
   }
 
   public static long countBytes(List<Layer> layers, Range<Long> hashes) {
@@ -119,6 +264,72 @@ public final class LayerStore {
 
   public static long countBytes(Layer layer) {
     return sumLengths(layer.getBlocksList());
+  }
+
+  TaskScope getScope() {
+    return scope;
+  }
+
+  CompletableFuture<Layer> writeCellFile(String key, List<CellChange> sorted, Priority priority) {
+    return scope
+        .compute(() -> CellFileFormat.encodeFile(key, sorted, blockBytes))
+        .thenCompose(encoded -> {
+          Layer summary = encoded.summary();
+          indexes.addIndex(summary, encoded.opened());
+          return bucket.createUnique(key, encoded.body(), priority).thenApply(_ -> summary);
+        });
+  }
+
+  /** Reads the blocks and the index of a cell file with one GET. */
+  private CompletableFuture<List<LogRecord>> readWholeFile(
+      Layer file, Range<Long> hashes, Priority priority) {
+    return fetchBlocks(file.getKey(), file.getBlocksList(), priority)
+        .thenCompose(body ->
+            cacheIndex(file, body.substring(CellFileFormat.getIndexOffset(file)))
+                .thenCompose(opened ->
+                    scope.compute(() -> {
+                      List<BlockHandle> blocks = selectCandidates(opened, hashes);
+                      int offset = blocks.isEmpty() ? 0 : (int) blocks.getFirst().getOffset();
+                      return decodeRange(file.getKey(), blocks, body.substring(offset), hashes);
+                    })));
+  }
+
+  private CompletableFuture<Layer> cacheIndex(Layer file, ByteString indexFrame) {
+    return scope
+        .compute(() -> CellFileFormat.decodeIndex(file.getKey(), indexFrame))
+        .thenApply(opened -> {
+          indexes.addIndex(file, opened);
+          return opened;
+        });
+  }
+
+  private static long countHashes(Range<Long> hashes) {
+    return hashes.upperEndpoint() - hashes.lowerEndpoint();
+  }
+
+  /** Like {@link #selectBlocks}, and applies the filters if {@code hashes} is a single hash. */
+  private static List<BlockHandle> selectCandidates(Layer layer, Range<Long> hashes) {
+    List<BlockHandle> blocks = selectBlocks(layer, hashes);
+    return countHashes(hashes) == 1
+            && blocks.stream()
+                .noneMatch(block -> CellFileFormat.passesFilter(block, hashes.lowerEndpoint()))
+        ? List.of()
+        : blocks;
+  }
+
+  /** Returns those of the consecutive {@code blocks} whose key range contains {@code dataKey}. */
+  private static List<BlockHandle> selectPages(List<BlockHandle> blocks, ByteString dataKey) {
+    Comparator<ByteString> order = ByteString.unsignedLexicographicalComparator();
+    List<BlockHandle> selected = new ArrayList<>();
+    for (int index = 0; index < blocks.size(); index++) {
+      ByteString endKey =
+          index + 1 < blocks.size() ? blocks.get(index + 1).getPageStartKey() : ByteString.EMPTY;
+      if (order.compare(blocks.get(index).getPageStartKey(), dataKey) <= 0
+          && (endKey.isEmpty() || order.compare(dataKey, endKey) < 0)) {
+        selected.add(blocks.get(index));
+      }
+    }
+    return selected;
   }
 
   private static long sumLengths(List<BlockHandle> blocks) {
@@ -175,11 +386,7 @@ public final class LayerStore {
               .setOffset(offset)
               .setLength(frame.size())
               .setWakeupDateSeconds(
-                  records.stream()
-                      .mapToLong(record -> record.getChange().getWakeupDateSeconds())
-                      .filter(dateSeconds -> dateSeconds > 0)
-                      .min()
-                      .orElse(0))
+                  CellFileFormat.findEarliestWakeup(Lists.transform(records, LogRecord::getChange)))
               .setFirstHash(LogRecords.getHash(records.getFirst()))
               .setLastHash(LogRecords.getHash(records.getLast())));
       offset += frame.size();
@@ -192,13 +399,31 @@ public final class LayerStore {
     if (blocks.isEmpty()) {
       return completedFuture(List.of());
     }
+    return fetchBlocks(key, blocks, priority)
+        .thenCompose(
+            body -> scope.compute(() -> decodeBlocks(key, blocks, body).filter(filter).toList()));
+  }
+
+  private CompletableFuture<ByteString> fetchBlocks(
+      String key, List<BlockHandle> blocks, Priority priority) {
     return prefetched
         .findBlocks(key, blocks)
         .orElseGet(() ->
             bucket.readRange(
-                key, blocks.getFirst().getOffset(), Math.toIntExact(sumLengths(blocks)), priority))
-        .thenCompose(
-            body -> scope.compute(() -> decodeBlocks(key, blocks, body).filter(filter).toList()));
+                key, blocks.getFirst().getOffset(), Math.toIntExact(sumLengths(blocks)), priority));
+  }
+
+  private static List<LogRecord> decodeRange(
+      String key, List<BlockHandle> blocks, ByteString body, Range<Long> hashes) {
+    List<LogRecord> records =
+        decodeBlocks(key, blocks, body)
+            .filter(record -> hashes.contains(LogRecords.getHash(record)))
+            .toList();
+    return blocks.stream().allMatch(block -> block.getPageStartKey().isEmpty())
+        ? records
+        : CellPages.joinPages(Lists.transform(records, LogRecord::getChange)).stream()
+            .map(LogRecords::wrapChange)
+            .toList();
   }
 
   private static Stream<LogRecord> decodeBlocks(

@@ -24,7 +24,12 @@ final class PrefetchedBlocks {
   /** Requests of this size run in parallel, because each connection has limited bandwidth. */
   private static final long REQUEST_BYTES = 2 << 20;
 
-  private record BlockId(String key, long offset) {}
+  /** The length distinguishes the summary handle of a cell file from its first block. */
+  private record BlockId(String key, long offset, int length) {
+    BlockId(String key, BlockHandle block) {
+      this(key, block.getOffset(), block.getLength());
+    }
+  }
 
   private final TaskScope scope;
   private final Bucket bucket;
@@ -44,7 +49,8 @@ final class PrefetchedBlocks {
         Batches.partitionByBytes(blocks, BlockHandle::getLength, REQUEST_BYTES)) {
       long offset = batch.getFirst().getOffset();
       int length = batch.stream().mapToInt(BlockHandle::getLength).sum();
-      if (retainedBytes + length > maxBytes || contents.containsKey(new BlockId(key, offset))) {
+      if (retainedBytes + length > maxBytes
+          || contents.containsKey(new BlockId(key, batch.getFirst()))) {
         continue;
       }
       retainedBytes += length;
@@ -52,7 +58,7 @@ final class PrefetchedBlocks {
       for (BlockHandle block : batch) {
         int start = (int) (block.getOffset() - offset);
         contents.put(
-            new BlockId(key, block.getOffset()),
+            new BlockId(key, block),
             read.thenApply(body -> body.substring(start, start + block.getLength())));
       }
       var _ =
@@ -61,8 +67,7 @@ final class PrefetchedBlocks {
                   RETENTION,
                   () -> {
                     retainedBytes -= length;
-                    batch.forEach(
-                        block -> contents.keySet().remove(new BlockId(key, block.getOffset())));
+                    batch.forEach(block -> contents.keySet().remove(new BlockId(key, block)));
                   }));
     }
   }
@@ -71,7 +76,7 @@ final class PrefetchedBlocks {
   Optional<CompletableFuture<ByteString>> findBlocks(String key, List<BlockHandle> blocks) {
     List<CompletableFuture<ByteString>> found =
         blocks.stream()
-            .map(block -> contents.get(new BlockId(key, block.getOffset())))
+            .map(block -> contents.get(new BlockId(key, block)))
             .takeWhile(Objects::nonNull)
             .toList();
     return found.size() < blocks.size()

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.time.ExpiryHorizon;
@@ -14,10 +15,12 @@ import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.state.CellChanges;
+import io.cellfleet.core.storage.state.CellId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Consecutive layers of a shard, oldest first, and the changes that follow them. */
 public record ShardContent(List<Layer> layers, List<CellChange> laterChanges) {
@@ -58,7 +61,16 @@ public record ShardContent(List<Layer> layers, List<CellChange> laterChanges) {
       Range<Long> hashes,
       ExpiryHorizon horizon,
       Priority priority) {
-    long horizonDateSeconds = horizon.getDateSeconds();
+    return readMerged(scope, store, hashes, horizon.getDateSeconds(), priority);
+  }
+
+  /** Omits the idempotency records from before {@code horizonDateSeconds}. */
+  public CompletableFuture<List<CellChange>> readMerged(
+      TaskScope scope,
+      LayerStore store,
+      Range<Long> hashes,
+      long horizonDateSeconds,
+      Priority priority) {
     CompletableFuture<List<CellChange>> merged = completedFuture(List.of());
     for (List<Layer> batch :
         Batches.partitionByBytes(
@@ -81,6 +93,22 @@ public record ShardContent(List<Layer> layers, List<CellChange> laterChanges) {
                     older,
                     Iterables.filter(laterChanges, change -> hashes.contains(change.getHash())),
                     horizonDateSeconds)));
+  }
+
+  /**
+   * Returns the changes of {@code cell}, oldest first and unmerged. Of a paged change, it returns
+   * the page that covers {@code dataKey}.
+   */
+  public CompletableFuture<List<CellChange>> readPage(
+      LayerStore store, CellId cell, ByteString dataKey, Priority priority) {
+    return Futures.flatMapAll(layers, layer -> store.readPage(layer, cell, dataKey, priority))
+        .thenApply(stored ->
+            Stream.concat(
+                    stored.stream(),
+                    laterChanges.stream()
+                        .filter(change ->
+                            change.getHash() == cell.hash() && CellId.of(change).equals(cell)))
+                .toList());
   }
 
   /**

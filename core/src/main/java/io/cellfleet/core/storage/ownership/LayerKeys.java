@@ -5,7 +5,10 @@ import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The keys of checkpoint layers: {@code layers/<start hash>-<generation>-<random id>}. */
+/**
+ * The keys of checkpoint layers: {@code layers/<start hash>-<generation>-<random id>}. Only a shard
+ * that contains the start hash may list the layer.
+ */
 public final class LayerKeys {
   private static final String PREFIX = "layers/";
   private static final int HASH_SHIFT = Long.SIZE - CellId.HASH_BITS;
@@ -15,12 +18,16 @@ public final class LayerKeys {
   private LayerKeys() {}
 
   public static String formatKey(ShardId shard, long generation, String randomId) {
-    return PREFIX + formatStartHash(shard) + "-" + generation + "-" + randomId;
+    return formatKey(shard.getStartHash(), generation, randomId);
+  }
+
+  public static String formatKey(long startHash, long generation, String randomId) {
+    return PREFIX + formatHash(startHash) + "-" + generation + "-" + randomId;
   }
 
   /** Returns a prefix of the key of every layer whose start hash is in {@code shard}. */
   public static String getPrefix(ShardId shard) {
-    return PREFIX + formatStartHash(shard).substring(0, shard.getDepth() / 4);
+    return PREFIX + formatHash(shard.getStartHash()).substring(0, shard.getDepth() / 4);
   }
 
   /**
@@ -33,7 +40,12 @@ public final class LayerKeys {
         && Long.parseLong(matcher.group(2)) < generation;
   }
 
-  private static String formatStartHash(ShardId shard) {
-    return HexFormat.of().toHexDigits(shard.getStartHash() << HASH_SHIFT);
+  /** Returns whether the start hash in {@code key} is in {@code shard}. */
+  public static boolean startsInShard(String key, ShardId shard) {
+    return isFromEarlierGeneration(key, shard, Long.MAX_VALUE);
+  }
+
+  private static String formatHash(long hash) {
+    return HexFormat.of().toHexDigits(hash << HASH_SHIFT);
   }
 }
