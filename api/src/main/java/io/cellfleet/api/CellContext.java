@@ -24,6 +24,13 @@ public interface CellContext {
   String getCellId();
 
   /**
+   * Returns the caller that the request's scoped token names. It is empty for the API token, and in
+   * every call that an alarm or another cell makes. A query that calls this cannot be subscribed
+   * to.
+   */
+  Optional<Principal> getPrincipal();
+
+  /**
    * Returns a logger whose events name this cell and method in the node's log. They are written
    * when the method ends, and marked if it was rejected or failed. An event does not prove a
    * commit: after a node's failure, the call can be lost or can run, and log, again. A call logs at

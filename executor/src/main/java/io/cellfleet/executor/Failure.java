@@ -12,6 +12,7 @@ import java.util.Set;
 /** Why an invocation has no result. The lower-case name is the {@code code} that clients see. */
 enum Failure {
   INVALID_ARGUMENT(ErrorKind.INVALID_ARGUMENT),
+  NOT_SUBSCRIBABLE(ErrorKind.INVALID_ARGUMENT),
   METHOD_UNAVAILABLE(ErrorKind.UNAVAILABLE),
   METHOD_BLOCKED(ErrorKind.UNAVAILABLE),
   TIME_UNAVAILABLE(ErrorKind.UNAVAILABLE),

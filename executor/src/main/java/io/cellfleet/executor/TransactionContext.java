@@ -6,7 +6,9 @@ import static com.google.common.base.Preconditions.checkNotNull;
 import com.google.common.primitives.Primitives;
 import com.google.protobuf.ByteString;
 import io.cellfleet.api.CellContext;
+import io.cellfleet.api.InvalidArgumentException;
 import io.cellfleet.api.MethodReference;
+import io.cellfleet.api.Principal;
 import io.cellfleet.api.StoredMap;
 import io.cellfleet.api.StoredValue;
 import io.cellfleet.core.proto.Alarm;
@@ -81,6 +83,27 @@ final class TransactionContext implements CellContext {
   @Override
   public String getCellId() {
     return request.getId();
+  }
+
+  @Override
+  public Optional<Principal> getPrincipal() {
+    checkNotSubscribed("the principal");
+    return request.hasPrincipal()
+        ? Optional.of(
+            new Principal(
+                request.getPrincipal().getSubject(), request.getPrincipal().getAttributesMap()))
+        : Optional.empty();
+  }
+
+  /** Subscribers share a result, which is computed again only when the cell's state changes. */
+  private void checkNotSubscribed(String input) {
+    if (request.getSubscribed()) {
+      String detail =
+          "Cannot subscribe to %s, because it reads %s"
+              .formatted(TransactionRunner.formatMethod(request), input);
+      refusal = Failure.NOT_SUBSCRIBABLE.createResult(detail);
+      throw new InvalidArgumentException(detail);
+    }
   }
 
   @Override
@@ -170,6 +193,7 @@ final class TransactionContext implements CellContext {
 
   @Override
   public Instant getCurrentTime() {
+    checkNotSubscribed("the time");
     if (request.getDateUnconfirmed()) {
       refusal = TIME_UNAVAILABLE;
       throw new TimeUnavailableError();

@@ -16,6 +16,8 @@ import io.cellfleet.core.cell.execution.KeyCheck;
 import io.cellfleet.core.cell.execution.MessageGate;
 import io.cellfleet.core.cell.execution.ResponseGate;
 import io.cellfleet.core.cell.routing.Router;
+import io.cellfleet.core.cell.subscription.SubscriptionGroups;
+import io.cellfleet.core.cell.subscription.SubscriptionSubsystem;
 import io.cellfleet.core.cell.wakeup.WakeupRunner;
 import io.cellfleet.core.cell.wakeup.WakeupScanner;
 import io.cellfleet.core.cell.wakeup.WakeupScheduler;
@@ -40,6 +42,7 @@ public final class CellSubsystem {
 
   public final MessageGate messageGate;
   public final Router router;
+  public final SubscriptionGroups subscriptions;
 
   private final IncarnationContext context;
   private final Membership membership;
@@ -107,6 +110,10 @@ public final class CellSubsystem {
             runner,
             recovery.orphans,
             this::isFleetDrained);
+    subscriptions =
+        new SubscriptionSubsystem(
+                context, storage, cluster, ownership, log.barrier, responseGate, runner, router)
+            .groups;
     var wakeupRunner = new WakeupRunner(scope, clock, access, router, messageGate, counters);
     var wakeups =
         new WakeupScheduler(

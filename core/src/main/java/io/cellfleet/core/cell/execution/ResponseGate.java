@@ -12,6 +12,10 @@ import io.cellfleet.core.proto.RequestStages;
 import io.cellfleet.core.shard.ownership.ResidentCell;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.lease.OwnershipCheck;
+import io.cellfleet.core.storage.state.CellId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Holds every response that depends on a cell's state until it is safe to send.
@@ -26,12 +30,18 @@ public final class ResponseGate {
   private final CallbackBatcher confirmations;
   private final CommitLog commitLog;
   private final OwnershipCheck ownershipCheck;
+  private final List<Consumer<CellId>> commitListeners = new ArrayList<>();
 
   public ResponseGate(TaskScope scope, CommitLog commitLog, OwnershipCheck ownershipCheck) {
     this.commits = new CallbackBatcher(scope);
     this.confirmations = new CallbackBatcher(scope);
     this.commitLog = commitLog;
     this.ownershipCheck = ownershipCheck;
+  }
+
+  /** Calls {@code listener} for each write once queries see it, and before it is acknowledged. */
+  public void addCommitListener(Consumer<CellId> listener) {
+    commitListeners.add(listener);
   }
 
   /** Acknowledges the write that was logged at {@code sequence}. */
@@ -41,6 +51,9 @@ public final class ResponseGate {
         commitLog.awaitCommit(sequence),
         () -> {
           cell.advanceCommittedState(sequence);
+          for (Consumer<CellId> listener : commitListeners) {
+            listener.accept(cell.getId());
+          }
           sendResponse(
               invocation,
               answer.setRecorded(true),
@@ -80,7 +93,9 @@ public final class ResponseGate {
     invocation.timer().startStage(Stage.READ_CHECK);
     // A date check is also an ownership check that started after the request arrived.
     confirmations.runAfter(
-        invocation.dateChecked() ? completedFuture(null) : ownershipCheck.confirmOwnership(),
+        invocation.dateChecked() || invocation.attempt().getSkipsOwnershipCheck()
+            ? completedFuture(null)
+            : ownershipCheck.confirmOwnership(),
         () ->
             commits.runAfter(
                 commitLog.awaitCommit(observedSequence),

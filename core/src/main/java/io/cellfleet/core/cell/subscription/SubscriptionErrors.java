@@ -1,0 +1,54 @@
+package io.cellfleet.core.cell.subscription;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.CellError;
+import io.cellfleet.core.proto.ErrorKind;
+import java.util.Optional;
+
+/** The errors that are particular to subscriptions. */
+public final class SubscriptionErrors {
+  private static final int MAX_RESULT_BYTES = 256 << 10;
+
+  static final CellError NOT_FINALIZED =
+      buildError(
+          ErrorKind.UNAVAILABLE,
+          "feature_unavailable",
+          "Subscriptions need a finalized cluster version, because a node of the previous release cannot serve them");
+
+  static final CellError OUT_OF_MEMORY =
+      buildError(
+          ErrorKind.OVERLOADED,
+          "too_many_subscriptions",
+          "A node has reached its limit of memory for subscriptions");
+
+  static final CellError STALE =
+      buildError(
+          ErrorKind.UNAVAILABLE,
+          "owner_unavailable",
+          "No owner of the cell has confirmed the latest result in time");
+
+  private SubscriptionErrors() {}
+
+  /** Returns the error for a {@code result} that exceeds the size of an event. */
+  public static Optional<CellError> findSizeViolation(ByteString result) {
+    return result.size() <= MAX_RESULT_BYTES
+        ? Optional.empty()
+        : Optional.of(
+            buildError(
+                ErrorKind.TOO_LARGE,
+                "result_too_large",
+                "The query's result has %d bytes, expected at most %d in a subscription"
+                    .formatted(result.size(), MAX_RESULT_BYTES)));
+  }
+
+  static boolean isRetryable(CellError error) {
+    return switch (error.getKind()) {
+      case OVERLOADED, UNAVAILABLE, OUTCOME_UNKNOWN, UNRECOGNIZED -> true;
+      default -> false;
+    };
+  }
+
+  private static CellError buildError(ErrorKind kind, String code, String detail) {
+    return CellError.newBuilder().setKind(kind).setCode(code).setDetail(detail).build();
+  }
+}
