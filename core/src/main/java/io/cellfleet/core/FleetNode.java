@@ -46,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +84,7 @@ public final class FleetNode implements Node {
   /** Whether the next incarnation's lease starts with format 2. */
   private boolean finalized;
 
+  private BooleanSupplier isWarmedUp = () -> true;
   private boolean drainRequested;
   private boolean stopRequested;
 
@@ -106,6 +108,14 @@ public final class FleetNode implements Node {
     this.clock = new StoreClock(scope);
     this.history = ProcessHistory.createEmpty(scope, clock);
     this.rejoinBackoff = new RejoinBackoff(scope);
+  }
+
+  /**
+   * Makes the last step of the join wait until {@code isWarmedUp} is true. Until then, the node
+   * gets no shards and no requests. Must be called before {@link #start}.
+   */
+  public void setWarmUpCondition(BooleanSupplier isWarmedUp) {
+    this.isWarmedUp = isWarmedUp;
   }
 
   @Override
@@ -354,7 +364,8 @@ public final class FleetNode implements Node {
     }
     context
         .scope()
-        .spawn(next.join.startServing(predecessor).thenRun(() -> started.complete(null)));
+        .spawn(
+            next.join.startServing(predecessor, isWarmedUp).thenRun(() -> started.complete(null)));
   }
 
   private void handleIncarnationEnd() {

@@ -17,6 +17,7 @@ import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,8 +55,8 @@ final class JoinSequence {
   }
 
   /** Completes when the node serves. {@code predecessor} is this process's previous incarnation. */
-  CompletableFuture<Void> startServing(Optional<String> predecessor) {
-    return joinFleet(/* rejoining= */ predecessor.isPresent())
+  CompletableFuture<Void> startServing(Optional<String> predecessor, BooleanSupplier isWarmedUp) {
+    return joinFleet(/* rejoining= */ predecessor.isPresent(), isWarmedUp)
         .thenRun(() -> predecessor.ifPresent(this::fencePredecessor))
         .thenCompose(_ -> recovery.coldStart.restoreShards(lifecycle::isDraining));
   }
@@ -64,7 +65,7 @@ final class JoinSequence {
    * Acquires the lease and learns the fleet. Each node writes its marker before it lists the
    * others, so of two nodes that start together at least one finds the other.
    */
-  private CompletableFuture<Void> joinFleet(boolean rejoining) {
+  private CompletableFuture<Void> joinFleet(boolean rejoining, BooleanSupplier isWarmedUp) {
     LeaseKeeper lease = storage.lease;
     Membership membership = cluster.membership;
     return lease
@@ -81,6 +82,8 @@ final class JoinSequence {
                 ? recovery.claimer.discoverShards()
                 : completedFuture(null))
         .thenCompose(_ -> log.selector.startSelecting())
+        .thenCompose(
+            _ -> scope.waitUntil(() -> isWarmedUp.getAsBoolean() || lifecycle.isDraining()))
         .thenCompose(_ -> scope.waitUntil(lease::isLive))
         .thenRun(() -> {
           logger.info(

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,18 +34,36 @@ import org.slf4j.LoggerFactory;
  * @param storeFactory creates the bucket's client, and may block
  * @param configForPorts returns the node's settings, given the bound ports
  * @param tokens the fleet ids that the bucket must have
+ * @param isWarmedUp whether the node may become ready; called on the event loop
  */
 public record FleetNodeFactory(
     Application application,
     MemoryPlan memoryPlan,
     Function<EventLoop, S3ObjectStore> storeFactory,
     Function<BoundPorts, NodeConfig> configForPorts,
-    FleetTokens tokens)
+    FleetTokens tokens,
+    BooleanSupplier isWarmedUp)
     implements NodeServer.NodeFactory {
   private static final Logger LOG = LoggerFactory.getLogger(FleetNodeFactory.class);
 
   /** The process must exit in time even if the event loop is stuck. */
   private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(200);
+
+  /** Creates the factory of a node that does not wait for a warm-up. */
+  public FleetNodeFactory(
+      Application application,
+      MemoryPlan memoryPlan,
+      Function<EventLoop, S3ObjectStore> storeFactory,
+      Function<BoundPorts, NodeConfig> configForPorts,
+      FleetTokens tokens) {
+    this(
+        application,
+        memoryPlan,
+        storeFactory,
+        configForPorts,
+        tokens,
+        /* isWarmedUp= */ () -> true);
+  }
 
   /** Creates the factory of a node with the default memory plan, whose tokens have no fleet id. */
   public FleetNodeFactory(
@@ -60,7 +79,13 @@ public record FleetNodeFactory(
   }
 
   public FleetNodeFactory withApplication(Application newApplication) {
-    return new FleetNodeFactory(newApplication, memoryPlan, storeFactory, configForPorts, tokens);
+    return new FleetNodeFactory(
+        newApplication, memoryPlan, storeFactory, configForPorts, tokens, isWarmedUp);
+  }
+
+  public FleetNodeFactory withWarmUpCondition(BooleanSupplier condition) {
+    return new FleetNodeFactory(
+        application, memoryPlan, storeFactory, configForPorts, tokens, condition);
   }
 
   @Override
@@ -101,6 +126,7 @@ public record FleetNodeFactory(
     var node =
         new FleetNode(
             configForPorts.apply(ports), environment, store.getLocation().toString(), tokens);
+    node.setWarmUpCondition(isWarmedUp);
     return new NodeServer.HostedNode(
         node,
         application,

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cellfleet.core.Node;
 import io.cellfleet.core.spi.Clock;
@@ -76,11 +75,8 @@ public final class NodeServer implements AutoCloseable {
   /** From the start of shutdown. It leaves 10 s for the requests that were accepted last. */
   static final Duration DRAIN_DEADLINE = Duration.ofSeconds(26);
 
-  private static final Duration MAX_DETECTION_TIME = DRAIN_DEADLINE.minusSeconds(1);
   private static final Duration REQUEST_DEADLINE = Duration.ofMillis(36_500);
   private static final Duration STOP_DEADLINE = Duration.ofSeconds(38);
-
-  private static final Duration TRAFFIC_POLL_INTERVAL = Duration.ofMillis(20);
 
   /** Lets the last responses to peers and to a drain request reach their sockets. */
   private static final Duration FLUSH_DELAY = Duration.ofMillis(20);
@@ -284,40 +280,14 @@ public final class NodeServer implements AutoCloseable {
     }
   }
 
-  /**
-   * A load balancer that polls the readiness stops sending by itself, but a silence does not show
-   * that it has noticed the stop. Any other needs a refused connection, so only its open
-   * connections are waited for.
-   */
   private CompletableFuture<Void> drainAndServeRemainingTraffic() {
     isStopping = true;
-    HttpServer server = cellServer;
-    if (server == null) {
+    if (cellServer == null) {
       return hosted.node().drain();
     }
-    server.beginStop(
-        /* awaitsNewConnections= */ adminReadiness.isPolled() || cellReadiness.isPolled());
-    CompletableFuture<Void> drained = hosted.node().drain();
-    if (config.shutdownDelay().isZero()) {
-      return drained;
-    }
-    var trafficCeased = new CompletableFuture<Void>();
-    var delayElapsed = new CompletableFuture<Void>();
-    Duration detectionTime =
-        Comparators.min(cellReadiness.estimateDetectionTime(), MAX_DETECTION_TIME);
-    loop.schedule(
-        Comparators.max(config.shutdownDelay(), detectionTime), () -> delayElapsed.complete(null));
-    return CompletableFuture.allOf(drained, delayElapsed)
-        .thenRun(() -> pollTraffic(server, trafficCeased))
-        .thenCompose(_ -> trafficCeased);
-  }
-
-  private void pollTraffic(HttpServer server, CompletableFuture<Void> trafficCeased) {
-    if (server.hasTrafficCeased()) {
-      trafficCeased.complete(null);
-    } else {
-      loop.schedule(TRAFFIC_POLL_INTERVAL, () -> pollTraffic(server, trafficCeased));
-    }
+    var delay =
+        new ShutdownDelay(loop, config.shutdownDelay(), cellServer, cellReadiness, adminReadiness);
+    return hosted.node().drain().thenCompose(_ -> delay.awaitEnd());
   }
 
   private void runShutdownStep(

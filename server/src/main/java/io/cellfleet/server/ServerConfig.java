@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param metricsToken is accepted for {@code /metrics} only, beside {@code adminToken}
  * @param shutdownDelay the least time for which the node serves after it stops being ready. With
- *     zero, it does not wait for traffic to cease either
+ *     zero, it does not wait for traffic to cease either. Null selects the default of {@link
+ *     ShutdownDelay}
  * @param pauseThreshold a longer pause of the event loop closes all connections
  * @param shedsLoad whether the node refuses requests when it lacks CPU time
  * @param certificate makes the cell and admin listeners serve HTTPS
@@ -26,7 +27,7 @@ public record ServerConfig(
     BearerToken apiToken,
     BearerToken adminToken,
     BearerToken metricsToken,
-    Duration shutdownDelay,
+    @Nullable Duration shutdownDelay,
     Duration pauseThreshold,
     boolean shedsLoad,
     @Nullable ApiCertificate certificate,
@@ -34,7 +35,7 @@ public record ServerConfig(
   public ServerConfig {
     requireToken("--listen", cellAddress, "CELLFLEET_API_TOKEN", apiToken);
     requireToken("--admin-listen", adminAddress, "CELLFLEET_ADMIN_TOKEN", adminToken);
-    if (shutdownDelay.compareTo(NodeServer.DRAIN_DEADLINE) > 0) {
+    if (shutdownDelay != null && shutdownDelay.compareTo(NodeServer.DRAIN_DEADLINE) > 0) {
       throw new IllegalArgumentException(
           "--shutdown-delay is %d ms, expected at most %d ms so that the node exits within 40 s"
               .formatted(shutdownDelay.toMillis(), NodeServer.DRAIN_DEADLINE.toMillis()));
@@ -48,7 +49,7 @@ public record ServerConfig(
       InetSocketAddress adminAddress,
       BearerToken apiToken,
       BearerToken adminToken,
-      Duration shutdownDelay,
+      @Nullable Duration shutdownDelay,
       Duration pauseThreshold,
       boolean shedsLoad) {
     this(

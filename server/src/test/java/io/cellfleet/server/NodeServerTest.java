@@ -311,6 +311,19 @@ final class NodeServerTest {
         .isGreaterThan(Duration.ofSeconds(6));
   }
 
+  @Test
+  void servesForDetectionTimeThatHealthCheckDeclares() throws Exception {
+    assertThat(callAdmin("GET /readyz?detectionMs=1s").status()).isEqualTo(400);
+    assertThat(callAdmin("GET /readyz?a=%zz&detectionMs=1500").status()).isEqualTo(200);
+    node.drained.complete(null);
+    long startNanos = System.nanoTime();
+
+    server.stopGracefully();
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(1_500));
+  }
+
   /** After a suspension that stopped the node's clocks, only the store's date shows its length. */
   @Test
   void runsNoRequestFromConnectionThatPredatesJumpOfStoreDate() throws IOException {

@@ -246,6 +246,16 @@ public final class Fleet implements AutoCloseable {
 
   /** Waits until {@code maxUnavailable} nodes may be drained at once. */
   public void waitForRolloutGate(int maxUnavailable) throws InterruptedException {
+    waitForRolloutGate(maxUnavailable, /* allowsStarting= */ false);
+  }
+
+  /** Waits until a node may be drained, although successors of a surge are still starting. */
+  public void waitForSurgeGate() throws InterruptedException {
+    waitForRolloutGate(1, /* allowsStarting= */ true);
+  }
+
+  private void waitForRolloutGate(int maxUnavailable, boolean allowsStarting)
+      throws InterruptedException {
     if (nodes.size() == 1) {
       return; // The gate never opens for the last ready node.
     }
@@ -256,7 +266,7 @@ public final class Fleet implements AutoCloseable {
           InetSocketAddress endpoint = selectReadyEndpoint();
           NodeMonitor node = endpoint == null ? null : monitors.get(endpoint);
           if (node != null) {
-            node.requireOpenRolloutGate(maxUnavailable, allowsRegressions);
+            node.requireOpenRolloutGate(maxUnavailable, allowsRegressions, allowsStarting);
           }
           return node != null;
         });

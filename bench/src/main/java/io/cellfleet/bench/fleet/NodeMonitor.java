@@ -106,7 +106,7 @@ public final class NodeMonitor {
   }
 
   /** Throws, with the node's reasons, unless the rollout gate is open. */
-  void requireOpenRolloutGate(int maxUnavailable, boolean allowsRegressions)
+  void requireOpenRolloutGate(int maxUnavailable, boolean allowsRegressions, boolean allowsStarting)
       throws IOException, InterruptedException {
     if (address.target().hasAdminApi()) {
       var query = new StringJoiner("&", "?", "").setEmptyValue("");
@@ -116,7 +116,19 @@ public final class NodeMonitor {
       if (allowsRegressions) {
         query.add("allowRegressions=true");
       }
-      admin.fetchBody("GET", "/v1/fleet/rollout-gate" + query, "");
+      if (allowsStarting) {
+        query.add("allowStarting=true");
+      }
+      ControlClient.Response response =
+          admin.sendRequest("GET", "/v1/fleet/rollout-gate" + query, "");
+      if (allowsStarting && response.statusCode() == 400) {
+        // A node of the previous release does not have the parameter.
+        requireOpenRolloutGate(maxUnavailable, allowsRegressions, /* allowsStarting= */ false);
+      } else if (response.statusCode() != 200) {
+        throw new IOException(
+            "The rollout gate of %s returned status=%d: %s"
+                .formatted(getNodeId(), response.statusCode(), response.body()));
+      }
     }
   }
 

@@ -26,7 +26,7 @@ final class SurgeDeploy {
     List<Future<?>> exits = new ArrayList<>();
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       for (int index = 0; index < oldNodes.size(); index++) {
-        fleet.waitForRolloutGate();
+        fleet.waitForSurgeGate();
         while (successors.size()
             < (index == 0 ? 1 : Math.min(oldNodes.size(), (long) index + surgeCount))) {
           successors.add(fleet.addNode(appVersion));
@@ -34,7 +34,7 @@ final class SurgeDeploy {
         if (!successors.get(index).isReady()) {
           fleet.waitUntilReady(List.of(successors.get(index)));
         }
-        fleet.waitForRolloutGate();
+        fleet.waitForSurgeGate();
         NodeMonitor node = oldNodes.get(index);
         Future<?> exit =
             executor.submit(() -> {

@@ -52,31 +52,32 @@ import picocli.CommandLine.ScopeType;
     sortOptions = false,
     usageHelpWidth = 100,
     scope = ScopeType.INHERIT,
-    versionProvider = Main.ManifestVersion.class,
-    subcommands = {
-      DevCommand.class,
-      InitCommand.class,
-      NodeCommand.class,
-      StatusCommand.class,
-      DrainCommand.class,
-      RolloutCommand.class,
-      FinalizeCommand.class,
-      InspectCommand.class,
-      DoctorCommand.class,
-      SettingsCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      ExportCommand.class,
-      ImportCommand.class,
-      CallCommand.class,
-      StoreCommand.class,
-      BenchCommand.class,
-      CheckCommand.class,
-      ReportCommand.class,
-      AotCacheCommand.class,
-      CommandLine.HelpCommand.class,
-    })
+    versionProvider = Main.ManifestVersion.class)
 public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DevCommand.class,
+          InitCommand.class,
+          NodeCommand.class,
+          StatusCommand.class,
+          DrainCommand.class,
+          RolloutCommand.class,
+          FinalizeCommand.class,
+          InspectCommand.class,
+          DoctorCommand.class,
+          SettingsCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          ExportCommand.class,
+          ImportCommand.class,
+          CallCommand.class,
+          StoreCommand.class,
+          BenchCommand.class,
+          CheckCommand.class,
+          ReportCommand.class,
+          AotCacheCommand.class,
+          CommandLine.HelpCommand.class);
+
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -91,7 +92,8 @@ public final class Main {
       System.err.println("cellfleet: " + inputProblem.get());
       return ExitCode.USAGE;
     }
-    int exitCode = createCommandLine(System.getenv()).execute(arguments);
+    int exitCode =
+        createCommandLine(System.getenv(), selectSubcommands(arguments)).execute(arguments);
     if (exitCode == ExitCode.OK && ProcessChecks.isOutputIncomplete()) {
       System.err.println("cellfleet: cannot write to stdout, so the output is incomplete");
       return ExitCode.SOFTWARE;
@@ -99,9 +101,23 @@ public final class Main {
     return exitCode;
   }
 
+  /** picocli inspects every subcommand by reflection, which would delay a node's start by 0.2 s. */
+  private static List<Class<?>> selectSubcommands(String[] arguments) {
+    return arguments.length > 0 && arguments[0].equals("node")
+        ? List.of(NodeCommand.class)
+        : SUBCOMMANDS;
+  }
+
   public static CommandLine createCommandLine(Map<String, String> environment) {
+    return createCommandLine(environment, SUBCOMMANDS);
+  }
+
+  private static CommandLine createCommandLine(
+      Map<String, String> environment, List<Class<?>> subcommands) {
+    var commandLine = new CommandLine(new Main());
+    subcommands.forEach(commandLine::addSubcommand);
     var defaults = new EnvironmentDefaults(environment);
-    return new CommandLine(new Main())
+    return commandLine
         .registerConverter(Duration.class, new DurationConverter())
         .registerConverter(InetSocketAddress.class, new SocketAddressConverter())
         .setCaseInsensitiveEnumValuesAllowed(true)

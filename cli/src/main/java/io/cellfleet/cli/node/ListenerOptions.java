@@ -63,10 +63,9 @@ final class ListenerOptions extends OptionGroup {
   @Option(
       names = "--shutdown-delay",
       paramLabel = "DURATION",
-      defaultValue = "2s",
       description =
-          "The least time for which the node serves after SIGTERM makes /readyz fail. It then serves until traffic ceases, unless this is 0.")
-  Duration shutdownDelay;
+          "The least time for which the node serves after SIGTERM makes /readyz fail. It then serves until traffic ceases, unless this is 0. Default: 2s, or less once steady clients have left.")
+  @Nullable Duration shutdownDelay;
 
   @Option(
       names = "--tls-certificate",

@@ -39,7 +39,7 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init")
 public // picocli sets the fields.
 final class NodeCommand implements Callable<Integer> {
-  /** Joining mostly waits for the store, so the warm-up continues meanwhile, up to this long. */
+  /** A join that outlasts {@code --warm-up} prolongs the warm-up by at most this much. */
   private static final Duration MAX_WARM_UP_WHILE_JOINING = Duration.ofSeconds(2);
 
   /** Enough for store requests to overlap and to complete out of order, as real ones do. */
@@ -62,7 +62,7 @@ final class NodeCommand implements Callable<Integer> {
       paramLabel = "DURATION",
       defaultValue = "2s",
       description =
-          "How long to warm up the JVM on built-in cells before joining. 0 disables the warm-up.")
+          "The least time for which the JVM warms up on built-in cells before the node is ready. 0 disables the warm-up.")
   Duration warmUpDuration;
 
   /** For {@code dev --watch}: serves each new build of {@code --app} from a copy in here. */
@@ -114,11 +114,10 @@ final class NodeCommand implements Callable<Integer> {
               .getCompletion()
               .copy()
               .completeOnTimeout(null, warmUpDuration.toMillis(), TimeUnit.MILLISECONDS);
-      FleetNodeFactory factory = createNodeFactory();
+      FleetNodeFactory factory = createNodeFactory().withWarmUpCondition(warmedUp::isDone);
       warmUp.preloadClasses(factory.application());
       try (ApiCertificate certificate = listeners.loadCertificate();
           NodeServer server = NodeServer.bind(listeners.createServerConfig(certificate), factory)) {
-        CompletableFuture.anyOf(warmedUp, signal).join();
         heapPreallocated.join();
         if (!signal.isDone()) {
           logJoin(server);

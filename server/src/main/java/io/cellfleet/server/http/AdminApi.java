@@ -86,7 +86,7 @@ public final class AdminApi implements HttpApi {
     }
     return switch (path) {
       case "/livez" -> (Route.PublicEndpoint) _ -> completedFuture(createOk(PLAIN_TEXT, "ok\n"));
-      case "/readyz" -> readiness;
+      case "/readyz" -> readiness.findRoute(request);
       case "/metrics" -> createEndpoint(this::scrapeMetrics);
       case "/v1/node" -> createEndpoint(this::describeNode);
       case "/v1/node/drain" ->

@@ -11,14 +11,20 @@ import java.util.Optional;
 /** Parses the query string of {@code GET /v1/fleet/rollout-gate}. */
 final class GateQueryParser {
   static final String SYNTAX =
-      "maxUnavailable=K with K from 1 to 999999, toVersion=LABEL, allowRegressions=BOOLEAN or allowDowntime=BOOLEAN";
+      "maxUnavailable=K with K from 1 to 999999, toVersion=LABEL, allowRegressions=BOOLEAN, allowDowntime=BOOLEAN or allowStarting=BOOLEAN";
 
   private static final Map<String, String> VALUE_PATTERNS =
       Map.of(
-          "maxUnavailable", "[1-9]\\d{0,5}",
-          "toVersion", ".*",
-          "allowRegressions", "true|false",
-          "allowDowntime", "true|false");
+          "maxUnavailable",
+          "[1-9]\\d{0,5}",
+          "toVersion",
+          ".*",
+          "allowRegressions",
+          "true|false",
+          "allowDowntime",
+          "true|false",
+          "allowStarting",
+          "true|false");
 
   private GateQueryParser() {}
 
@@ -37,6 +43,7 @@ final class GateQueryParser {
         Integer.parseInt(parameters.getOrDefault("maxUnavailable", "1")),
         Optional.ofNullable(parameters.get("toVersion")),
         Boolean.parseBoolean(parameters.get("allowRegressions")),
-        Boolean.parseBoolean(parameters.get("allowDowntime")));
+        Boolean.parseBoolean(parameters.get("allowDowntime")),
+        Boolean.parseBoolean(parameters.get("allowStarting")));
   }
 }

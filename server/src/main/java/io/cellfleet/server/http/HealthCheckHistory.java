@@ -25,21 +25,42 @@ final class HealthCheckHistory {
 
   private final Queue<Long> successNanos = EvictingQueue.create(8);
 
+  /** The longest detection time that a recent check has declared, and when one last did. */
+  private Duration declaredTime = Duration.ZERO;
+
+  private long declarationNanos;
+
   void recordSuccess(long nowNanos) {
     successNanos.add(nowNanos);
   }
 
-  /** One success is not enough, because a script that waits for a node's start also gets one. */
-  boolean isPolled(long nowNanos) {
-    return listRecentNanos(nowNanos).size() >= 2;
+  /** Records a check whose sender needs at most {@code detectionTime} to stop using the node. */
+  void recordDeclaration(long nowNanos, Duration detectionTime) {
+    if (detectionTime.compareTo(getDeclaredTime(nowNanos)) >= 0) {
+      declaredTime = detectionTime;
+      declarationNanos = nowNanos;
+    }
   }
 
-  /** Returns how long the checks must fail until their sender stops using the node, or zero. */
+  /** Returns zero if no recent check has declared its detection time. */
+  Duration getDeclaredTime(long nowNanos) {
+    return nowNanos - declarationNanos < POLL_WINDOW.toNanos() ? declaredTime : Duration.ZERO;
+  }
+
+  /** One success is not enough, because a script that waits for a node's start also gets one. */
+  boolean isPolled(long nowNanos) {
+    return listRecentNanos(nowNanos).size() >= 2 || getDeclaredTime(nowNanos).isPositive();
+  }
+
+  /**
+   * Returns how long the checks that declare no detection time must fail until their sender stops
+   * using the node, or zero.
+   */
   Duration estimateDetectionTime(long nowNanos) {
-    if (!isPolled(nowNanos)) {
+    List<Long> recentNanos = listRecentNanos(nowNanos);
+    if (recentNanos.size() < 2) {
       return Duration.ZERO;
     }
-    List<Long> recentNanos = listRecentNanos(nowNanos);
     Duration interval = MIN_INTERVAL;
     for (int index = 1; index < recentNanos.size(); index++) {
       interval =

@@ -55,7 +55,12 @@ public final class HttpServer {
   private final @Nullable ApiCertificate certificate;
   private final Listener listener;
   private final Map<EventLoop, ConnectionGroup> groups;
+
+  /** Omits the requests on new connections unless {@link #countsNewConnections}. */
   private final TrafficMonitor traffic = new TrafficMonitor();
+
+  private final TrafficMonitor totalTraffic = new TrafficMonitor();
+  private boolean wasTrafficSteady;
   private volatile boolean countsNewConnections = true;
   private volatile boolean stopping;
 
@@ -88,7 +93,12 @@ public final class HttpServer {
     this.listener =
         new Listener(
             loop, ioLoops, pauseDetector, address, limits.connections(), this::installHandlers);
-    loop.scheduleRepeating(TrafficMonitor.INTERVAL, traffic::endInterval);
+    loop.scheduleRepeating(
+        TrafficMonitor.INTERVAL,
+        () -> {
+          traffic.endInterval();
+          totalTraffic.endInterval();
+        });
   }
 
   /** Returns the bound address. Thread-safe. */
@@ -103,6 +113,7 @@ public final class HttpServer {
    *     #hasTrafficCeased}. They cease only if their sender can learn of the stop
    */
   public void beginStop(boolean awaitsNewConnections) {
+    wasTrafficSteady = totalTraffic.isSteady();
     countsNewConnections = awaitsNewConnections;
     stopping = true;
   }
@@ -111,6 +122,14 @@ public final class HttpServer {
   public boolean hasTrafficCeased() {
     return traffic.hasTrafficCeased()
         || (!countsNewConnections && listener.getConnectionCount() == 0);
+  }
+
+  /**
+   * Returns whether the clients have left since {@link #beginStop}: they had sent steadily, and now
+   * neither send nor wait for a response.
+   */
+  public boolean haveClientsLeft() {
+    return wasTrafficSteady && totalTraffic.isInterrupted() && !budget.hasRequestInProgress();
   }
 
   /**
@@ -126,6 +145,7 @@ public final class HttpServer {
 
   /** Notes that a cell request was served. Thread-safe. */
   void recordTraffic(boolean isReusedConnection) {
+    totalTraffic.recordRequest();
     if (isReusedConnection || countsNewConnections) {
       traffic.recordRequest();
     }

@@ -21,6 +21,10 @@ final class RequestBudget {
     return requestCount <= requests.availablePermits() && byteCount <= bytes.getAvailableBytes();
   }
 
+  boolean hasRequestInProgress() {
+    return requests.availablePermits() < maxRequestCount;
+  }
+
   Problem describeOverload() {
     return new Problem(
         HttpResponseStatus.TOO_MANY_REQUESTS,

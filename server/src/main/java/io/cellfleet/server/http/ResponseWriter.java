@@ -56,7 +56,7 @@ final class ResponseWriter {
     recordProgress();
     int status = response.status().code();
     if (!(exchange.getRoute() instanceof Route.Ping
-        || exchange.getRoute() instanceof ReadinessEndpoint)) {
+        || exchange.getRoute() instanceof ReadinessEndpoint.Check)) {
       server.observer.recordResponse(
           exchange.labels, status, lastProgressNanos - exchange.startNanos);
       if (response instanceof ProblemResponse refusal && refusal.problem.isRetryable()) {

@@ -21,6 +21,12 @@ final class TrafficMonitor {
 
   private static final int GAP_FACTOR = 3;
 
+  /** Traffic is steady if each of these latest intervals had a request. */
+  private static final int STEADY_INTERVALS = 16;
+
+  /** After steady traffic, a silence of this many intervals is no ordinary gap. */
+  private static final int INTERRUPTION_INTERVALS = 4;
+
   private final AtomicBoolean requestSeen = new AtomicBoolean();
 
   /** Bit n is set if the interval that ended n intervals ago had a request. */
@@ -35,6 +41,14 @@ final class TrafficMonitor {
 
   void endInterval() {
     history = history << 1 | (requestSeen.getAndSet(false) ? 1 : 0);
+  }
+
+  boolean isSteady() {
+    return Long.numberOfTrailingZeros(~history) >= STEADY_INTERVALS;
+  }
+
+  boolean isInterrupted() {
+    return !requestSeen.get() && Long.numberOfTrailingZeros(history) >= INTERRUPTION_INTERVALS;
   }
 
   boolean hasTrafficCeased() {

@@ -29,6 +29,34 @@ final class TrafficMonitorTest {
     assertThat(countIntervalsUntilCessation()).isEqualTo(expectedSilentIntervals);
   }
 
+  @Test
+  void reportsSteadyTrafficAfterTwoSecondsWithoutGap() {
+    for (int interval = 0; interval < 16; interval++) {
+      assertThat(monitor.isSteady()).isFalse();
+      monitor.recordRequest();
+      monitor.endInterval();
+    }
+    assertThat(monitor.isSteady()).isTrue();
+
+    monitor.endInterval();
+
+    assertThat(monitor.isSteady()).isFalse();
+  }
+
+  @Test
+  void reportsInterruptionFromHalfSecondOfSilenceUntilNextRequest() {
+    monitor.recordRequest();
+    for (int interval = 0; interval < 5; interval++) {
+      assertThat(monitor.isInterrupted()).isFalse();
+      monitor.endInterval();
+    }
+    assertThat(monitor.isInterrupted()).isTrue();
+
+    monitor.recordRequest();
+
+    assertThat(monitor.isInterrupted()).isFalse();
+  }
+
   private int countIntervalsUntilCessation() {
     int intervalCount = 0;
     for (; !monitor.hasTrafficCeased(); intervalCount++) {

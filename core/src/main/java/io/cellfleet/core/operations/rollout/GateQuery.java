@@ -10,9 +10,20 @@ import java.util.Optional;
  * @param toVersion the version being deployed; if empty, that of the most recently started node
  * @param allowRegressions whether to skip the comparison of versions
  * @param allowDowntime whether the last ready node may be drained
+ * @param allowStarting whether to ignore the nodes that own no shard and accept none yet, such as
+ *     the successors that a surge starts ahead
  */
 public record GateQuery(
     int maxUnavailable,
     Optional<String> toVersion,
     boolean allowRegressions,
-    boolean allowDowntime) {}
+    boolean allowDowntime,
+    boolean allowStarting) {
+  public GateQuery(
+      int maxUnavailable,
+      Optional<String> toVersion,
+      boolean allowRegressions,
+      boolean allowDowntime) {
+    this(maxUnavailable, toVersion, allowRegressions, allowDowntime, /* allowStarting= */ false);
+  }
+}

@@ -65,6 +65,9 @@ public final class RolloutGate {
     ListMultimap<String, NodeStatus> fleetByVersion = ArrayListMultimap.create();
     fleetByVersion.put(versions.getOwnVersion(), ownStatus);
     for (Member member : membership.listMembers(Member::isReachable)) {
+      if (query.allowStarting() && isStarting(member.getStatus())) {
+        continue;
+      }
       fleet.add(member.getStatus());
       fleetByVersion.put(member.getLease().getAppVersion(), member.getStatus());
       reasons.addAll(listViolations(member.getLease().getNodeId(), member.getStatus()));
@@ -114,6 +117,10 @@ public final class RolloutGate {
       latestRefresh = previousRefresh.thenCompose(_ -> statuses.exchangeWithAll());
     }
     return latestRefresh;
+  }
+
+  private static boolean isStarting(NodeStatus status) {
+    return !status.getAcceptingShards() && !status.getDraining() && status.getShardsCount() == 0;
   }
 
   private static List<String> listViolations(String nodeId, NodeStatus status) {
