@@ -31,7 +31,7 @@ declared. An unknown member is now one of three kinds (`UnknownMember.Kind`):
 | --- | --- | --- | --- |
 | Newer | Kept | 503 | 503 |
 | Declared by another class of the state | Kept | Stays with the key | By index, or 500 if that cannot be right |
-| Named by `@Replaces`, or null | Kept | Stays with the key | By index, or dropped if that cannot be right |
+| Named by `@Replaces`, or null | Kept | Stays with the key; a replaced one only if the command has read that key too | By index, or dropped if that cannot be right |
 
 The second and third kinds never get 503, because no deploy would end it.
 
@@ -48,6 +48,19 @@ The second and third kinds never get 503, because no deploy would end it.
 - *Drop replaced members on any doubtful write.* Most commands read two records, so a rollback would have found the removed field gone.
 - *Count `newer_state` as a failure in the rollout gate.* In a rollback it would close the gate against the version that the operator wants.
   In a deploy it would raise the old version's baseline, and hide the canary's errors. It is not counted, like `time_unavailable`.
+
+## A replaced field on another record
+
+With `@Replaces` for the phone number, Alice's move onto Bob's hour still inherited his number, which a rollback showed. A command that has read other
+records but not the one that it overwrites cannot have derived its new instance from that one, so the write now drops the replaced members.
+
+A command that reads both records and swaps rebuilt copies does the same reads and writes as a transfer between them. That stays a known issue:
+
+| Rejected on paper | Why |
+| --- | --- |
+| Drop the member there too | A scan followed by one update would erase it, so a rollback would usually find it empty |
+| Refuse the write | No deploy would end the refusal |
+| Store a marker, and fail the read in a version that has the field | An automatic rollback would answer 500 for most records that the canary has updated, and the only remedy would be to accept the values |
 
 ## What remains
 

@@ -58,6 +58,25 @@ class only. A test of `int x, long y => long y, long x` passed in the reverse di
 for additions to stored values. Components that only an indirectly found class has no longer count as required in the union. If that class
 does read the state, the read fails and names the member.
 
+## Another name for an unscanned state
+
+A version that opened `funds` instead of `balance` by reflection read an empty state, and so did a renamed copy of a class in such a state. We had left both,
+because an unchanged application presents the same first opens. It does not present them from two *versions*, so each entry now stores the version that opened it.
+
+`AddedStateCheck` refuses a new name if its class is compatible with that of a state which only another version is known to open. `@State` declares that the
+previous name is still in use, and `@Replaces` that it is not. An annotation does not follow a rename in the code, so a first open that is compatible with an annotated
+state needs its own annotation. `AddedClassCheck` now covers computed names, and first opens against the classes of other versions.
+
+| Rejected on paper | Why |
+| --- | --- |
+| Refuse every new version until it declares all recorded unscanned states | Most deploys add no state |
+| Refuse only in cells that have data under the previous name | Computed names give that too, and the test kit would rarely show it |
+| Accept a new name if one version has used a class for two names | It misses a rename among two counters |
+| Stamp the layouts that a version records at start-up | It may never open that state. After its rollback, the earlier version's computed names would be refused too |
+
+The cost: a later version that computes names by reflection gets 500 for a new name until it has `@State`, and an unrelated class under a computed name needs
+`@Replaces` for each member of one type that it lacks.
+
 ## A deleted schema
 
 A lease names its application version and cell types, and is never deleted. If `schema` has no members and a lease implies that it had, only
@@ -80,8 +99,7 @@ The slowest read was 336 ms with a first open, and 221 ms on 60a4fa4 (one run). 
 ## Not detected
 
 - A change of meaning, such as cents to euros, or a rename whose old name a new member of that type takes in the same deploy.
-- For an unscanned state or a computed name, code that changes to another class while the previous one remains. That equals adding a class.
-- Another name for an unscanned state, which equals a new state, and any change before a class's first recording.
+- Any change before a class's first recording, and another name for one of more than 64 unscanned states of a cell type.
 
 ## Tests
 

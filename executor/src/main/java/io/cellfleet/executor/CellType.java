@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  *
  * @param methods all methods by their Java names, in name order
  * @param storedMethods the commands and handlers by the names that alarms and messages store
- * @param states the state that calls from the class can open
+ * @param states the state that calls from the class can open, or that {@code @State} declares
  * @param indirectStates the state that its decoded values and method references can open too
  * @param scannedStates both of those
  * @param triggerTargets the methods of any cell type that its alarms and messages can call
@@ -53,7 +53,8 @@ record CellType(
       MethodHandle constructor = findConstructor(cellClass);
       var scanner = new StateScanner(cellClass, classFiles);
       List<StateDeclaration> states =
-          scanner.findStates().stream()
+          Stream.concat(
+                  scanner.findStates().stream(), StateDeclaration.listAnnotated(cellClass).stream())
               .filter(state -> !state.conditional() || isValidState(state))
               .toList();
       states.forEach(CellType::checkState);

@@ -34,6 +34,7 @@ import java.io.Serializable;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,7 @@ public final class TestFleet {
   private Application application;
   private SchemaGuard schemaGuard;
   private RecordedSchema recordedSchema;
+  private String appVersion;
   private Instant currentTime = START_TIME;
 
   /**
@@ -83,8 +85,11 @@ public final class TestFleet {
    */
   public void deployVersion(Class<?>... cellClasses) {
     Application version = Application.fromClasses(List.of(cellClasses));
-    ApplicationSchema declared = describeSchema(version);
+    String versionName =
+        Arrays.stream(cellClasses).map(Class::getName).sorted().toList().toString();
+    ApplicationSchema declared = describeSchema(version, versionName);
     recordedSchema = SchemaHistory.addVersion(recordedSchema, declared);
+    appVersion = versionName;
     application = version.withConfig(config).withLogSink(logSink);
     schemaGuard = new SchemaGuard();
     schemaGuard.enforceSchema(
@@ -92,9 +97,10 @@ public final class TestFleet {
         opened -> CompletableFuture.completedFuture(opened).thenApply(this::recordClass));
   }
 
-  private ApplicationSchema describeSchema(Application version) {
+  private ApplicationSchema describeSchema(Application version, String versionName) {
     ApplicationSchema scanned = version.describeSchema();
     return scanned.toBuilder()
+        .setAppVersion(versionName)
         .addAllClasses(
             version.describeClasses(ClassHistory.listUnscannedClasses(recordedSchema, scanned)))
         .build();
@@ -102,7 +108,8 @@ public final class TestFleet {
 
   private AcceptedSchema recordClass(StoredClass opened) {
     AcceptedSchema accepted =
-        ClassHistory.addOpenedClass(recordedSchema, describeSchema(application), opened);
+        ClassHistory.addOpenedClass(
+            recordedSchema, describeSchema(application, appVersion), opened);
     recordedSchema = accepted.recorded();
     return accepted;
   }

@@ -47,6 +47,8 @@ class NewerStateTest {
     REFUSED_REBUILD_UNDER_NEW_KEY,
     REFUSED_REBUILD_WITHOUT_FIELD_ONTO_OTHER,
     REFUSED_REMOVE_AND_REBUILD,
+    REFUSED_UPDATE_TWO_IN_PLACE,
+    REFUSED_SWAP_REBUILT,
     REFUSED_MOVE_INSTANCE_THEN_REUSE_KEY,
     REFUSED_REUSE_KEY_THEN_MOVE_INSTANCE,
     REFUSED_MOVE_INSTANCE_ONTO_OTHER_THEN_REUSE_KEY,
@@ -131,6 +133,15 @@ class NewerStateTest {
         case REFUSED_REBUILD_UNDER_NEW_KEY -> rebuildBooking(9, 12);
         case REFUSED_REBUILD_WITHOUT_FIELD_ONTO_OTHER -> rebuildBooking(11, 10);
         case REFUSED_REMOVE_AND_REBUILD -> bookings.put(9L, new Booking(9, takeBooking(9).guest()));
+        case REFUSED_UPDATE_TWO_IN_PLACE -> {
+          rebuildBooking(9, 9);
+          rebuildBooking(10, 10);
+        }
+        case REFUSED_SWAP_REBUILT -> {
+          String guest = getBooking(9).guest();
+          bookings.put(9L, new Booking(9, getBooking(10).guest()));
+          bookings.put(10L, new Booking(10, guest));
+        }
         case REFUSED_MOVE_INSTANCE_THEN_REUSE_KEY -> {
           bookings.put(12L, getBooking(9));
           bookings.put(9L, new Booking(9, "dave"));
@@ -417,12 +428,26 @@ class NewerStateTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void showsReplacedFieldOnNoOtherRecordAfterRollback() {
+  void showsReplacedFieldOnNoOtherRecordAfterSwapAndRollback() {
     deploySalon(SalonWithoutPhones.class)
-        .callMethod(
-            SalonWithoutPhones::editMap, new MapRequest(MapEdit.REFUSED_REBUILD_ONTO_OTHER));
+        .callMethod(SalonWithoutPhones::editMap, new MapRequest(MapEdit.REFUSED_SWAP_REBUILT));
 
-    assertThat(formatMap()).doesNotContain("alice!2");
+    assertThat(formatMap()).doesNotContain("alice2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "REFUSED_REBUILD_ONTO_OTHER, alice! carol",
+    "REFUSED_REBUILD_WITHOUT_FIELD_ONTO_OTHER, alice1 carol!",
+    "UPDATE_IN_PLACE, alice!1 bob2 carol",
+    "REFUSED_UPDATE_TWO_IN_PLACE, alice!1 bob!2 carol",
+    "MOVE_INSTANCE_ONTO_OTHER, alice1 carol"
+  })
+  void showsReplacedFieldOnNoOtherRecordAfterRollback(MapEdit edit, String expected) {
+    deploySalon(SalonWithoutPhones.class)
+        .callMethod(SalonWithoutPhones::editMap, new MapRequest(edit));
+
+    assertThat(formatMap()).isEqualTo(expected);
   }
 
   private <C> TestCell<C> deploySalon(Class<C> cellClass) {

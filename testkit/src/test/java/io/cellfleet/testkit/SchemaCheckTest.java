@@ -17,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Compiles and deploys successive versions of a cell class. A row gives the part that differs, with
@@ -449,7 +448,7 @@ class SchemaCheckTest {
         @Command public void run() { open(AC.class); open(%s.class); }
         private void open(Class<?> type) { context.openMap(type.getSimpleName(), Long.class, type); }
         """,
-        "A => B // @Replaces(\"c.*[Long]<A>\")", null);
+        "A => B // @Replaces({\"c.*[Long]<A>\", \"c.*[Long]<B>.a\", \"c.*[Long]<B>.c\"})", null);
   }
 
   @Test
@@ -479,7 +478,6 @@ class SchemaCheckTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void refusesRenamedCopyOfClassInStateWithComputedName() throws Exception {
     checkDeploys(
         """

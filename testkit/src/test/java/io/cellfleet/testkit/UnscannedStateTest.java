@@ -9,6 +9,7 @@ import io.cellfleet.api.Command;
 import io.cellfleet.api.MethodReference;
 import io.cellfleet.api.Query;
 import io.cellfleet.api.Replaces;
+import io.cellfleet.api.State;
 import io.cellfleet.api.StoredAs;
 import io.cellfleet.api.StoredMap;
 import io.cellfleet.executor.codec.NewerStateException;
@@ -80,8 +81,6 @@ class UnscannedStateTest {
 
     record Bonus(long points) {}
 
-    record RenamedCopy(long amountCents, long fee) {}
-
     Original(CellContext context) {
       super(context);
     }
@@ -116,6 +115,38 @@ class UnscannedStateTest {
     }
   }
 
+  @Cell("account")
+  public static final class Copying extends Account {
+    record Balance(long cents, long fee) {}
+
+    record RenamedCopy(long amountCents, long fee) {}
+
+    Copying(CellContext context) {
+      super(context);
+    }
+  }
+
+  @Cell("account")
+  @State(name = "balance", keyType = Long.class, type = Declaring.Balance.class)
+  @State(name = "day-*", keyType = long.class, type = Declaring.Balance.class)
+  public static final class Declaring extends Account {
+    record Balance(long cents, long fee) {}
+
+    Declaring(CellContext context) {
+      super(context);
+    }
+  }
+
+  @Cell("account")
+  @Replaces("account.balance[Long]")
+  public static final class Abandoning extends Account {
+    record Balance(long cents, long fee) {}
+
+    Abandoning(CellContext context) {
+      super(context);
+    }
+  }
+
   private record Version<C>(
       TestFleet fleet,
       Class<C> cellClass,
@@ -140,6 +171,12 @@ class UnscannedStateTest {
       new Version<>(fleet, Changed.class, Changed::setAmount, Changed::getAmount);
   private final Version<Replacing> replacing =
       new Version<>(fleet, Replacing.class, Replacing::setAmount, Replacing::getAmount);
+  private final Version<Copying> copying =
+      new Version<>(fleet, Copying.class, Copying::setAmount, Copying::getAmount);
+  private final Version<Declaring> declaring =
+      new Version<>(fleet, Declaring.class, Declaring::setAmount, Declaring::getAmount);
+  private final Version<Abandoning> abandoning =
+      new Version<>(fleet, Abandoning.class, Abandoning::setAmount, Abandoning::getAmount);
 
   @Test
   void refusesRenameInStateThatIsOpenedByReflection() {
@@ -188,21 +225,64 @@ class UnscannedStateTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void refusesAnotherNameForTheState() {
     original.setAmount("balance", "Balance");
     fleet.deployVersion(Changed.class);
 
     assertThatThrownBy(() -> changed.getAmount("funds", "Annotated"))
-        .hasMessageContaining("account.balance[Long]");
+        .hasMessageContaining("account.balance[Long]")
+        .hasMessageContaining(
+            "@State(name = \"balance\", keyType = Long.class, type = Balance.class)");
+    assertThat(changed.getAmount("balance", "Annotated")).isEqualTo(500);
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  void refusesToStartIfAnotherNameForTheStateIsDeclared() {
+    original.setAmount("funds", "Balance");
+
+    assertThatThrownBy(() -> fleet.deployVersion(Declaring.class))
+        .hasMessageContaining("@Replaces(\"account.funds[Long]\")");
+  }
+
+  @Test
+  void acceptsNewNameIfTheRecordedOnesAreDeclared() {
+    original.setAmount("balance", "Balance");
+    original.setAmount("day-1", "Balance");
+    fleet.deployVersion(Declaring.class);
+
+    declaring.setAmount("day-2", "Balance");
+
+    assertThat(declaring.getAmount("day-1", "Balance")).isEqualTo(500);
+    assertThat(declaring.getAmount("day-2", "Balance")).isEqualTo(500);
+    fleet.deployVersion(Original.class);
+    assertThat(original.getAmount("day-2", "Balance")).isEqualTo(500);
+  }
+
+  @Test
+  void refusesAnotherNameBesideAnOutdatedDeclaration() {
+    fleet.deployVersion(Declaring.class);
+
+    assertThatThrownBy(() -> declaring.setAmount("funds", "Balance"))
+        .hasMessageContaining("@State(name = \"funds\"");
+  }
+
+  @Test
+  void acceptsNewNameIfTheRecordedOneIsReplaced() {
+    original.setAmount("balance", "Balance");
+    fleet.deployVersion(Abandoning.class);
+
+    abandoning.setAmount("funds", "Balance");
+
+    assertThat(abandoning.getAmount("funds", "Balance")).isEqualTo(500);
+  }
+
+  @Test
   void refusesRenamedCopyOfClass() {
     original.setAmount("balance", "Balance");
+    fleet.deployVersion(Copying.class);
+    assertThat(copying.getAmount("balance", "Balance")).isEqualTo(500);
 
-    assertThatThrownBy(() -> original.getAmount("balance", "RenamedCopy"))
+    assertThatThrownBy(() -> copying.getAmount("balance", "RenamedCopy"))
         .hasMessageContaining("@StoredAs(\"cents\")");
   }
 

@@ -179,6 +179,7 @@ final class NodeOptions extends OptionGroup {
     }
     return schema.toBuilder()
         .addAllReplacedPaths(replacedPaths)
+        .setAppVersion(version)
         .setUnchecked(version.equals(uncheckedVersion))
         .build();
   }

@@ -2,7 +2,9 @@ package io.cellfleet.executor.codec;
 
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,9 @@ public final class AmbiguityCheck {
   /** The first transfer of each newer member. Null until there is one. */
   private @Nullable Map<UnknownMember, Transfer> transfers;
 
+  /** The decoded keys that have an unknown member. Null until there is one. */
+  private @Nullable Set<ByteString> keysWithUnknownMember;
+
   private @Nullable NewerStateException refusal;
 
   /** Returns the first refusal, which ends the command even if cell code has caught it. */
@@ -67,6 +72,12 @@ public final class AmbiguityCheck {
     } else if (!hasSeveralKeys) {
       hasSeveralKeys = !firstKey.equals(key);
     }
+    if (strictestMember != null) {
+      if (keysWithUnknownMember == null) {
+        keysWithUnknownMember = new HashSet<>();
+      }
+      keysWithUnknownMember.add(key);
+    }
     if (!isNewer(strictestMember)) {
       return;
     }
@@ -76,6 +87,15 @@ public final class AmbiguityCheck {
     } else if (secondNewerMember == null && !firstNewerKey.equals(key)) {
       secondNewerMember = strictestMember;
     }
+  }
+
+  /**
+   * Returns whether the command has read a record, but not the stored value of {@code key}, which
+   * has an unknown member. A new instance under {@code key} then cannot derive from that value.
+   */
+  boolean hasReadOnlyOtherKeys(ByteString key) {
+    return firstKey != null
+        && (keysWithUnknownMember == null || !keysWithUnknownMember.contains(key));
   }
 
   /** Records the deletion of a key or of the cell. */

@@ -45,7 +45,7 @@ public final class StateMembers {
       byName.put(name, member);
     }
     return valueToken == JsonToken.VALUE_NULL
-        ? new UnknownMember(name, member.path(), UnknownMember.Kind.DISPOSABLE)
+        ? new UnknownMember(name, member.path(), UnknownMember.Kind.NULL_VALUE)
         : member;
   }
 
@@ -54,7 +54,7 @@ public final class StateMembers {
       return UnknownMember.Kind.OTHER_CLASS;
     }
     return containsMember(members.getReplacedPaths(), path)
-        ? UnknownMember.Kind.DISPOSABLE
+        ? UnknownMember.Kind.REPLACED
         : UnknownMember.Kind.NEWER;
   }
 

@@ -22,7 +22,8 @@ import tools.jackson.core.JsonGenerator;
  *
  * <p>Invariant: an instance that was decoded at its schema path keeps its own unknown members. Any
  * other gets those of its predecessor, which is the stored record at the same component, map key or
- * element key, unless {@link AmbiguityCheck} refuses that.
+ * element key, unless {@link AmbiguityCheck} refuses that. A member that {@code @Replaces} names
+ * causes no refusal. It is dropped if the command has read other records, but not the predecessor.
  */
 final class StateRewriter {
   private final JsonGenerator generator;
@@ -33,6 +34,7 @@ final class StateRewriter {
   private final Map<Class<?>, @Nullable UnknownMember> newTypes = new HashMap<>();
 
   private boolean addsRecord;
+  private boolean inheritsReplacedMembers;
 
   StateRewriter(JsonGenerator generator, StateView state) {
     this.generator = generator;
@@ -53,6 +55,7 @@ final class StateRewriter {
       Object value,
       @Nullable UnknownData previous,
       boolean hasPredecessor) {
+    inheritsReplacedMembers = !check.hasReadOnlyOtherKeys(key);
     writeValue(codec, value, previous, hasPredecessor);
     check.checkWrite(key, newTypes, addsRecord);
   }
@@ -111,7 +114,7 @@ final class StateRewriter {
         UnknownData.forEachEntry(
             source.data(), entry -> check.recordTransfer(entry.member(), Transfer.MOVED));
       }
-      writeMembers(codec, record, (UnknownData.InRecord) source.data());
+      writeMembers(codec, record, (UnknownData.InRecord) source.data(), /* keepsReplaced= */ true);
       return;
     }
     if (source != null && !state.hasSamePath(source, codec)) {
@@ -130,7 +133,7 @@ final class StateRewriter {
     }
     newTypes.put(type, inherited);
     addsRecord |= !hasPredecessor;
-    writeMembers(codec, record, predecessor);
+    writeMembers(codec, record, predecessor, inheritsReplacedMembers);
   }
 
   /** Returns false only if the instance of {@code source} certainly replaces itself. */
@@ -143,7 +146,11 @@ final class StateRewriter {
         : previous != source.data();
   }
 
-  private void writeMembers(RecordCodec codec, Object record, UnknownData.@Nullable InRecord data) {
+  private void writeMembers(
+      RecordCodec codec,
+      Object record,
+      UnknownData.@Nullable InRecord data,
+      boolean keepsReplaced) {
     @Nullable UnknownData[] components = data == null ? null : data.components();
     codec.writeStart(generator);
     for (RecordMember member : codec.getMembers()) {
@@ -156,15 +163,17 @@ final class StateRewriter {
             requireNonNull(member.getCodec().findRecordType()), previous.strictestMember());
       }
     }
-    writeEntries(data == null ? null : data.lastEntry());
+    writeEntries(data == null ? null : data.lastEntry(), keepsReplaced);
     generator.writeEndObject();
   }
 
   /** Writes the entries in their stored order. */
-  private void writeEntries(UnknownData.@Nullable Entry entry) {
+  private void writeEntries(UnknownData.@Nullable Entry entry, boolean keepsReplaced) {
     if (entry != null) {
-      writeEntries(entry.previous());
-      Json.writeRawMember(generator, entry.member().name(), entry.json());
+      writeEntries(entry.previous(), keepsReplaced);
+      if (keepsReplaced || entry.member().kind() != UnknownMember.Kind.REPLACED) {
+        Json.writeRawMember(generator, entry.member().name(), entry.json());
+      }
     }
   }
 

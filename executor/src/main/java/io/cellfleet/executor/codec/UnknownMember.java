@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 record UnknownMember(String name, String path, Kind kind) {
   /** In ascending order of the restrictions that the member puts on a write. */
   enum Kind {
-    /** {@code @Replaces} names it, or its value is null. A write may drop it. */
-    DISPOSABLE,
+    /** Its value is null. A write may drop it. */
+    NULL_VALUE,
+    /** {@code @Replaces} names it. A write may drop it. */
+    REPLACED,
     /** Another class of this application version declares it for the same state. */
     OTHER_CLASS,
     /** This application version does not know it. */

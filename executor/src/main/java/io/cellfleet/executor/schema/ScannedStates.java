@@ -1,12 +1,10 @@
 package io.cellfleet.executor.schema;
 
-import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableListMultimap;
-import com.google.common.collect.Lists;
+import io.cellfleet.core.storage.schema.SchemaPaths;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up the states that the scan of one cell type has found. Immutable. */
@@ -41,11 +39,6 @@ public final class ScannedStates {
   }
 
   private static Predicate<String> createNameMatcher(StateDeclaration state) {
-    if (!state.hasComputedName()) {
-      return state.name()::equals;
-    }
-    List<String> literals = Splitter.on(StateDeclaration.WILDCARD).splitToList(state.name());
-    return Pattern.compile(String.join(".*", Lists.transform(literals, Pattern::quote)))
-        .asMatchPredicate();
+    return state.hasComputedName() ? SchemaPaths.createMatcher(state.name()) : state.name()::equals;
   }
 }

@@ -25,6 +25,13 @@ public final class SchemaBuilder {
   public void addCellType(String typeName, Class<?> cellClass, List<StateDeclaration> states) {
     addMember(createMember(typeName, SchemaMember.Kind.CELL_TYPE));
     states.forEach(state -> addState(typeName, state, StoredClass.Origin.DIRECT_SCAN));
+    for (StateDeclaration state : StateDeclaration.listAnnotated(cellClass)) {
+      classesByPathAndName
+          .row(state.formatPath(typeName))
+          .computeIfPresent(
+              state.valueType().getName(),
+              (_, layout) -> layout.toBuilder().setAnnotated(true).build());
+    }
     Replaces replaces = cellClass.getAnnotation(Replaces.class);
     if (replaces != null) {
       replacedPaths.addAll(List.of(replaces.value()));

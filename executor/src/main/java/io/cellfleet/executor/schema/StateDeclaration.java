@@ -1,6 +1,10 @@
 package io.cellfleet.executor.schema;
 
+import com.google.common.primitives.Primitives;
+import io.cellfleet.api.State;
 import io.cellfleet.core.storage.schema.SchemaPaths;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +17,18 @@ import org.jspecify.annotations.Nullable;
 public record StateDeclaration(
     String name, @Nullable Class<?> keyType, Class<?> valueType, boolean conditional) {
   public static final String WILDCARD = SchemaPaths.WILDCARD;
+
+  /** Returns the states that {@link State} declares on {@code cellClass}. */
+  public static List<StateDeclaration> listAnnotated(Class<?> cellClass) {
+    return Stream.of(cellClass.getAnnotationsByType(State.class))
+        .map(state ->
+            new StateDeclaration(
+                state.name(),
+                state.keyType() == void.class ? null : Primitives.wrap(state.keyType()),
+                Primitives.wrap(state.type()),
+                /* conditional= */ false))
+        .toList();
+  }
 
   /** A value and the maps with its name have separate keys, so each has a path of its own. */
   public String formatPath(String cellType) {

@@ -40,11 +40,8 @@ final class AddedClassCheck {
 
   /** Describes each component of {@code added} that may have been renamed, and the remedies. */
   List<String> listProblems(StoredClass added) {
-    // Check only directly scanned classes of states with constant names. A wildcard path stands for
-    // unrelated states, an INDIRECT_SCAN class may belong to another cell type, and a FIRST_OPEN
-    // class may come from an unchanged application.
-    if (added.getOrigin() != StoredClass.Origin.DIRECT_SCAN
-        || added.getPath().contains(SchemaPaths.WILDCARD)) {
+    // An INDIRECT_SCAN class may belong to another cell type.
+    if (added.getOrigin() == StoredClass.Origin.INDIRECT_SCAN) {
       return List.of();
     }
     return listComponents(added)

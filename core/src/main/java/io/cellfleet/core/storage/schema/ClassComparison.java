@@ -25,18 +25,23 @@ final class ClassComparison {
   private final ListMultimap<String, StoredClass> recordedByPath;
   private final ListMultimap<String, StoredClass> declaredByPath;
   private final List<String> replacedPaths;
+  private final String appVersion;
+  private final AddedStateCheck addedStateCheck;
 
   ClassComparison(List<StoredClass> recorded, ApplicationSchema schema) {
     replacedPaths = schema.getReplacedPathsList();
+    appVersion = schema.getAppVersion();
+    addedStateCheck = new AddedStateCheck(recorded, schema);
     recordedByPath = Multimaps.index(recorded, StoredClass::getPath);
     declaredByPath =
         Multimaps.index(
-            schema.getClassesList().stream().map(this::addReplacedPaths).toList(),
+            schema.getClassesList().stream().map(this::addVersionFields).toList(),
             StoredClass::getPath);
   }
 
-  private StoredClass addReplacedPaths(StoredClass declared) {
+  private StoredClass addVersionFields(StoredClass declared) {
     return declared.toBuilder()
+        .setAppVersion(ClassHistory.isUnscanned(declared) ? declared.getAppVersion() : appVersion)
         .addAllReplacedPaths(
             Stream.of(declared.getPath(), SchemaPaths.formatClassPath(declared))
                 .flatMap(parent ->
@@ -88,8 +93,16 @@ final class ClassComparison {
   }
 
   private List<String> listAdditionProblems(StoredClass added) {
+    if (!recordedByPath.containsKey(added.getPath())) {
+      return addedStateCheck.listProblems(added);
+    }
+    // One version opens its unscanned classes in any order, and none of them renames another.
     List<StoredClass> recorded =
-        recordedByPath.get(added.getPath()).stream().filter(entry -> !isReplaced(entry)).toList();
+        recordedByPath.get(added.getPath()).stream()
+            .filter(entry -> !isReplaced(entry))
+            .filter(entry ->
+                !(ClassHistory.isUnscanned(added) && entry.getAppVersion().equals(appVersion)))
+            .toList();
     return new AddedClassCheck(
             recorded,
             declaredByPath.get(added.getPath()),

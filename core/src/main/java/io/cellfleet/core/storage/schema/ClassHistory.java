@@ -80,7 +80,9 @@ public final class ClassHistory {
     ApplicationSchema declared =
         schema.getClassesList().stream().anyMatch(isOpened)
             ? schema
-            : schema.toBuilder().addClasses(limited).build();
+            : schema.toBuilder()
+                .addClasses(limited.toBuilder().setAppVersion(schema.getAppVersion()))
+                .build();
     var comparison = new ClassComparison(recorded.getClassesList(), declared);
     List<StoredClass> added = comparison.listUnrecordedClasses().stream().filter(isOpened).toList();
     if (!schema.getUnchecked()) {

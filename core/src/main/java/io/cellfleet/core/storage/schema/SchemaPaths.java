@@ -1,6 +1,12 @@
 package io.cellfleet.core.storage.schema;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import io.cellfleet.core.proto.StoredClass;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /** Parses and formats the paths of a schema, such as {@code cart.lines[String].quantity}. */
 public final class SchemaPaths {
@@ -31,6 +37,26 @@ public final class SchemaPaths {
   /** Turns {@code cart.lines[String]} into {@code cart.*[String]}. */
   public static String replaceStateName(String statePath) {
     return statePath.replaceFirst("\\.[^\\[]*", "." + WILDCARD);
+  }
+
+  /** Returns {@code lines} for {@code cart.lines[String]}. */
+  static String getStateName(String statePath) {
+    return statePath.substring(statePath.indexOf('.') + 1).split("\\[", 2)[0];
+  }
+
+  /** Returns {@code String} for {@code cart.lines[String]}, and nothing for a value. */
+  static Optional<String> getKeyType(String statePath) {
+    int index = statePath.indexOf('[');
+    return index < 0
+        ? Optional.empty()
+        : Optional.of(statePath.substring(index + 1, statePath.length() - 1));
+  }
+
+  /** Matches {@code pattern}, in which each {@link #WILDCARD} is any part of a state's name. */
+  public static Predicate<String> createMatcher(String pattern) {
+    List<String> literals = Splitter.on(WILDCARD).splitToList(pattern);
+    return Pattern.compile(String.join("[^\\[]*", Lists.transform(literals, Pattern::quote)))
+        .asMatchPredicate();
   }
 
   /** Returns the name without the package and the enclosing classes. */

@@ -1,0 +1,83 @@
+package io.cellfleet.core.storage.schema;
+
+import static io.cellfleet.core.storage.schema.SchemaPaths.getCellType;
+import static io.cellfleet.core.storage.schema.SchemaPaths.getKeyType;
+import static io.cellfleet.core.storage.schema.SchemaPaths.getSimpleName;
+import static io.cellfleet.core.storage.schema.SchemaPaths.getStateName;
+
+import io.cellfleet.core.proto.ApplicationSchema;
+import io.cellfleet.core.proto.StoredClass;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Refuses a new state if it could be another name for a state that the scan does not find, whose
+ * data it would not see. The scan cannot show that the version still opens the previous name, so
+ * {@code @State} or {@code @Replaces} has to declare that. Immutable.
+ */
+record AddedStateCheck(List<StoredClass> recordedClasses, ApplicationSchema schema) {
+  /** Describes each possible previous name of the unrecorded state of {@code added}. */
+  List<String> listProblems(StoredClass added) {
+    if (added.getOrigin() == StoredClass.Origin.INDIRECT_SCAN
+        || SchemaPaths.isInMethod(added.getPath())) {
+      return List.of();
+    }
+    Stream<String> undeclaredProblems =
+        recordedClasses.stream()
+            .filter(previous -> isUndeclared(previous) && maySucceed(previous, added))
+            .map(previous -> describeUndeclaredState(previous, added));
+    // An annotation stays valid if only the name in the code changes.
+    Stream<String> annotationProblems =
+        schema.getClassesList().stream()
+            .filter(previous ->
+                previous.getAnnotated()
+                    && ClassHistory.isUnscanned(added)
+                    && maySucceed(previous, added))
+            .map(previous -> describeAnnotatedState(previous, added));
+    return Stream.concat(undeclaredProblems, annotationProblems).toList();
+  }
+
+  /** Returns whether only another version is known to open the state of {@code recorded}. */
+  private boolean isUndeclared(StoredClass recorded) {
+    Stream<String> declaredPaths =
+        schema.getClassesList().stream()
+            .filter(declared -> !ClassHistory.isUnscanned(declared))
+            .map(StoredClass::getPath);
+    return ClassHistory.isUnscanned(recorded)
+        && recordedClasses.stream()
+            .filter(entry -> entry.getPath().equals(recorded.getPath()))
+            .noneMatch(entry -> entry.getAppVersion().equals(schema.getAppVersion()))
+        && Stream.concat(declaredPaths, schema.getReplacedPathsList().stream())
+            .noneMatch(path -> SchemaPaths.createMatcher(path).test(recorded.getPath()));
+  }
+
+  private static boolean maySucceed(StoredClass previous, StoredClass added) {
+    return getCellType(previous.getPath()).equals(getCellType(added.getPath()))
+        && getKeyType(previous.getPath()).equals(getKeyType(added.getPath()))
+        && (getSimpleName(previous).equals(getSimpleName(added))
+            || new LayoutComparison(previous, added).listProblems().isEmpty());
+  }
+
+  private static String describeUndeclaredState(StoredClass previous, StoredClass added) {
+    return "%s is new, and may be another name for %s, which only reflection opens: to keep the data, use the previous name. If this version opens both, annotate the cell class with %s%s, with * for a computed part of a name; to abandon the data, with @Replaces(\"%s\")."
+        .formatted(
+            added.getPath(),
+            previous.getPath(),
+            formatAnnotation(previous),
+            ClassHistory.isUnscanned(added) ? " and " + formatAnnotation(added) : "",
+            previous.getPath());
+  }
+
+  private static String describeAnnotatedState(StoredClass previous, StoredClass added) {
+    return "%s is new, and may be another name for %s, which @State declares: to keep the data, use the declared name; otherwise annotate the cell class with %s."
+        .formatted(added.getPath(), previous.getPath(), formatAnnotation(added));
+  }
+
+  private static String formatAnnotation(StoredClass state) {
+    return "@State(name = \"%s\", %stype = %s.class)"
+        .formatted(
+            getStateName(state.getPath()),
+            getKeyType(state.getPath()).map("keyType = %s.class, "::formatted).orElse(""),
+            getSimpleName(state));
+  }
+}
