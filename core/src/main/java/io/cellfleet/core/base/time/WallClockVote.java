@@ -1,6 +1,5 @@
 package io.cellfleet.core.base.time;
 
-import com.google.common.collect.Comparators;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -95,7 +94,7 @@ final class WallClockVote {
         majorityOffset
             .map(WallClockVote::compareByGap)
             .orElseGet(() -> compareByGap(dateOffset).reversed());
-    return Optional.of(Comparators.min(lower, upper, preference));
+    return Optional.of(preference.compare(lower, upper) <= 0 ? lower : upper);
   }
 
   /**
