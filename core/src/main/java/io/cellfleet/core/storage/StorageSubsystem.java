@@ -9,6 +9,7 @@ import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.DeletionQueue;
+import io.cellfleet.core.storage.layer.IndexCache;
 import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
 import io.cellfleet.core.storage.lease.LeaseStore;
@@ -18,7 +19,10 @@ import io.cellfleet.core.storage.settings.SettingsStore;
 
 /** An incarnation's access to the bucket, and its lease. */
 public final class StorageSubsystem {
+  private static final long MIN_INDEX_CACHE_BYTES = 4 << 20;
+
   public final Bucket bucket;
+  public final IndexCache indexes;
   public final LayerStore layers;
   public final LeaseStore leases;
   public final OwnershipStore ownershipRecords;
@@ -30,7 +34,9 @@ public final class StorageSubsystem {
     TaskScope scope = context.scope();
     Lifecycle lifecycle = context.lifecycle();
     bucket = new Bucket(scope, store, context.clock(), context.counters());
-    layers = new LayerStore(scope, bucket, context.config().tuning().blockBytes());
+    indexes =
+        new IndexCache(Math.max(MIN_INDEX_CACHE_BYTES, context.config().memoryLimitBytes() / 16));
+    layers = new LayerStore(scope, bucket, context.config().tuning().blockBytes(), indexes);
     leases = new LeaseStore(scope, bucket);
     ownershipRecords = new OwnershipStore(scope, bucket);
     lease = new LeaseKeeper(scope, leases, initialLease, lifecycle::endIncarnation);

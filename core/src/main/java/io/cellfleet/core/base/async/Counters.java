@@ -23,6 +23,8 @@ public final class Counters {
     SHARDS_RELEASED,
     SHARDS_SPLIT,
     CHECKPOINTS,
+    LAYER_MERGES,
+    LAYER_PURGES,
     KEY_FILE_LOOKUPS,
     KEY_FILE_MERGES,
     RANGES_LOADED,

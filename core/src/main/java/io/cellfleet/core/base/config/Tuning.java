@@ -8,7 +8,7 @@ import java.time.Duration;
  *
  * @param shardsPerNode shards split until the fleet has about this many per node
  * @param maxShardCells a shard with more resident cells that have been written splits
- * @param maxShardBytes a larger shard splits, unless it holds one cell
+ * @param maxShardBytes a larger shard of format 1 splits, unless it holds one cell
  * @param maxCellBytes the limit of a cell's keys and values, idempotency records aside
  * @param blockBytes the target size of a checksummed block, the unit of a ranged read
  * @param largeRecordBytes a larger change is stored as its own object and referenced from the log
@@ -51,6 +51,11 @@ public record Tuning(
    */
   public long getMaxInlineBytes() {
     return 4 * checkpointBytes;
+  }
+
+  /** Returns the size at which a shard of format 2 splits, which is about 1 GiB by default. */
+  public long getMaxFormat2ShardBytes() {
+    return 24 * maxShardBytes;
   }
 
   /** Returns how many bytes of a shard's backlog a handoff or a claim merges at a time. */

@@ -19,6 +19,17 @@ public record SettingsStore(TaskScope scope, Bucket bucket) {
   public static final Duration DEFAULT_KEY_RETENTION = Duration.ofHours(24);
   public static final Duration MAX_KEY_RETENTION = Duration.ofDays(30);
 
+  /** Also the minimum. */
+  public static final Duration DEFAULT_ERASURE_PERIOD = Duration.ofMinutes(10);
+
+  public static final Duration MAX_ERASURE_PERIOD = Duration.ofDays(7);
+
+  public static Duration getErasurePeriod(FleetSettings settings) {
+    return settings.hasErasurePeriodSeconds()
+        ? Duration.ofSeconds(settings.getErasurePeriodSeconds())
+        : DEFAULT_ERASURE_PERIOD;
+  }
+
   public static Duration getKeyRetention(FleetSettings settings) {
     return settings.hasKeyRetentionSeconds()
         ? Duration.ofSeconds(settings.getKeyRetentionSeconds())
