@@ -69,30 +69,13 @@ class KnownFleetIssuesTest {
   private void assertAnswerWithinTenSeconds(List<TestNode> nodes) {
     TestNode entry = nodes.getFirst();
     String id = fleet.findCellOwnedBy("owner", entry);
-    dropCalls(entry, nodes.get(1));
+    dropForwardedRequests(entry);
     long startNanos = environment.loop.readNanos();
 
     entry.sendRequest(buildCommand(id));
 
     assertThat(Duration.ofNanos(environment.loop.readNanos() - startNanos))
         .isLessThanOrEqualTo(Duration.ofSeconds(10));
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void servesRequestThatNeedsBrokenLink() {
-    List<TestNode> nodes = startThreeNodes(1);
-    TestNode entry = nodes.getFirst();
-    TestNode owner = nodes.get(1);
-    String id = fleet.findCellOwnedBy("owner", entry);
-    dropCalls(entry, owner);
-    dropCalls(owner, entry);
-    fleet.runSeconds(120);
-    checkState(entry.node.isReady() && nodes.getLast().sendRequest(buildQuery(id)).hasReply());
-
-    CellResponse response = entry.sendRequest(buildQuery(id));
-
-    assertReplyInsteadOf(response.getError().getKind() == ErrorKind.UNAVAILABLE, response);
   }
 
   @Test
@@ -160,13 +143,10 @@ class KnownFleetIssuesTest {
     return nodes;
   }
 
-  private void dropCalls(TestNode caller, TestNode target) {
-    String incarnation = target.getIncarnation();
+  private void dropForwardedRequests(TestNode caller) {
     caller.transport =
         (address, request) ->
-            address.incarnation().equals(incarnation)
-                ? new CompletableFuture<>()
-                : fleet.deliverCall(address, request);
+            request.hasForward() ? new CompletableFuture<>() : fleet.deliverCall(address, request);
   }
 
   private static ExecutionResult readTime(CellRequest request, StateSnapshot state) {

@@ -7,6 +7,7 @@ import io.cellfleet.core.base.lifecycle.Lifecycle;
 import io.cellfleet.core.base.lifecycle.NodeState;
 import io.cellfleet.core.base.lifecycle.Registry;
 import io.cellfleet.core.cluster.health.PeerObserver;
+import io.cellfleet.core.cluster.health.QuorumMonitor;
 import io.cellfleet.core.cluster.health.ReadinessProbe;
 import io.cellfleet.core.cluster.health.RejoinCheck;
 import io.cellfleet.core.cluster.health.StoreMonitor;
@@ -40,6 +41,7 @@ public final class ClusterSubsystem {
   public final RecoveryFailures recoveryFailures;
   public final EventLoopMonitor eventLoop;
   public final PeerObserver observer;
+  public final QuorumMonitor quorum;
   public final RejoinCheck rejoinCheck;
   public final BucketBarrier barrier;
   public final ReadinessProbe readiness;
@@ -81,6 +83,7 @@ public final class ClusterSubsystem {
             lifecycle::isDraining);
     eventLoop = new EventLoopMonitor(scope);
     observer = new PeerObserver(scope, membership, peers, eventLoop, storeMonitor, lease);
+    quorum = new QuorumMonitor(scope, membership, observer, lease);
     rejoinCheck = new RejoinCheck(scope, membership, observer, address, isolation);
     barrier =
         new BucketBarrier(
@@ -89,6 +92,7 @@ public final class ClusterSubsystem {
 
     lifecycle.runAfterJoin(isolation::startTimers);
     lifecycle.runAfterJoin(eventLoop::startTimers);
+    lifecycle.runAfterJoin(quorum::startTimers);
     lifecycle.addUnreadyCondition(NodeState.ISOLATED, isolation::isIsolated);
     addPeerHandlers(context.registry());
     addFields(context.registry(), lifecycle);
@@ -111,6 +115,16 @@ public final class ClusterSubsystem {
                 .observePeer(request.getObserveIncarnation())
                 .thenApply(response::setObservation));
     registry.addAsyncPeerHandler(
+        BodyCase.PROBE_INCARNATION,
+        (request, response, _) ->
+            observer
+                .checkProcessGone(request.getProbeIncarnation())
+                .thenApply(response::setConfirmed));
+    registry.addAsyncPeerHandler(
+        BodyCase.RELAY,
+        (request, response, _) ->
+            peers.relayCall(request.getRelay()).thenApply(response::mergeFrom));
+    registry.addAsyncPeerHandler(
         BodyCase.BUCKET_CHALLENGE,
         (request, response, _) ->
             challenger
@@ -130,6 +144,7 @@ public final class ClusterSubsystem {
     registry.addDescriptionFields(description ->
         description.setResumedFromPause(eventLoop.hasResumedWithin(LeaseKeeper.OVERDUE_AGE)));
     registry.addGauge("peers", () -> membership.getMembers().size());
+    registry.addGauge("relayed_peers", () -> membership.listMembers(Member::isRelayed).size());
     registry.addGauge("failed_recoveries", () -> recoveryFailures.listOwnFailures().size());
   }
 

@@ -48,17 +48,14 @@ public final class FailureVote {
 
   /** Returns the reason to fence {@code suspect}, if the vote finds one. */
   public CompletableFuture<Optional<String>> holdVote(Member suspect) {
-    List<Member> others =
-        membership.streamSuccessors().filter(member -> !member.equals(suspect)).toList();
+
     List<CompletableFuture<Observation>> observations = new ArrayList<>();
     observations.add(observer.observePeer(suspect.getIncarnation()));
-    others.stream()
-        .limit(MAX_OBSERVER_COUNT)
+    selectObservers(membership, suspect)
         .forEach(member ->
             observations.add(observer.requestObservation(member, suspect.getIncarnation())));
 
-    // The suspect counts as a vote for itself.
-    int majority = (observations.size() + 1) / 2 + 1;
+    int majority = computeMajority(observations.size());
     var reason = new CompletableFuture<Optional<String>>();
     List<Observation> results = new ArrayList<>();
     for (CompletableFuture<Observation> observation : observations) {
@@ -79,6 +76,19 @@ public final class FailureVote {
           }));
     }
     return scope.limitWait(reason, PeerObserver.OBSERVATION_TIMEOUT, Optional.empty());
+  }
+
+  static List<Member> selectObservers(Membership membership, Member suspect) {
+    return membership
+        .streamSuccessors()
+        .filter(member -> !member.equals(suspect))
+        .limit(MAX_OBSERVER_COUNT)
+        .toList();
+  }
+
+  /** The suspect is not among {@code voterCount}, and counts as a vote for itself. */
+  static int computeMajority(int voterCount) {
+    return (voterCount + 1) / 2 + 1;
   }
 
   private boolean isBelowFenceLimit(Member suspect) {

@@ -60,7 +60,8 @@ public final class PeerObserver {
     Heartbeat.Builder answer =
         Heartbeat.newBuilder()
             .setStoreSilent(store.isSilent())
-            .setOverloaded(eventLoop.isOverloaded());
+            .setOverloaded(eventLoop.isOverloaded())
+            .setRetired(lease.isRetired());
     lease
         .findPublishedVersion()
         .filter(version ->
@@ -85,13 +86,38 @@ public final class PeerObserver {
         .thenApply(PeerResponse::getObservation);
   }
 
-  /** Returns the answer of {@code peer}, if any. An answer without a body has default values. */
+  /** Returns the answer of {@code peer}, if any. */
   public CompletableFuture<Optional<Heartbeat>> sendHeartbeat(
       Member peer, HeartbeatRequest request) {
     return peers
         .sendControl(peer, PeerRequest.newBuilder().setHeartbeat(request))
-        .thenApply(
-            response -> Optional.of(response.getHeartbeat()).filter(_ -> peer.isReachable()));
+        .thenApply(response ->
+            Optional.of(response)
+                .filter(PeerResponse::hasHeartbeat)
+                .map(PeerResponse::getHeartbeat));
+  }
+
+  /**
+   * Answers a peer that asks whether this node, too, finds the process of {@code incarnation} gone.
+   */
+  public CompletableFuture<Boolean> checkProcessGone(String incarnation) {
+    Member peer = membership.findMember(incarnation);
+    return peer == null
+        ? completedFuture(false)
+        : sendHeartbeat(peer, HeartbeatRequest.getDefaultInstance()).thenApply(_ -> peer.isGone());
+  }
+
+  /**
+   * Returns whether {@code observer} finds the process of {@code incarnation} gone. If the
+   * observer's own heartbeat gets no answer, the observer suspects {@code incarnation} too.
+   */
+  public CompletableFuture<Boolean> requestProcessCheck(Member observer, String incarnation) {
+    return peers
+        .sendRequest(
+            observer,
+            PeerRequest.newBuilder().setProbeIncarnation(incarnation),
+            PeerClient.CONTROL_TIMEOUT.plusMillis(500))
+        .thenApply(reply -> reply.response().getConfirmed());
   }
 
   private final class PendingObservation {

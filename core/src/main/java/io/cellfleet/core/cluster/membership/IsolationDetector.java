@@ -93,7 +93,8 @@ public final class IsolationDetector {
   }
 
   private void checkConnectivity() {
-    if (!isCutOff()) {
+    // During a store outage the counts in the leases are outdated, and no shard could move.
+    if (!isCutOff() || !lease.isLive()) {
       connectedNanos = scope.readNanos();
     }
     recordLeaseVersions();

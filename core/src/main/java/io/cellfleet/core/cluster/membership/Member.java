@@ -12,11 +12,13 @@ import java.util.concurrent.CompletableFuture;
 public final class Member {
 
   private final PeerAddress address;
-  private final PendingList<CompletableFuture<PeerResult>> pendingCalls = new PendingList<>();
+  final PendingList<CompletableFuture<PeerResult>> pendingCalls = new PendingList<>();
+  final PeerLink link = new PeerLink();
   Lease lease;
   NodeStatus status = NodeStatus.getDefaultInstance();
-  boolean reachable = true;
-  boolean gone;
+
+  /** Whether the next tick of {@link LinkMonitor} visits this member. */
+  boolean monitored;
 
   /** Whether the peer is known to use the same bucket; see {@link PeerAuthorizer}. */
   boolean proven;
@@ -67,14 +69,25 @@ public final class Member {
     return proven;
   }
 
-  /** Returns whether the latest completed call to this peer was answered. */
+  /** Returns whether calls to this peer are worth sending, directly or through a relay. */
   public boolean isReachable() {
-    return reachable;
+    return link.getState() == PeerLink.State.RESPONSIVE
+        || link.getState() == PeerLink.State.SUSPECT;
   }
 
-  /** Returns whether the latest completed call found that the peer's process has ended. */
+  /** Returns whether this peer is reachable, and no heartbeat to it is late. */
+  public boolean isResponsive() {
+    return link.getState() == PeerLink.State.RESPONSIVE;
+  }
+
+  /** Returns a number that stays the same for as long as this peer answers no call. */
+  public long getAnswerEpoch() {
+    return link.getEpoch();
+  }
+
+  /** Returns whether the peer's address refuses connections, or serves another incarnation. */
   public boolean isGone() {
-    return gone;
+    return link.getState() == PeerLink.State.GONE;
   }
 
   /** Returns whether the peer answers, but its statuses show that it does not renew its lease. */
@@ -83,12 +96,12 @@ public final class Member {
   }
 
   public boolean isAcceptingShards() {
-    return reachable && !stalled && status.getAcceptingShards();
+    return isReachable() && !stalled && status.getAcceptingShards();
   }
 
   /** Returns whether the peer is healthy, but has not finished joining the fleet. */
   public boolean isJoining() {
-    return reachable
+    return isReachable()
         && !stalled
         && !status.getAcceptingShards()
         && !status.getDraining()
@@ -103,25 +116,27 @@ public final class Member {
         && lease.getStartDateSeconds() >= other.getStartDateSeconds();
   }
 
-  /** Returns whether calls succeed in both directions. */
+  public boolean isRelayed() {
+    return link.getRelay() != null;
+  }
+
+  boolean isDirectlyReachable() {
+    return isReachable() && !isRelayed();
+  }
+
+  /** Returns whether direct calls succeed in both directions. */
   boolean isConnected() {
-    return reachable && !status.getReceiverUnreachable();
+    return isDirectlyReachable() && !status.getReceiverUnreachable();
   }
 
   int getReachablePeerCount() {
-    return reachable ? status.getReachablePeerCount() : lease.getReachablePeerCount();
+    return isReachable() ? status.getReachablePeerCount() : lease.getReachablePeerCount();
   }
 
-  /** Returns the result of {@code call}, or an indeterminate one as soon as the peer is fenced. */
-  CompletableFuture<PeerResult> trackCall(CompletableFuture<PeerResult> call) {
-    var entry = pendingCalls.add(call);
-    return call.whenComplete((_, _) -> entry.remove());
-  }
-
-  void abandonCalls() {
+  void abandonCalls(String reason) {
     pendingCalls
         .listElements()
-        .forEach(call -> call.complete(new PeerResult.Indeterminate("The peer is fenced")));
+        .forEach(call -> call.complete(new PeerResult.Indeterminate(reason)));
   }
 
   PeerAddress getAddress() {

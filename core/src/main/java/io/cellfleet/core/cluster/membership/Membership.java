@@ -10,7 +10,6 @@ import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.NodeStatus;
-import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.FormatVersion;
 import io.cellfleet.core.storage.bucket.Priority;
@@ -75,7 +74,7 @@ public final class Membership {
     this.introductionKey = scope.getRandom().nextLong();
   }
 
-  /** Calls {@code listener} with each incarnation that ends, stalls or changes its reachability. */
+  /** Calls {@code listener} with each incarnation that ends or stalls, or whose link changes. */
   public void addListener(Consumer<String> listener) {
     listeners.add(listener);
   }
@@ -267,7 +266,7 @@ public final class Membership {
       endedLeases.pollFirstEntry();
     }
     if (removed != null && lease.getState() != LeaseState.RETIRED) {
-      removed.abandonCalls();
+      removed.abandonCalls("The peer is fenced");
       fenceListeners.forEach(listener -> listener.accept(removed));
     }
     notifyListeners(incarnation);
@@ -327,14 +326,8 @@ public final class Membership {
     }
   }
 
-  void recordCallResult(Member member, PeerResult result) {
-    boolean reachable = result instanceof PeerResult.Answered;
-    boolean gone = result instanceof PeerResult.Gone;
-    if (member.reachable != reachable || member.gone != gone) {
-      member.gone = gone;
-      member.reachable = reachable;
-      notifyListeners(member.getIncarnation());
-    }
+  void reportLinkChange(Member member) {
+    notifyListeners(member.getIncarnation());
   }
 
   private void notifyListeners(String incarnation) {

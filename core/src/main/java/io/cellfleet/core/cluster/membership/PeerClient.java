@@ -7,25 +7,28 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.proto.BucketChallenge;
+import io.cellfleet.core.proto.HeartbeatRequest;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseQuery;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.PeerResponse;
+import io.cellfleet.core.proto.RelayRequest;
 import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.spi.PeerTransport;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends typed requests to peers, and records in {@link Membership} whether they answer.
+ * Sends typed requests to peers, on the path that {@link LinkMonitor} has chosen for each.
  *
  * <p>Invariant: a peer receives nothing but a request for proof until it has shown that it knows
  * the secret of this node's lease; see {@link PeerAuthorizer}. It must also pass the {@link
- * BucketChallenger}. Without that proof it is unreachable.
+ * BucketChallenger}. Without that proof it is unreachable, unless a relay has proved it.
  */
 public final class PeerClient {
   /** The timeout of a small request that the peer answers without waiting for anything. */
@@ -47,6 +50,7 @@ public final class PeerClient {
   private final Membership membership;
   private final BucketChallenger challenger;
   private final ByteString ownSecret;
+  private final LinkMonitor links;
   private final Map<String, CompletableFuture<PeerResult>> proofRequests = new HashMap<>();
 
   public PeerClient(
@@ -61,6 +65,7 @@ public final class PeerClient {
 
     this.membership = membership;
     this.ownSecret = ownSecret;
+    this.links = new LinkMonitor(scope, membership, this::sendHeartbeat);
   }
 
   /** Sends a small request. The response has no body unless the peer answered. */
@@ -79,12 +84,7 @@ public final class PeerClient {
       PeerRequest.Builder request,
       Duration timeout,
       @Nullable ByteString overloadResponse) {
-    return sendBytes(
-        target,
-        PeerTransport.Channel.INTERACTIVE,
-        addHeader(target, request).toByteString(),
-        timeout,
-        overloadResponse);
+    return sendCall(target, createCall(target, request, timeout, overloadResponse));
   }
 
   /** Sends a large request, which is encoded off the event loop. */
@@ -93,14 +93,16 @@ public final class PeerClient {
     return scope
         .compute(message::toByteString)
         .thenCompose(bytes ->
-            sendBytes(
+            sendCall(
                 target,
-                PeerTransport.Channel.BULK,
-                bytes,
-                CONTROL_TIMEOUT
-                    .multipliedBy(2)
-                    .plusMillis(bytes.size() / MIN_BULK_BYTES_PER_MILLISECOND),
-                /* overloadResponse= */ null))
+                new PeerCall(
+                    PeerTransport.Channel.BULK,
+                    bytes,
+                    CONTROL_TIMEOUT
+                        .multipliedBy(2)
+                        .plusMillis(bytes.size() / MIN_BULK_BYTES_PER_MILLISECOND),
+                    /* overloadResponse= */ null,
+                    /* heartbeat= */ false)))
         .thenApply(Reply::response);
   }
 
@@ -130,6 +132,16 @@ public final class PeerClient {
         .thenApply(PeerResponse::getConfirmed);
   }
 
+  /** Passes on the call in a peer's {@code request}, and returns the response for that peer. */
+  public CompletableFuture<PeerResponse> relayCall(RelayRequest request) {
+    Member target = membership.findMember(request.getTarget());
+    CompletableFuture<PeerResult> result =
+        target != null && target.proven && target.isDirectlyReachable()
+            ? sendOnPath(target, /* relay= */ null, PeerRelay.decodeCall(request))
+            : completedFuture(new PeerResult.NotSent("The relay does not reach the peer"));
+    return result.thenApply(PeerClient::toReply).thenApply(PeerRelay::encodeReply);
+  }
+
   private PeerRequest addHeader(Member target, PeerRequest.Builder request) {
     return request
         .setSender(membership.getOwnIncarnation())
@@ -137,42 +149,81 @@ public final class PeerClient {
         .build();
   }
 
-  private CompletableFuture<Reply> sendBytes(
+  private PeerCall createCall(
       Member target,
-      PeerTransport.Channel channel,
-      ByteString request,
+      PeerRequest.Builder request,
       Duration timeout,
       @Nullable ByteString overloadResponse) {
-    return target
-        .trackCall(callAfterProof(target, channel, request, timeout, overloadResponse))
-        .thenApply(result -> {
-          membership.recordCallResult(target, result);
-          return switch (result) {
-            case PeerResult.Answered(ByteString response) ->
-                new Reply(parseResponse(response), true);
-            case PeerResult.Indeterminate _ -> new Reply(PeerResponse.getDefaultInstance(), true);
-            case PeerResult.Gone _, PeerResult.NotSent _ ->
-                new Reply(PeerResponse.getDefaultInstance(), false);
-          };
-        });
+    return new PeerCall(
+        PeerTransport.Channel.INTERACTIVE,
+        addHeader(target, request).toByteString(),
+        timeout,
+        overloadResponse,
+        /* heartbeat= */ request.hasHeartbeat() || request.hasStatus());
   }
 
-  private CompletableFuture<PeerResult> callAfterProof(
-      Member target,
-      PeerTransport.Channel channel,
-      ByteString request,
-      Duration timeout,
-      @Nullable ByteString overloadResponse) {
+  private CompletableFuture<Reply> sendCall(Member target, PeerCall call) {
+    return sendOnPath(target, target.link.getRelay(), call).thenApply(PeerClient::toReply);
+  }
+
+  private static Reply toReply(PeerResult result) {
+    return switch (result) {
+      case PeerResult.Answered(ByteString response) -> new Reply(parseResponse(response), true);
+      case PeerResult.Indeterminate _ -> new Reply(PeerResponse.getDefaultInstance(), true);
+      case PeerResult.Gone _, PeerResult.NotSent _ ->
+          new Reply(PeerResponse.getDefaultInstance(), false);
+    };
+  }
+
+  private CompletableFuture<PeerResult> sendHeartbeat(Member target, @Nullable Member relay) {
+    PeerRequest.Builder request =
+        PeerRequest.newBuilder().setHeartbeat(HeartbeatRequest.getDefaultInstance());
+    return sendOnPath(
+        target, relay, createCall(target, request, CONTROL_TIMEOUT, /* overloadResponse= */ null));
+  }
+
+  /** Sends {@code call} through {@code relay}, or directly if that is null. */
+  private CompletableFuture<PeerResult> sendOnPath(
+      Member target, @Nullable Member relay, PeerCall call) {
+    CompletableFuture<PeerResult> result =
+        relay == null ? callAfterProof(target, call) : callThroughRelay(target, relay, call);
+    return Objects.equals(relay, target.link.getRelay())
+        ? links.trackCall(target, call.heartbeat(), result)
+        : result;
+  }
+
+  private CompletableFuture<PeerResult> callThroughRelay(
+      Member target, Member relay, PeerCall call) {
+    PeerRequest request =
+        addHeader(relay, PeerRequest.newBuilder().setRelay(PeerRelay.encodeCall(target, call)));
+    return sendOnPath(
+            relay,
+            /* relay= */ null,
+            new PeerCall(
+                call.channel(),
+                request.toByteString(),
+                call.timeout(),
+                call.overloadResponse(),
+                /* heartbeat= */ false))
+        .thenApply(PeerRelay::decodeResult);
+  }
+
+  private CompletableFuture<PeerResult> callAfterProof(Member target, PeerCall call) {
     if (target.proven) {
-      return scope.bind(
-          () -> transport.call(target.getAddress(), channel, request, timeout, overloadResponse));
+      return scope.bind(() ->
+          transport.call(
+              target.getAddress(),
+              call.channel(),
+              call.request(),
+              call.timeout(),
+              call.overloadResponse()));
     }
     return proofRequests
         .computeIfAbsent(target.getIncarnation(), _ -> requestProof(target))
         .thenCompose(result -> {
           proofRequests.keySet().remove(target.getIncarnation());
           if (target.proven) {
-            return callAfterProof(target, channel, request, timeout, overloadResponse);
+            return callAfterProof(target, call);
           }
           return completedFuture(
               result instanceof PeerResult.Gone

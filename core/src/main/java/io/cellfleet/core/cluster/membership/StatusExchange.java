@@ -16,7 +16,9 @@ import io.cellfleet.core.storage.lease.LeaseStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -34,6 +36,7 @@ public final class StatusExchange {
   private static final Duration MIN_BROADCAST_INTERVAL = Duration.ofMillis(200);
 
   private static final Duration BROADCAST_INTERVAL_PER_PEER = Duration.ofMillis(2);
+  private static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(200);
   private static final Duration CLAIM_BROADCAST_INTERVAL = Duration.ofMillis(10);
 
   /**
@@ -51,6 +54,8 @@ public final class StatusExchange {
   private final RouteList.Builder claimedRoutes = RouteList.newBuilder();
   private final List<Member> heartbeatTargets = new ArrayList<>();
   private final WeightedSemaphore broadcastCalls = new WeightedSemaphore(MAX_BROADCAST_CALLS);
+  private final Set<Member> refreshingMembers = new HashSet<>();
+  private final Set<String> unreachableIncarnations = new HashSet<>();
   private final LeaseKeeper lease;
   private final SlownessDetector slowness;
   private final List<Function<Member, Consumer<NodeStatus>>> exchangeObservers = new ArrayList<>();
@@ -79,6 +84,7 @@ public final class StatusExchange {
 
   /** Completes after the first exchange with every peer. */
   public CompletableFuture<Void> startExchanging() {
+    membership.addListener(this::refreshIfReconnected);
     scope.repeat(HEARTBEAT_INTERVAL, this::sendHeartbeat);
     return exchangeWithAll();
   }
@@ -109,6 +115,17 @@ public final class StatusExchange {
         member ->
             broadcastCalls.submit(
                 1, () -> member.isReachable() ? exchangeWith(member) : completedFuture(null)));
+  }
+
+  /** Exchanges statuses with {@code incarnation} if it is reachable, at a bounded rate. */
+  public void refreshStatus(String incarnation) {
+    Member member = membership.findMember(incarnation);
+    if (member != null && member.isReachable() && refreshingMembers.add(member)) {
+      scope.spawn(
+          CompletableFuture.allOf(
+                  exchangeWith(member), scope.sleep(membership.scaleInterval(MIN_REFRESH_INTERVAL)))
+              .thenRun(() -> refreshingMembers.remove(member)));
+    }
   }
 
   public NodeStatus handleStatus(String sender, NodeStatus status) {
@@ -161,6 +178,17 @@ public final class StatusExchange {
         });
   }
 
+  /** Broadcasts skip a peer while it is unreachable. */
+  private void refreshIfReconnected(String incarnation) {
+    Member member = membership.findMember(incarnation);
+    if (member != null && !member.isDirectlyReachable()) {
+      unreachableIncarnations.add(incarnation);
+      refreshStatus(incarnation);
+    } else if (unreachableIncarnations.remove(incarnation)) {
+      refreshStatus(incarnation);
+    }
+  }
+
   private void broadcastClaims() {
     scope.spawn(peers.broadcastRequest(PeerRequest.newBuilder().setClaimedRoutes(claimedRoutes)));
     claimedRoutes.clear();
@@ -173,7 +201,7 @@ public final class StatusExchange {
   }
 
   private static NodeStatus addressStatus(NodeStatus status, @Nullable Member receiver) {
-    return receiver == null || receiver.isReachable()
+    return receiver == null || receiver.isDirectlyReachable()
         ? status
         : status.toBuilder().setReceiverUnreachable(true).build();
   }
@@ -191,7 +219,7 @@ public final class StatusExchange {
       scope.spawn(
           exchangeWith(target)
               .thenRun(() -> {
-                if (target.isReachable()) {
+                if (target.isResponsive() && target.isDirectlyReachable()) {
                   slowness.recordHeartbeat(
                       scope.readNanos() - startNanos, target.getStatus().getRoundTripNanos());
                 }

@@ -5,9 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.time.DualClockTimer;
 import io.cellfleet.core.base.time.StoreClock;
+import io.cellfleet.core.cluster.ClusterSubsystem;
+import io.cellfleet.core.cluster.health.PeerObserver;
+import io.cellfleet.core.cluster.health.QuorumMonitor;
 import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.cluster.membership.RecoveryFailures;
+import io.cellfleet.core.cluster.membership.StatusExchange;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.storage.bucket.Bucket;
@@ -22,15 +26,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Polls the lease of each peer that does not answer or renew, until it does again or has been
  * recovered.
  *
- * <p>A peer is fenced when its lease has expired, or when this node and a second one both find its
- * process gone. A false suspicion costs only time, but neither rule lets one node with a racing
- * clock or a broken network fence healthy peers: expiry also needs the store's date to agree, and
- * is not counted while this node has trouble with the store itself.
+ * <p>A peer is fenced when its lease has expired, when this node and a second one both find its
+ * process gone, or when it declares itself cut off and this node reaches a majority ({@link
+ * QuorumMonitor}). A false suspicion costs only time, but no rule lets one node with a racing clock
+ * or a broken network fence healthy peers: expiry also needs the store's date to agree, and is not
+ * counted while this node has trouble with the store itself.
  *
  * <p>A node polls in inverse proportion to its rendezvous rank for the suspect, so the fleet's
  * reads grow with the logarithm of its size.
@@ -78,6 +84,12 @@ public final class FailureDetector {
     long pollNanos;
     boolean knownDead;
 
+    /** The suspect's {@link Member#getAnswerEpoch} at the start of the previous poll. */
+    long answerEpoch = -1;
+
+    /** Whether the lease changed between the last two polls, with no answer since the first. */
+    boolean renewedWhileSilent;
+
     Watch(String incarnation, DualClockTimer sinceChange) {
       this.incarnation = incarnation;
       this.sinceChange = sinceChange;
@@ -90,7 +102,10 @@ public final class FailureDetector {
   private final Bucket bucket;
   private final LeaseKeeper ownLease;
   private final Membership membership;
-  private final PeerProber prober;
+  private final PeerObserver observer;
+  private final QuorumMonitor quorum;
+  private final StatusExchange statuses;
+  private final BooleanSupplier ready;
   private final LogRecovery recovery;
   private final RecoveryFailures failures;
   private final Map<String, Watch> watches = new LinkedHashMap<>();
@@ -100,22 +115,23 @@ public final class FailureDetector {
       StoreClock clock,
       Bucket bucket,
       LeaseKeeper ownLease,
-      Membership membership,
-      PeerProber prober,
+      ClusterSubsystem cluster,
       LogRecovery recovery,
-      RecoveryFailures failures) {
+      BooleanSupplier ready) {
     this.scope = scope;
     this.clock = clock;
     this.bucket = bucket;
     this.ownLease = ownLease;
-    this.membership = membership;
-    this.prober = prober;
+    this.membership = cluster.membership;
+    this.observer = cluster.observer;
+    this.quorum = cluster.quorum;
+    this.statuses = cluster.statuses;
+    this.ready = ready;
     this.recovery = recovery;
-    this.failures = failures;
-    prober.addSlowProbeListener(this::startWatch);
+    this.failures = cluster.recoveryFailures;
     membership.addListener(incarnation -> {
       if (needsWatch(incarnation)) {
-        prober.probePeer(incarnation);
+
         startWatch(incarnation);
       }
     });
@@ -149,7 +165,7 @@ public final class FailureDetector {
   }
 
   private boolean isHealthy(Member member) {
-    return member.isReachable() && !member.isStalled() && !prober.isSlow(member.getIncarnation());
+    return member.isResponsive() && !member.isStalled();
   }
 
   private Watch startWatch(String incarnation) {
@@ -177,7 +193,7 @@ public final class FailureDetector {
           .max(
               Comparator.comparingLong(member ->
                   Membership.computeScore(watch.incarnation.hashCode(), member.getIncarnation())))
-          .ifPresent(observer -> scope.spawn(prober.askObserver(observer, watch.incarnation)));
+          .ifPresent(peer -> scope.spawn(observer.requestProcessCheck(peer, watch.incarnation)));
     }
   }
 
@@ -194,6 +210,13 @@ public final class FailureDetector {
       watches.remove(watch.incarnation);
       failures.clearFailure(watch.incarnation);
       return;
+    }
+    Member suspect = membership.findMember(watch.incarnation);
+    // Only a status ends a stall. While this node cannot renew either, the store is probably down.
+    if (suspect != null
+        && suspect.isStalled()
+        && ownLease.isRenewedWithin(LeaseKeeper.OVERDUE_AGE)) {
+      statuses.refreshStatus(watch.incarnation);
     }
     int rank = watch.knownDead ? 1 : getOneBasedRank(watch);
     long pollFactor =
@@ -218,10 +241,14 @@ public final class FailureDetector {
   private CompletableFuture<Void> pollLease(Watch watch) {
     long startNanos = scope.readNanos();
     watch.pollNanos = startNanos;
+    long answerEpoch = getAnswerEpoch(watch);
     CompletableFuture<Void> step =
         membership
             .refreshLease(watch.incarnation, Priority.OWNERSHIP)
             .thenCompose(lease -> {
+              watch.renewedWhileSilent =
+                  watch.answerEpoch == getAnswerEpoch(watch) && !lease.etag().equals(watch.etag);
+              watch.answerEpoch = answerEpoch;
               if (!lease.etag().equals(watch.etag)
                   || (lease.value().getState() == LeaseState.LIVE
                       && scope.hasElapsed(startNanos, SLOW_POLL))) {
@@ -239,7 +266,31 @@ public final class FailureDetector {
         });
   }
 
+  private long getAnswerEpoch(Watch watch) {
+    Member suspect = membership.findMember(watch.incarnation);
+    return suspect == null ? 0 : suspect.getAnswerEpoch();
+  }
+
+  /** The suspect goes on renewing, so the fence must not depend on this version of its lease. */
+  private CompletableFuture<Void> fenceCutOffPeer(Member suspect, Versioned<Lease> lease) {
+    long answerEpoch = suspect.getAnswerEpoch();
+    return quorum
+        .confirmMajority(suspect)
+        .thenCompose(confirmed ->
+            confirmed && suspect.getAnswerEpoch() == answerEpoch
+                ? recovery.takeOver(recovery.prepareTakeover(lease), "it is cut off from its peers")
+                : completedFuture(null));
+  }
+
   private CompletableFuture<Void> actOnLease(Watch watch, Versioned<Lease> lease) {
+    Member suspect = membership.findMember(watch.incarnation);
+    if (suspect != null
+        && !suspect.isResponsive()
+        && lease.value().getCutOff()
+        && watch.renewedWhileSilent
+        && ready.getAsBoolean()) {
+      return fenceCutOffPeer(suspect, lease);
+    }
     return switch (lease.value().getState()) {
       case LIVE ->
           confirmFailure(watch)
@@ -297,12 +348,10 @@ public final class FailureDetector {
     if (!suspect.isGone() || others.isEmpty()) {
       return completedFuture(Optional.empty());
     }
-    Member observer = others.get(scope.getRandom().nextInt(others.size()));
-    return prober
-        .askObserver(observer, watch.incarnation)
+    Member peer = others.get(scope.getRandom().nextInt(others.size()));
+    return observer
+        .requestProcessCheck(peer, watch.incarnation)
         .thenApply(gone ->
-            gone
-                ? Optional.of("its process is gone, as " + observer + " confirms")
-                : Optional.empty());
+            gone ? Optional.of("its process is gone, as " + peer + " confirms") : Optional.empty());
   }
 }

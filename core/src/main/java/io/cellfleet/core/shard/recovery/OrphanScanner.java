@@ -6,6 +6,7 @@ import io.cellfleet.core.base.async.CoalescingTask;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.Membership;
+import io.cellfleet.core.cluster.membership.StatusExchange;
 import io.cellfleet.core.proto.ForwardRequest;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.Route;
@@ -94,7 +95,7 @@ public final class OrphanScanner implements RouteRepair {
   private final OwnedShards shards;
   private final ShardClaimer claimer;
   private final FailureDetector detector;
-  private final PeerProber prober;
+  private final StatusExchange statuses;
   private final CoalescingTask scanTask;
   private final Map<Route, Orphan> orphans = new LinkedHashMap<>();
   private final Set<ShardId> resolvingShards = new HashSet<>();
@@ -111,8 +112,8 @@ public final class OrphanScanner implements RouteRepair {
       OwnedShards shards,
       ShardClaimer claimer,
       FailureDetector detector,
-      PeerProber prober) {
-    this.prober = prober;
+      StatusExchange statuses) {
+    this.statuses = statuses;
     this.scope = scope;
     this.routes = routes;
     this.membership = membership;
@@ -150,7 +151,7 @@ public final class OrphanScanner implements RouteRepair {
 
   @Override
   public Optional<CorruptObjectException> reportWaitingRequest(Route route) {
-    prober.probePeer(route.getOwner());
+    statuses.refreshStatus(route.getOwner());
     Orphan orphan = orphans.get(route);
     if (orphan == null) {
       return Optional.empty();

@@ -59,17 +59,10 @@ public final class RecoverySubsystem {
             peers,
             log.client,
             context.counters());
-    var prober = new PeerProber(scope, membership, peers, cluster.statuses);
+
     detector =
         new FailureDetector(
-            scope,
-            clock,
-            storage.bucket,
-            storage.lease,
-            membership,
-            prober,
-            logRecovery,
-            cluster.recoveryFailures);
+            scope, clock, storage.bucket, storage.lease, cluster, logRecovery, lifecycle::isReady);
     var prefetcher =
         new ClaimPrefetcher(
             scope,
@@ -94,7 +87,8 @@ public final class RecoverySubsystem {
             cluster.statuses,
             activity.moves);
     orphans =
-        new OrphanScanner(scope, routes, membership, ownership.shards, claimer, detector, prober);
+        new OrphanScanner(
+            scope, routes, membership, ownership.shards, claimer, detector, cluster.statuses);
     coldStart = new ColdStart(scope, membership, cluster.statuses, routes, shardState.loader);
     var heartbeats =
         new HeartbeatMonitor(scope, membership, cluster.observer, logRecovery, context.counters());
@@ -112,12 +106,7 @@ public final class RecoverySubsystem {
     lifecycle.addRetirementCondition(() -> !logRecovery.isRunning());
 
     Registry registry = context.registry();
-    registry.addAsyncPeerHandler(
-        BodyCase.PROBE_INCARNATION,
-        (request, response, _) ->
-            prober
-                .checkProcessGone(request.getProbeIncarnation())
-                .thenApply(response::setConfirmed));
+
     registry.addPeerHandler(
         BodyCase.PENDING_RECOVERY,
         (request, response) -> {

@@ -1,0 +1,230 @@
+package io.cellfleet.core.cluster.membership;
+
+import io.cellfleet.core.base.async.CoalescingTask;
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.spi.PeerResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives the {@link PeerLink} of every peer: sends a heartbeat when calls get no answer, and looks
+ * for a relay when the heartbeat gets none. A link without pending calls costs nothing while its
+ * direct path works.
+ *
+ * <p>Not thread-safe. The node's event loop owns the instance.
+ */
+final class LinkMonitor {
+  private static final Logger logger = LoggerFactory.getLogger(LinkMonitor.class);
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
+
+  /** The minimum time between the direct heartbeats on a failed link. */
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
+
+  /** Replaces {@code PROBE_INTERVAL} for a peer that is gone or that has a relay. */
+  private static final Duration SLOW_PROBE_INTERVAL = Duration.ofSeconds(1);
+
+  /** A path whose heartbeat takes longer does not replace another. */
+  private static final Duration MAX_ROUND_TRIP = Duration.ofMillis(150);
+
+  /** A peer that resumes from a pause answers on both paths within this time. */
+  private static final Duration SWITCH_DELAY = Duration.ofMillis(100);
+
+  /** Most peers that fail are fenced within this time, and then need no relay. */
+  private static final Duration RELAY_SEARCH_INTERVAL = Duration.ofSeconds(1);
+
+  private static final int RELAY_CANDIDATE_COUNT = 8;
+  private static final int RELAY_ATTEMPT_COUNT = 2;
+
+  /** Sends a heartbeat through {@code relay}, or directly if that is null. */
+  interface HeartbeatSender {
+    CompletableFuture<PeerResult> sendHeartbeat(Member target, @Nullable Member relay);
+  }
+
+  /** The repair of a link that is not both responsive and direct. */
+  private static final class Repair {
+    boolean probing;
+    long probeNanos;
+    long searchNanos;
+  }
+
+  private final TaskScope scope;
+  private final Membership membership;
+  private final HeartbeatSender sender;
+  private final CoalescingTask tickTask;
+
+  /** The members whose {@code monitored} field is true. */
+  private List<Member> monitoredMembers = new ArrayList<>();
+
+  private final Map<Member, Repair> repairs = new HashMap<>();
+
+  LinkMonitor(TaskScope scope, Membership membership, HeartbeatSender sender) {
+    this.scope = scope;
+    this.membership = membership;
+    this.sender = sender;
+    this.tickTask = new CoalescingTask(scope, TICK_INTERVAL, this::runTick);
+  }
+
+  /**
+   * Returns the result of {@code call}, which has just started on the current path to {@code
+   * target}. The result is indeterminate as soon as the peer is fenced or that path is given up.
+   *
+   * @param heartbeat whether the peer answers the request without waiting for anything
+   */
+  CompletableFuture<PeerResult> trackCall(
+      Member target, boolean heartbeat, CompletableFuture<PeerResult> call) {
+    PeerLink link = target.link;
+    long epoch = link.getEpoch();
+    Member relay = link.getRelay();
+    link.recordCall(heartbeat);
+    monitorMember(target);
+    var entry = target.pendingCalls.add(call);
+    return call.thenApply(result -> {
+      entry.remove();
+      if (Objects.equals(relay, link.getRelay())) {
+        PeerLink.State previous = link.getState();
+        link.recordResult(result, epoch, heartbeat);
+        reportChange(target, previous);
+        if (!heartbeat) {
+          sendHeartbeatIfDue(target);
+        }
+      }
+      return result;
+    });
+  }
+
+  private void monitorMember(Member member) {
+    if (!member.monitored) {
+      member.monitored = true;
+      monitoredMembers.add(member);
+      tickTask.requestRun();
+    }
+  }
+
+  private void reportChange(Member member, PeerLink.State previous) {
+    if (member.link.getState() != previous) {
+      monitorMember(member);
+      membership.reportLinkChange(member);
+    }
+  }
+
+  private void runTick() {
+    List<Member> members = monitoredMembers;
+    monitoredMembers = new ArrayList<>();
+    for (Member member : members) {
+      member.monitored = false;
+      if (!isMember(member)) {
+        repairs.remove(member);
+        continue;
+      }
+      if (member.pendingCalls.getSize() > 0 || member.link.hasUnansweredHeartbeat()) {
+        monitorMember(member);
+        PeerLink.State previous = member.link.getState();
+        member.link.recordTick();
+        reportChange(member, previous);
+      }
+      sendHeartbeatIfDue(member);
+      if (!member.isResponsive() || member.link.getRelay() != null) {
+        monitorMember(member);
+        repairLink(member, repairs.computeIfAbsent(member, _ -> new Repair()));
+      } else if (!repairs.isEmpty()) {
+        repairs.remove(member);
+      }
+    }
+  }
+
+  private boolean isMember(Member member) {
+    return member.equals(membership.findMember(member.getIncarnation()));
+  }
+
+  private void sendHeartbeatIfDue(Member member) {
+    if (member.link.isHeartbeatDue() && member.isReachable() && isMember(member)) {
+      scope.spawn(sender.sendHeartbeat(member, member.link.getRelay()));
+    }
+  }
+
+  private void repairLink(Member member, Repair repair) {
+    boolean relayed = member.link.getRelay() != null;
+    Duration probeInterval = relayed || member.isGone() ? SLOW_PROBE_INTERVAL : PROBE_INTERVAL;
+    if (!repair.probing
+        && (relayed || !member.isReachable())
+        && scope.hasElapsed(repair.probeNanos, membership.scaleInterval(probeInterval))) {
+      repair.probing = true;
+      repair.probeNanos = scope.readNanos();
+      scope.spawn(
+          testPath(member, /* relay= */ null)
+              .thenAccept(timely -> {
+                repair.probing = false;
+                if (timely && member.link.getRelay() != null) {
+                  switchPath(member, /* relay= */ null);
+                }
+              }));
+    }
+    if (member.isResponsive()) {
+      repair.searchNanos = 0;
+    } else if (!member.foreign
+        && scope.hasElapsed(repair.searchNanos, membership.scaleInterval(RELAY_SEARCH_INTERVAL))) {
+      repair.searchNanos = scope.readNanos();
+      selectRelays(member).forEach(relay -> tryRelay(member, relay));
+    }
+  }
+
+  /** Each node has other successors, so the relays of a fleet's broken links differ. */
+  private List<Member> selectRelays(Member target) {
+    List<Member> candidates =
+        membership
+            .streamSuccessors()
+            .filter(relay -> PeerRelay.canRelay(relay) && !relay.equals(target.link.getRelay()))
+            .limit(RELAY_CANDIDATE_COUNT)
+            .collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(candidates, scope.getRandom());
+    return candidates.subList(0, Math.min(candidates.size(), RELAY_ATTEMPT_COUNT));
+  }
+
+  private void tryRelay(Member target, Member relay) {
+    long epoch = target.link.getEpoch();
+    scope.spawn(
+        testPath(target, relay)
+            .thenAccept(timely -> {
+              if (timely) {
+                scope.schedule(
+                    target.isReachable() ? SWITCH_DELAY : Duration.ZERO,
+                    () -> {
+                      if (target.link.getEpoch() == epoch) {
+                        switchPath(target, relay);
+                      }
+                    });
+              }
+            }));
+  }
+
+  private CompletableFuture<Boolean> testPath(Member target, @Nullable Member relay) {
+    long startNanos = scope.readNanos();
+    return sender
+        .sendHeartbeat(target, relay)
+        .thenApply(result ->
+            result instanceof PeerResult.Answered && !scope.hasElapsed(startNanos, MAX_ROUND_TRIP));
+  }
+
+  private void switchPath(Member member, @Nullable Member relay) {
+    if (!isMember(member)) {
+      return;
+    }
+    logger.info("Calling {} {}", member, relay == null ? "directly again" : "through " + relay);
+    boolean failed = !member.isResponsive();
+    member.link.switchPath(relay);
+    if (failed) {
+      member.abandonCalls("The path to the peer has failed");
+    }
+    membership.reportLinkChange(member);
+  }
+}

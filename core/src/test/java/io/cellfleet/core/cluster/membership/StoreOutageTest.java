@@ -1,0 +1,57 @@
+package io.cellfleet.core.cluster.membership;
+
+import static io.cellfleet.core.testing.TestFleet.buildCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.core.testing.InMemoryStore;
+import io.cellfleet.core.testing.TestFleet;
+import io.cellfleet.core.testing.TestFleet.TestNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** During a store outage, peers answer heartbeats but none of the calls that wait for the store. */
+class StoreOutageTest {
+  private final TestFleet fleet = new TestFleet();
+  private final List<TestNode> nodes =
+      Stream.of("a", "b", "c", "d", "e").map(fleet::startNode).toList();
+
+  /** Only one node gets requests, and its CPU is so busy that each of its calls takes 100 ms. */
+  @Test
+  void keepsShardsAndIncarnationsWhileForwardedRequestsTimeOut() {
+    fleet.runSeconds(120);
+    TestNode entry = nodes.getFirst();
+    entry.transport =
+        (address, request) ->
+            fleet
+                .environment
+                .scope
+                .sleep(Duration.ofMillis(100))
+                .thenCompose(_ -> fleet.deliverCall(address, request));
+    List<Object> ownership = listOwnership();
+
+    InMemoryStore store = fleet.environment.store;
+    store.handler = _ -> new StoreResult.Indeterminate("unavailable");
+    for (int index = 0; index < 4_000; index++) {
+      var _ = entry.node.handleClientRequest(buildCommand("cell" + index).build());
+      fleet.environment.loop.runFor(Duration.ofMillis(5));
+    }
+    store.handler = store::applyRequest;
+    fleet.runSeconds(10);
+
+    assertThat(listOwnership()).isEqualTo(ownership);
+    assertThat(nodes).allMatch(node -> node.node.isReady());
+  }
+
+  private List<Object> listOwnership() {
+    return nodes.stream()
+        .<Object>map(node ->
+            List.of(
+                node.getIncarnation(),
+                node.getCounter("shards_released"),
+                node.getCounter("shards_handed_off")))
+        .toList();
+  }
+}
