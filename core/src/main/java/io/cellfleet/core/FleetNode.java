@@ -15,6 +15,8 @@ import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.cell.execution.CellErrors;
 import io.cellfleet.core.cell.routing.ClientRequest;
 import io.cellfleet.core.cell.routing.ClientResponse;
+import io.cellfleet.core.cell.subscription.Subscriber;
+import io.cellfleet.core.cell.subscription.Subscription;
 import io.cellfleet.core.cluster.health.RejoinBackoff;
 import io.cellfleet.core.cluster.membership.ApplicationCheck;
 import io.cellfleet.core.operations.backup.BackupRequestStore;
@@ -178,6 +180,15 @@ public final class FleetNode implements Node {
     return incarnation == null || !incarnation.lifecycle.isAcceptingRequests()
         ? completedFuture(ClientResponse.of(NOT_JOINED))
         : incarnation.cells.router.routeClientRequest(request, waitedNanos);
+  }
+
+  @Override
+  public Subscription subscribe(ClientRequest query, Subscriber subscriber) {
+    if (incarnation == null || !incarnation.lifecycle.isAcceptingRequests()) {
+      subscriber.acceptFailure(NOT_JOINED.getError());
+      return Subscription.ENDED;
+    }
+    return incarnation.cells.subscriptions.subscribe(query, subscriber);
   }
 
   @Override
@@ -372,6 +383,7 @@ public final class FleetNode implements Node {
     Incarnation ended = requireNonNull(incarnation);
     finalized |= ended.cluster.membership.isFinalizationKnown();
     incarnation = null;
+    ended.cells.subscriptions.failSubscriptions(NOT_JOINED.getError());
     ended.cells.router.failPendingRequests(NOT_JOINED);
     ended.dispatcher.failPendingRequests();
     environment.executor().releaseResults();

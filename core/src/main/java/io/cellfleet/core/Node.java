@@ -3,6 +3,8 @@ package io.cellfleet.core;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.cell.routing.ClientRequest;
 import io.cellfleet.core.cell.routing.ClientResponse;
+import io.cellfleet.core.cell.subscription.Subscriber;
+import io.cellfleet.core.cell.subscription.Subscription;
 import io.cellfleet.core.operations.rollout.GateDecision;
 import io.cellfleet.core.operations.rollout.GateQuery;
 import io.cellfleet.core.proto.CellRequest;
@@ -36,6 +38,13 @@ public interface Node {
 
   /** Serves a client's request that has already used {@code waitedNanos} of its deadline. */
   CompletableFuture<ClientResponse> handleClientRequest(ClientRequest request, long waitedNanos);
+
+  /**
+   * Sends the results of {@code query}, which is marked as subscribed, to {@code subscriber}.
+   * Within 10 seconds of a write's acknowledgement, it gets a result that includes the write, or a
+   * failure. It may get a failure before this method returns.
+   */
+  Subscription subscribe(ClientRequest query, Subscriber subscriber);
 
   /** Notes that a request has waited {@code delayNanos} for the event loop. */
   void recordQueueingDelay(long delayNanos);

@@ -11,26 +11,22 @@ import io.cellfleet.core.proto.RequestPrincipal;
 public final class Principals {
   private Principals() {}
 
-  public static RequestPrincipal encodePrincipal(Principal principal) {
-    return RequestPrincipal.newBuilder()
-        .setSubject(principal.subject())
-        .putAllAttributes(principal.attributes())
-        .build();
-  }
-
   /**
    * Sets {@code principal}, and replaces the idempotency key by a digest that includes its subject.
    * A caller therefore cannot get or determine the outcome of another's command, nor the receipt of
    * a message, by using the same key.
    */
-  public static void addPrincipal(CellRequest.Builder request, RequestPrincipal principal) {
-    request.setPrincipal(principal);
+  public static void addPrincipal(CellRequest.Builder request, Principal principal) {
+    request.setPrincipal(
+        RequestPrincipal.newBuilder()
+            .setSubject(principal.subject())
+            .putAllAttributes(principal.attributes()));
     if (!request.getIdempotencyKey().isEmpty()) {
       request.setIdempotencyKey(
           Hashing.sha256()
               .newHasher()
-              .putInt(principal.getSubject().length())
-              .putUnencodedChars(principal.getSubject())
+              .putInt(principal.subject().length())
+              .putUnencodedChars(principal.subject())
               .putString(request.getIdempotencyKey(), UTF_8)
               .hash()
               .toString());

@@ -9,6 +9,7 @@ import io.cellfleet.core.Node;
 import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.spi.PeerTransport;
 import io.cellfleet.core.spi.memory.MemoryPlan;
+import io.cellfleet.core.spi.memory.MemoryPool;
 import io.cellfleet.executor.Application;
 import io.cellfleet.executor.ProcessMemory;
 import io.cellfleet.executor.ResultBudget;
@@ -18,7 +19,9 @@ import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.eventloop.PortReservation;
 import io.cellfleet.server.http.AdminApi;
+import io.cellfleet.server.http.BrowserApi;
 import io.cellfleet.server.http.CellApi;
+import io.cellfleet.server.http.EventStreams;
 import io.cellfleet.server.http.HttpApi;
 import io.cellfleet.server.http.HttpLimits;
 import io.cellfleet.server.http.HttpServer;
@@ -91,6 +94,7 @@ public final class NodeServer implements AutoCloseable {
   private final PortReservation cellPort;
   private final PortReservation.ServerFactory<HttpServer> cellServerFactory;
   private final RefusalLog refusalLog;
+  private final EventStreams streams;
   private final ReadinessEndpoint adminReadiness;
   private final ReadinessEndpoint cellReadiness;
 
@@ -129,6 +133,7 @@ public final class NodeServer implements AutoCloseable {
     MemoryPlan memoryPlan = nodeFactory.memoryPlan();
     var resultBudget = new ResultBudget(memoryPlan);
     HttpLimits cellLimits = HttpLimits.createForCellListener(memoryPlan);
+    MemoryPool streamMemory = memoryPlan.createPool(EventStreams.MEMORY_SHARE);
     // The core adds its shares and checks again, but only after it has written to the bucket.
     memoryPlan.checkCapacity();
     var nodeFuture = new CompletableFuture<Node>();
@@ -197,9 +202,21 @@ public final class NodeServer implements AutoCloseable {
           process.pollCollectors();
         });
     var tracer = new RequestTracer(loop, process, metrics::recordStages);
+    BrowserApi.Settings browsers = config.browsers();
+    streams = new EventStreams(hosted.node(), streamMemory, browsers.maxSubscriptions());
     HttpApi cellApi =
-        cellReadiness.addRoutes(
-            new CellApi(hosted.node(), hosted.application(), loop, config.apiToken(), tracer));
+        new BrowserApi(
+            cellReadiness.addRoutes(
+                new CellApi(
+                    hosted.node(),
+                    hosted.application(),
+                    loop,
+                    config.apiToken(),
+                    browsers.cors(),
+                    streams,
+                    tracer)),
+            config.apiToken(),
+            browsers);
     cellServerFactory =
         address ->
             new HttpServer(
@@ -286,7 +303,8 @@ public final class NodeServer implements AutoCloseable {
       return hosted.node().drain();
     }
     var delay =
-        new ShutdownDelay(loop, config.shutdownDelay(), cellServer, cellReadiness, adminReadiness);
+        new ShutdownDelay(
+            loop, config.shutdownDelay(), cellServer, streams, cellReadiness, adminReadiness);
     return hosted.node().drain().thenCompose(_ -> delay.awaitEnd());
   }
 

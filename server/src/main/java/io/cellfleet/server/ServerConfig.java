@@ -2,6 +2,7 @@ package io.cellfleet.server;
 
 import io.cellfleet.server.http.ApiCertificate;
 import io.cellfleet.server.http.BearerToken;
+import io.cellfleet.server.http.BrowserApi;
 import io.cellfleet.server.http.Dashboard;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -31,7 +32,8 @@ public record ServerConfig(
     Duration pauseThreshold,
     boolean shedsLoad,
     @Nullable ApiCertificate certificate,
-    Dashboard dashboard) {
+    Dashboard dashboard,
+    BrowserApi.Settings browsers) {
   public ServerConfig {
     requireToken("--listen", cellAddress, "CELLFLEET_API_TOKEN", apiToken);
     requireToken("--admin-listen", adminAddress, "CELLFLEET_ADMIN_TOKEN", adminToken);
@@ -63,7 +65,8 @@ public record ServerConfig(
         pauseThreshold,
         shedsLoad,
         null,
-        new Dashboard(List.of()));
+        new Dashboard(List.of()),
+        BrowserApi.Settings.DEFAULT);
   }
 
   private static void requireToken(

@@ -2,6 +2,7 @@ package io.cellfleet.server;
 
 import com.google.common.collect.Comparators;
 import io.cellfleet.server.eventloop.NodeEventLoop;
+import io.cellfleet.server.http.EventStreams;
 import io.cellfleet.server.http.HttpServer;
 import io.cellfleet.server.http.ReadinessEndpoint;
 import java.time.Duration;
@@ -40,6 +41,7 @@ final class ShutdownDelay {
       NodeEventLoop loop,
       @Nullable Duration configuredDelay,
       HttpServer cellServer,
+      EventStreams streams,
       ReadinessEndpoint cellReadiness,
       ReadinessEndpoint adminReadiness) {
     this.loop = loop;
@@ -57,6 +59,9 @@ final class ShutdownDelay {
                     adminReadiness.getDeclaredDetectionTime())));
     cellServer.beginStop(
         /* awaitsNewConnections= */ endpoints.stream().anyMatch(ReadinessEndpoint::isPolled));
+    streams.beginStop(
+        Comparators.max(detectionTime, Objects.requireNonNullElse(configuredDelay, Duration.ZERO)),
+        Comparators.max(detectionTime, Objects.requireNonNullElse(configuredDelay, DEFAULT_DELAY)));
   }
 
   CompletableFuture<Void> awaitEnd() {

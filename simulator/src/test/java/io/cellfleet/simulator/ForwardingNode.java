@@ -7,6 +7,8 @@ import io.cellfleet.core.OwnerRoutes;
 import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.cell.routing.ClientRequest;
 import io.cellfleet.core.cell.routing.ClientResponse;
+import io.cellfleet.core.cell.subscription.Subscriber;
+import io.cellfleet.core.cell.subscription.Subscription;
 import io.cellfleet.core.operations.rollout.GateDecision;
 import io.cellfleet.core.operations.rollout.GateQuery;
 import io.cellfleet.core.proto.ClusterVersionStatus;
@@ -37,6 +39,11 @@ class ForwardingNode implements Node {
   public CompletableFuture<ClientResponse> handleClientRequest(
       ClientRequest request, long waitedNanos) {
     return delegate.handleClientRequest(request, waitedNanos);
+  }
+
+  @Override
+  public Subscription subscribe(ClientRequest query, Subscriber subscriber) {
+    return delegate.subscribe(query, subscriber);
   }
 
   @Override

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.core.cell.execution.FinalFailures;
@@ -49,6 +51,7 @@ final class CellStates {
   /** What each recorded rejection or failure threw, so that its replay can throw the same. */
   private final Map<RecordId, Throwable> exceptions = new HashMap<>();
 
+  private final ListMultimap<CellId, Runnable> writeListeners = ArrayListMultimap.create();
   private final RememberedKeys rememberedKeys = new RememberedKeys();
 
   static CellId getCellId(String type, String id) {
@@ -61,6 +64,10 @@ final class CellStates {
 
   CellState getState(CellId cell) {
     return states.getOrDefault(cell, CellState.EMPTY);
+  }
+
+  void addWriteListener(CellId cell, Runnable listener) {
+    writeListeners.put(cell, listener);
   }
 
   /** Commits the request's writes and returns its result, or throws what the cell threw. */
@@ -119,6 +126,7 @@ final class CellStates {
       return commitResult(cell, state, request, new ExecutionResult.Failed(violation.get()));
     }
     states.put(cell, newState);
+    writeListeners.get(cell).forEach(Runnable::run);
     if (hasClientKey(request)) {
       rememberedKeys.addKey(
           cell, request, /* applied= */ result instanceof ExecutionResult.Returned);

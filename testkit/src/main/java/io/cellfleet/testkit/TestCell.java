@@ -1,12 +1,12 @@
 package io.cellfleet.testkit;
 
 import io.cellfleet.api.MethodReference;
+import io.cellfleet.api.Principal;
 import io.cellfleet.core.proto.Precondition;
 import io.cellfleet.core.proto.VersionSet;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.executor.Empty;
 import java.io.Serializable;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Calls the commands and queries of one cell of a {@link TestFleet}, as in {@code
@@ -35,18 +35,12 @@ public final class TestCell<C> {
 
   private final TestFleet fleet;
   private final CellId cell;
+  private final CallOptions options;
 
-  /** Empty for none. */
-  private final String idempotencyKey;
-
-  private final @Nullable Precondition precondition;
-
-  TestCell(
-      TestFleet fleet, CellId cell, String idempotencyKey, @Nullable Precondition precondition) {
-    this.precondition = precondition;
+  TestCell(TestFleet fleet, CellId cell, CallOptions options) {
     this.fleet = fleet;
     this.cell = cell;
-    this.idempotencyKey = idempotencyKey;
+    this.options = options;
   }
 
   /**
@@ -56,7 +50,12 @@ public final class TestCell<C> {
    * where a fleet answers 410.
    */
   public TestCell<C> withIdempotencyKey(String key) {
-    return new TestCell<>(fleet, cell, key, precondition);
+    return new TestCell<>(fleet, cell, options.withIdempotencyKey(key));
+  }
+
+  /** Returns a handle whose calls have a scoped token of {@code principal} with every grant. */
+  public TestCell<C> withPrincipal(Principal principal) {
+    return new TestCell<>(fleet, cell, options.withPrincipal(principal));
   }
 
   /** Returns the cell's current {@code Cell-Version}. */
@@ -80,24 +79,34 @@ public final class TestCell<C> {
   }
 
   private TestCell<C> withPrecondition(Precondition.Builder newPrecondition) {
-    return new TestCell<>(fleet, cell, idempotencyKey, newPrecondition.build());
+    return new TestCell<>(fleet, cell, options.withPrecondition(newPrecondition.build()));
+  }
+
+  /** Subscribes to a query. Throws as a call of it does, except for a rejection. */
+  public <A extends Record, R> TestSubscription<R> subscribeToQuery(
+      ResultReference<C, A, R> query, A argument) {
+    return fleet.subscribeToQuery(cell, options, query, argument);
+  }
+
+  public <R> TestSubscription<R> subscribeToQuery(ResultReference.WithoutArgument<C, R> query) {
+    return fleet.subscribeToQuery(cell, options, query, new Empty());
   }
 
   @SuppressWarnings("unchecked") // R is the return type of the method.
   public <A extends Record, R> R callMethod(ResultReference<C, A, R> method, A argument) {
-    return (R) fleet.callMethod(cell.id(), idempotencyKey, precondition, method, argument);
+    return (R) fleet.callMethod(cell.id(), options, method, argument);
   }
 
   @SuppressWarnings("unchecked") // R is the return type of the method.
   public <R> R callMethod(ResultReference.WithoutArgument<C, R> method) {
-    return (R) fleet.callMethod(cell.id(), idempotencyKey, precondition, method, new Empty());
+    return (R) fleet.callMethod(cell.id(), options, method, new Empty());
   }
 
   public <A extends Record> void callMethod(MethodReference<C, A> method, A argument) {
-    fleet.callMethod(cell.id(), idempotencyKey, precondition, method, argument);
+    fleet.callMethod(cell.id(), options, method, argument);
   }
 
   public void callMethod(MethodReference.WithoutArgument<C> method) {
-    fleet.callMethod(cell.id(), idempotencyKey, precondition, method, new Empty());
+    fleet.callMethod(cell.id(), options, method, new Empty());
   }
 }

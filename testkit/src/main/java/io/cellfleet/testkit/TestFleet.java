@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.cell.subscription.SubscriptionErrors;
 import io.cellfleet.core.proto.Acknowledgement;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.ApplicationSchema;
@@ -27,6 +28,7 @@ import io.cellfleet.executor.ApplicationConfig;
 import io.cellfleet.executor.CellMethod;
 import io.cellfleet.executor.MethodKind;
 import io.cellfleet.executor.Names;
+import io.cellfleet.executor.Principals;
 import io.cellfleet.executor.SchemaGuard;
 import io.cellfleet.executor.TransactionRunner;
 import io.cellfleet.executor.codec.ValueCodec;
@@ -41,7 +43,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Cells in memory, run by the transaction, JSON, alarm and message code of a node.
@@ -118,11 +119,7 @@ public final class TestFleet {
   public <C> TestCell<C> getCell(Class<C> cellClass, String cellId) {
     String type = application.getTypeName(cellClass);
     Names.checkId("cell id", cellId);
-    return new TestCell<>(
-        this,
-        CellStates.getCellId(type, cellId),
-        /* idempotencyKey= */ "",
-        /* precondition= */ null);
+    return new TestCell<>(this, CellStates.getCellId(type, cellId), CallOptions.NONE);
   }
 
   /** Sets a value of {@code CellContext.getConfig}. The test kit ignores the environment. */
@@ -180,19 +177,46 @@ public final class TestFleet {
     return cells.getState(cell).version();
   }
 
-  Object callMethod(
-      String cellId,
-      String idempotencyKey,
-      @Nullable Precondition precondition,
-      Serializable reference,
-      Record argument) {
+  Object callMethod(String cellId, CallOptions options, Serializable reference, Record argument) {
     CellMethod method = application.resolveReference(reference);
+    return decodeResult(method, executeRequest(buildRequest(cellId, options, method, argument)));
+  }
+
+  @SuppressWarnings("unchecked") // R is the return type of the query.
+  <R> TestSubscription<R> subscribeToQuery(
+      CellId cell, CallOptions options, Serializable reference, Record argument) {
+    CellMethod method = application.resolveReference(reference);
+    checkArgument(method.getKind() == MethodKind.QUERY, "%s is not a @Query", method);
+    CellRequest.Builder request =
+        buildRequest(cell.id(), options, method, argument).setSubscribed(true);
+    var subscription =
+        new TestSubscription<R>(
+            () -> {
+              ByteString body = executeRequest(request);
+              SubscriptionErrors.findSizeViolation(body)
+                  .ifPresent(error -> {
+                    throw new IllegalStateException(error.getDetail());
+                  });
+              return body;
+            },
+            body -> (R) decodeResult(method, body));
+    cells.addWriteListener(cell, subscription::evaluateQuery);
+    return subscription;
+  }
+
+  private static Object decodeResult(CellMethod method, ByteString result) {
+    return new ValueCodec<>(method.getResultType()).decodeValue(result, "result");
+  }
+
+  private static CellRequest.Builder buildRequest(
+      String cellId, CallOptions options, CellMethod method, Record argument) {
     checkArgument(
         method.getKind() != MethodKind.HANDLER,
         "%s is a @Handler, which only an alarm or message can call",
         method);
     CellRequest.Builder request = method.createRequest(cellId, argument);
-    request.setIdempotencyKey(request.getCommand() ? idempotencyKey : "");
+    request.setIdempotencyKey(request.getCommand() ? options.idempotencyKey() : "");
+    Precondition precondition = options.precondition();
     if (precondition != null) {
       checkArgument(
           request.getCommand() || !precondition.hasIfNoneMatch(),
@@ -201,8 +225,10 @@ public final class TestFleet {
       request.setPrecondition(precondition);
     }
     RequestSizes.checkRequest(request);
-    ByteString result = executeRequest(request);
-    return new ValueCodec<>(method.getResultType()).decodeValue(result, "result");
+    if (options.principal() != null) {
+      Principals.addPrincipal(request, options.principal());
+    }
+    return request;
   }
 
   /** Delivers the first message of each pair of cells, and returns whether any succeeded. */

@@ -4,6 +4,7 @@ import io.cellfleet.server.ServerConfig;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.http.ApiCertificate;
 import io.cellfleet.server.http.BearerToken;
+import io.cellfleet.server.http.BrowserApi;
 import io.cellfleet.server.http.Dashboard;
 import java.io.IOException;
 import java.net.Inet4Address;
@@ -93,7 +94,8 @@ final class ListenerOptions extends OptionGroup {
     return null;
   }
 
-  ServerConfig createServerConfig(@Nullable ApiCertificate certificate) {
+  ServerConfig createServerConfig(
+      @Nullable ApiCertificate certificate, BrowserApi.Settings browsers) {
     return new ServerConfig(
         cellAddress,
         peerAddress,
@@ -105,7 +107,8 @@ final class ListenerOptions extends OptionGroup {
         PauseDetector.DEFAULT_THRESHOLD,
         !isLoadSheddingDisabled,
         certificate,
-        new Dashboard(dashboardOrigins));
+        new Dashboard(dashboardOrigins),
+        browsers);
   }
 
   private BearerToken readToken(String variable, InetSocketAddress address) {

@@ -9,6 +9,7 @@ import io.cellfleet.server.HeapPreallocator;
 import io.cellfleet.server.NodeServer;
 import io.cellfleet.server.ServerConfig;
 import io.cellfleet.server.http.ApiCertificate;
+import io.cellfleet.server.http.BrowserApi;
 import io.cellfleet.server.trace.TracerFactory;
 import io.cellfleet.server.warmup.WarmUp;
 import io.cellfleet.store.FaultSettings;
@@ -49,6 +50,7 @@ final class NodeCommand implements Callable<Integer> {
   @Mixin NodeOptions node;
   @Mixin AppConfigOptions appConfig;
   @Mixin ListenerOptions listeners;
+  @Mixin BrowserOptions browserOptions;
 
   @Option(
       names = "--log-format",
@@ -98,8 +100,9 @@ final class NodeCommand implements Callable<Integer> {
           node.applicationJars = jars;
           return createNodeFactory();
         };
-    try (ApiCertificate certificate = listeners.loadCertificate()) {
-      ServerConfig config = listeners.createServerConfig(certificate);
+    try (ApiCertificate certificate = listeners.loadCertificate();
+        BrowserApi.Settings browsers = browserOptions.loadSettings()) {
+      ServerConfig config = listeners.createServerConfig(certificate, browsers);
       new ReloadingNode(node.applicationJars, snapshotRoot, loader, config, signal).serveBuilds();
     }
   }
@@ -117,7 +120,9 @@ final class NodeCommand implements Callable<Integer> {
       FleetNodeFactory factory = createNodeFactory().withWarmUpCondition(warmedUp::isDone);
       warmUp.preloadClasses(factory.application());
       try (ApiCertificate certificate = listeners.loadCertificate();
-          NodeServer server = NodeServer.bind(listeners.createServerConfig(certificate), factory)) {
+          BrowserApi.Settings browsers = browserOptions.loadSettings();
+          NodeServer server =
+              NodeServer.bind(listeners.createServerConfig(certificate, browsers), factory)) {
         heapPreallocated.join();
         if (!signal.isDone()) {
           logJoin(server);

@@ -64,12 +64,17 @@ public final class BearerToken {
     return isPresentIn(request) ? Optional.empty() : Optional.of(UNAUTHORIZED);
   }
 
-  boolean isPresentIn(HttpRequest request) {
+  /** Returns the bearer token in the {@code Authorization} header of {@code request}. */
+  static Optional<String> findValue(HttpRequest request) {
     String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-    if (!header.regionMatches(/* ignoreCase= */ true, 0, SCHEME, 0, SCHEME.length())) {
-      return false;
-    }
-    byte[] actual = header.substring(SCHEME.length()).strip().getBytes(ISO_8859_1);
+    return header.regionMatches(/* ignoreCase= */ true, 0, SCHEME, 0, SCHEME.length())
+        ? Optional.of(header.substring(SCHEME.length()).strip())
+        : Optional.empty();
+  }
+
+  boolean isPresentIn(HttpRequest request) {
+    // No accepted value is empty.
+    byte[] actual = findValue(request).orElse("").getBytes(ISO_8859_1);
     for (byte[] expected : acceptedValues) {
       // The comparison's duration depends only on the length of its first argument.
       if (MessageDigest.isEqual(actual, expected)) {

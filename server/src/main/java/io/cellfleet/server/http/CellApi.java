@@ -32,6 +32,7 @@ public final class CellApi implements HttpApi {
   private final Supplier<byte[]> openApiJson;
   private final Scheduler scheduler;
   private final BearerToken token;
+  private final List<String> corsOrigins;
   private final RoutesEndpoint routes;
   private final MethodRouter methods;
 
@@ -40,14 +41,18 @@ public final class CellApi implements HttpApi {
       Application application,
       Scheduler scheduler,
       BearerToken token,
+      CorsPolicy cors,
+      EventStreams streams,
       RequestTracer tracer) {
     this.node = node;
     this.openApiJson = Suppliers.memoize(() -> OpenApiDocument.encodeDocument(application));
     this.scheduler = scheduler;
     this.token = token;
+    this.corsOrigins = cors.listOrigins();
     this.routes = new RoutesEndpoint(node);
     this.methods =
-        new MethodRouter(node, application, new CellCalls(node, tracer, application.getTracer()));
+        new MethodRouter(
+            node, application, new CellCalls(node, tracer, application.getTracer()), streams);
   }
 
   @Override
@@ -63,7 +68,10 @@ public final class CellApi implements HttpApi {
       return routeGet(
           request, target, new Route.Ping("{\"fleetId\":\"%s\"}".formatted(node.getFleetId())));
     }
-    Optional<Problem> refusal = token.findRefusal(request, /* trustedOrigins= */ List.of());
+    if (request instanceof ScopedRequest) {
+      return methods.routeCell(request, target);
+    }
+    Optional<Problem> refusal = token.findRefusal(request, corsOrigins);
     if (refusal.isPresent()) {
       return refusal.get();
     }

@@ -86,12 +86,16 @@ final class ConnectionGroup {
 
   /**
    * Counts {@code connection} as authenticated. At the limit it replaces the connection that has
-   * been idle longest, and returns false if none is idle.
+   * been idle longest, and returns false if none is idle. Connections with scoped tokens have a
+   * lower limit, and replace only each other.
    */
   boolean tryAdmitConnection(HttpConnection connection) {
-    if (authenticatedConnections.size() >= maxAuthenticatedCount.getAsInt()) {
+    int limit = maxAuthenticatedCount.getAsInt();
+    if (authenticatedConnections.size() >= (connection.isScoped() ? limit - limit / 8 : limit)) {
       Optional<HttpConnection> idle =
-          authenticatedConnections.stream().filter(HttpConnection::isIdle).findFirst();
+          authenticatedConnections.stream()
+              .filter(other -> other.isIdle() && (other.isScoped() || !connection.isScoped()))
+              .findFirst();
       if (idle.isEmpty()) {
         return false;
       }
@@ -134,7 +138,8 @@ final class ConnectionGroup {
   private void sweepBusyConnections() {
     previousSweepNanos = lastSweepNanos;
     lastSweepNanos = System.nanoTime();
-    busyConnections.removeIf(connection -> connection.isIdle() || connection.isClosed());
+    busyConnections.removeIf(
+        connection -> connection.isIdle() || connection.isClosed() || connection.isStreaming());
     List.copyOf(busyConnections).forEach(connection -> connection.checkTimeouts(lastSweepNanos));
   }
 }

@@ -95,7 +95,7 @@ public final class Dashboard {
       case Route.Endpoint endpoint ->
           (Route.Endpoint)
               body -> endpoint.serve(body).thenApply(response -> addHeaders(response, headers));
-      case Route.Handler _, Route.Ping _ ->
+      case Route.Handler _, Route.Ping _, Route.Filtered _, EventStreamRoute _ ->
           throw new IllegalArgumentException("Expected an admin route");
     };
   }

@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.cellfleet.core.spi.memory.MemoryPool;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -13,6 +14,8 @@ import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request, from its headers until its response.
@@ -37,6 +40,8 @@ final class Exchange {
   final boolean isKeepAliveDefault;
   final boolean isAuthenticated;
   final boolean isRetry;
+  final boolean hasScopedToken;
+  final UnaryOperator<FullHttpResponse> responseFilter;
   final RequestLabels labels;
   boolean awaitsContinue;
   boolean dispatched;
@@ -51,12 +56,22 @@ final class Exchange {
   private final int uriBytes;
   private final List<String> contentEncodings;
   private Route route;
+  private @Nullable Runnable permitReleaser;
   private ByteString body = ByteString.EMPTY;
 
   /** Whether it holds one of the budget's request permits. */
   private boolean counted;
 
-  Exchange(HttpRequest request, Route route, HttpLimits limits, RequestBudget budget) {
+  Exchange(HttpRequest request, Route outerRoute, HttpLimits limits, RequestBudget budget) {
+    if (outerRoute instanceof Route.Filtered filtered) {
+      this.route = filtered.route();
+      this.responseFilter = filtered.responseFilter();
+      this.permitReleaser = filtered.permitReleaser();
+    } else {
+      this.route = outerRoute;
+      this.responseFilter = UnaryOperator.identity();
+    }
+    this.hasScopedToken = permitReleaser != null;
     this.isHead = request.method().equals(HttpMethod.HEAD);
     this.isKeepAliveDefault = request.protocolVersion().isKeepAliveDefault();
     this.isAuthenticated = route.isAuthenticated();
@@ -66,7 +81,6 @@ final class Exchange {
     this.uriBytes = request.uri().length();
     this.contentEncodings =
         route.isAuthenticated() ? ContentEncoding.listEncodings(request) : List.of();
-    this.route = route;
     this.limits = limits;
     this.budget = budget;
     this.reservation = budget.bytes.openReservation();
@@ -133,8 +147,16 @@ final class Exchange {
     releaseBudget();
   }
 
+  /** Returns the action that releases the permit of the token's subject, if it has not run. */
+  Runnable takePermit() {
+    Runnable releaser = permitReleaser;
+    permitReleaser = null;
+    return releaser == null ? () -> {} : releaser;
+  }
+
   /** Idempotent. */
   void releaseBudget() {
+    takePermit().run();
     reservation.close();
     if (counted) {
       counted = false;

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -54,6 +55,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private final DuplexChannel channel;
   private final ResponseWriter writer;
   private final RequestPipeline pipeline;
+
+  /** Has the rest of the connection, and its own timeouts. */
+  private @Nullable EventStream stream;
+
+  /** Whether all authenticated requests have had a scoped token. */
+  private boolean isScoped = true;
+
   private boolean isFirstRead = true;
   private boolean isAuthenticated;
   private long decoderBytes;
@@ -90,6 +98,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
         && !writer.hasUnsentResponses();
   }
 
+  boolean isStreaming() {
+    return stream != null;
+  }
+
+  boolean isScoped() {
+    return isScoped;
+  }
+
+  void startStream(EventStream newStream) {
+    stream = newStream;
+    newStream.start();
+  }
+
   boolean isClosed() {
     return !channel.isOpen();
   }
@@ -109,7 +130,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
    * however long, takes that response for its own. A new connection may still send one request.
    */
   void advanceStop(long nowNanos) {
-    if (isIdle()) {
+    if (stream != null) {
+      stream.endForStop();
+    } else if (isIdle()) {
       if (hasResponded
           || nowNanos - writer.getLastProgressNanos() >= FIRST_REQUEST_TIMEOUT.toNanos()) {
         pipeline.stopAcceptingRequests();
@@ -122,6 +145,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   }
 
   void checkTimeouts(long nowNanos) {
+    if (stream != null) {
+      return;
+    }
     pipeline.expireRunningRequest(nowNanos);
     Exchange receiving = pipeline.getReceivingRequest();
     Duration transferTimeout = server.limits.transferTimeout();
@@ -141,6 +167,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
     if (message instanceof HttpRequest request && pipeline.acceptsRequests()) {
       Exchange exchange = pipeline.addRequest(request);
+      isScoped &= exchange.hasScopedToken || !exchange.isAuthenticated;
       if (exchange.isAuthenticated && !isAuthenticated) {
         admitConnection(exchange);
       }
@@ -167,7 +194,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       pipeline.abortInput(ConnectionProblems.INCOMPLETE_BODY);
-      if (!pipeline.hasUnansweredRequests()) {
+      if (stream != null) {
+        channel.close();
+      } else if (!pipeline.hasUnansweredRequests()) {
         writer.finishOutput();
       }
     } else if (event instanceof SslHandshakeCompletionEvent handshake

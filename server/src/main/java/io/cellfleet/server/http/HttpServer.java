@@ -175,7 +175,9 @@ public final class HttpServer {
     ConnectionGroup group = requireNonNull(groups.get(channel.eventLoop()));
     var connection = new HttpConnection(this, group, (DuplexChannel) channel);
     group.addConnection(connection, channel);
-    channel.pipeline().addLast(new RequestDecoder(connection), connection);
+    channel.pipeline().addLast(new RequestDecoder(connection));
+    api.createRequestHandlers().forEach(channel.pipeline()::addLast);
+    channel.pipeline().addLast(connection);
     if (certificate != null) {
       TlsChannels.installHandler(channel, certificate.createHandler(channel));
     }

@@ -6,11 +6,13 @@ import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.Node;
+import io.cellfleet.core.cell.routing.ClientRequest;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.executor.Application;
 import io.cellfleet.executor.CellMethod;
 import io.cellfleet.executor.MethodKind;
 import io.cellfleet.executor.Names;
+import io.cellfleet.executor.Principals;
 import io.cellfleet.executor.RequestLimits;
 import io.cellfleet.executor.codec.DecimalQuoter;
 import io.cellfleet.executor.codec.PercentEncoding;
@@ -44,7 +46,13 @@ final class MethodRouter {
           HttpResponseStatus.BAD_REQUEST,
           "invalid_argument",
           "Expected a command's argument in the JSON body, got a query string");
-  private static final Problem QUERY_WITH_BODY =
+  private static final Problem MISSING_GRANT =
+      new Problem(
+          HttpResponseStatus.FORBIDDEN,
+          "not_granted",
+          "The token has no grant for this path; expected /v1/cells/{type}/{id}/{method} of one of its grants");
+
+  static final Problem QUERY_WITH_BODY =
       new Problem(
           HttpResponseStatus.BAD_REQUEST,
           "invalid_argument",
@@ -68,9 +76,11 @@ final class MethodRouter {
 
   private final Application application;
   private final CellCalls calls;
+  private final EventStreams streams;
   private final MethodRefusals refusals;
 
-  MethodRouter(Node node, Application application, CellCalls calls) {
+  MethodRouter(Node node, Application application, CellCalls calls, EventStreams streams) {
+    this.streams = streams;
 
     this.application = application;
     this.calls = calls;
@@ -88,10 +98,13 @@ final class MethodRouter {
             ? SEGMENT_SPLITTER.splitToList(target.path().substring(PATH_PREFIX.length()))
             : List.of();
     if (segments.size() != 3) {
-      return new Problem(
-          HttpResponseStatus.NOT_FOUND,
-          "unknown_route",
-          "Expected the path /v1/cells/{type}/{id}/{method}, got '%s'".formatted(target.path()));
+      return request instanceof ScopedRequest
+          ? MISSING_GRANT
+          : new Problem(
+              HttpResponseStatus.NOT_FOUND,
+              "unknown_route",
+              "Expected the path /v1/cells/{type}/{id}/{method}, got '%s'"
+                  .formatted(target.path()));
     }
     CellRequest.Builder cellRequest = CellRequest.newBuilder();
     try {
@@ -110,6 +123,11 @@ final class MethodRouter {
     } catch (IllegalArgumentException e) {
       return new Problem(
           HttpResponseStatus.BAD_REQUEST, "invalid_id", String.valueOf(e.getMessage()));
+    }
+    if (request instanceof ScopedRequest scoped
+        && !scoped.permitsCall(
+            cellRequest.getType(), cellRequest.getId(), cellRequest.getMethod())) {
+      return MISSING_GRANT;
     }
     TraceParent.parseTraceId(request.headers().getAll(TRACEPARENT))
         .ifPresent(traceId -> {
@@ -153,6 +171,10 @@ final class MethodRouter {
                       type, method, body -> calls.prepareCall(cellRequest, body, deadline, quoter)))
           : COMMAND_WITH_QUERY_STRING;
     }
+    if (EventStreamRoute.isRequested(request)) {
+      return routeSubscription(request, cellRequest, query);
+    }
+    addPrincipal(request, cellRequest);
     return new Route.MethodCall(
         type,
         method,
@@ -165,6 +187,27 @@ final class MethodRouter {
                     _ ->
                         CompletableFuture.completedFuture(
                             new Call.Result(0, QUERY_WITH_BODY::toResponse))));
+  }
+
+  /** Subscribers share the query, so it has neither a trace nor a principal. */
+  private Route routeSubscription(
+      HttpRequest request, CellRequest.Builder cellRequest, String query) {
+    cellRequest
+        .clearTraceId()
+        .clearTraceParent()
+        .setSubscribed(true)
+        .setArgument(ByteString.copyFrom(query, ISO_8859_1));
+    return new EventStreamRoute(
+        streams,
+        ClientRequest.of(cellRequest.build()),
+        request instanceof ScopedRequest scoped ? scoped.createAuthorization() : null);
+  }
+
+  /** Call it after setting the idempotency key. */
+  private static void addPrincipal(HttpRequest request, CellRequest.Builder cellRequest) {
+    if (request instanceof ScopedRequest scoped) {
+      Principals.addPrincipal(cellRequest, scoped.getClaims().principal());
+    }
   }
 
   private Route refuseMethod(
@@ -218,6 +261,7 @@ final class MethodRouter {
       }
       cellRequest.setIdempotencyKey(key);
     }
+    addPrincipal(request, cellRequest);
     List<String> deadlines = request.headers().getAll(CELL_DEADLINE);
     Long deadlineDateSeconds =
         deadlines.isEmpty() ? Long.valueOf(Long.MAX_VALUE) : Longs.tryParse(deadlines.getFirst());

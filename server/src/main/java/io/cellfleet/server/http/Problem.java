@@ -53,6 +53,17 @@ record Problem(HttpResponseStatus status, String code, String detail, Map<String
     return new Problem(status, code, detail, allHeaders);
   }
 
+  /**
+   * Returns this problem for a caller with a scoped token, which must not learn an exception's
+   * message or an object's key.
+   */
+  Problem withoutInternalDetail() {
+    return status.code() == 500 || (status.code() == 503 && !code.equals("node_stopping"))
+        ? new Problem(
+            status, code, "Details are only given to a caller with the API token", headers)
+        : this;
+  }
+
   boolean isRetryable() {
     return status.code() == 429 || status.code() == 503 || status.code() == 504;
   }

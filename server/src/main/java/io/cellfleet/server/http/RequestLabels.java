@@ -13,8 +13,12 @@ public record RequestLabels(boolean isCommand, String type, String method) {
 
   static RequestLabels forRequest(HttpMethod httpMethod, Route route) {
     boolean isCommand = httpMethod.equals(HttpMethod.POST);
-    return route instanceof Route.MethodCall call
-        ? new RequestLabels(isCommand, call.type(), call.method())
-        : forNoMethod(isCommand);
+    return switch (route) {
+      case Route.MethodCall call -> new RequestLabels(isCommand, call.type(), call.method());
+      case EventStreamRoute stream ->
+          new RequestLabels(
+              isCommand, stream.query().request().getType(), stream.query().request().getMethod());
+      default -> forNoMethod(isCommand);
+    };
   }
 }

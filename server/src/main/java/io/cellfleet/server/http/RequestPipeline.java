@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -141,13 +142,40 @@ final class RequestPipeline {
                 exchange,
                 Responses.createJson(HttpResponseStatus.OK, Unpooled.copiedBuffer(json, UTF_8)));
         case ProblemResponse response -> sendResponse(exchange, response.retain());
-        case Route.Handler _ when exchange.equals(receiving) -> {
+        case Route.Filtered _ ->
+            throw new IllegalStateException("Exchange unwraps a filtered route");
+        case Route.Handler _, EventStreamRoute _ when exchange.equals(receiving) -> {
           sendContinueIfAwaited(exchange);
           return;
         }
         case Route.Handler handler -> dispatchRequest(exchange, handler);
+        case EventStreamRoute route -> startStream(exchange, route);
       }
     }
+  }
+
+  /** Gives the connection to a stream, or refuses {@code exchange}. Later requests are dropped. */
+  private void startStream(Exchange exchange, EventStreamRoute route) {
+    Optional<Problem> refusal;
+    if (!exchange.getBody().isEmpty()) {
+      refusal = Optional.of(MethodRouter.QUERY_WITH_BODY);
+    } else if (server.isStopping()) {
+      refusal = Optional.of(ConnectionProblems.NODE_STOPPING);
+    } else if (server.admissionQueue.isFull()) {
+      refusal = Optional.of(ConnectionProblems.OVERLOADED);
+    } else {
+      refusal =
+          route.streams().acquireStream(server.limits.connections().maxAuthenticated().getAsInt());
+    }
+    if (refusal.isPresent()) {
+      exchange.refuse(refusal.get());
+      return;
+    }
+    Runnable permitReleaser = exchange.takePermit();
+    var _ = channel.closeFuture().addListener(_ -> permitReleaser.run());
+    dropWaitingRequests();
+    connection.startStream(
+        new EventStream(server, channel, group.responseExecutor, route, exchange));
   }
 
   private void sendContinueIfAwaited(Exchange exchange) {

@@ -68,7 +68,11 @@ final class ResponseWriter {
     ByteBuf encoded;
     try {
       encoded =
-          encodeResponse(channel.alloc(), response, isLast ? "close" : keepAlive, exchange.isHead);
+          encodeResponse(
+              channel.alloc(),
+              exchange.responseFilter.apply(response),
+              isLast ? "close" : keepAlive,
+              exchange.isHead);
     } catch (OutOfMemoryError e) {
       // The client would take the next response for this one.
       channel.close();

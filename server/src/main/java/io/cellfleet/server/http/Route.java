@@ -3,9 +3,12 @@ package io.cellfleet.server.http;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** What answers a request: a {@link Problem}, which needs no body, or a {@link Handler}. */
-public sealed interface Route permits Problem, ProblemResponse, Route.Ping, Route.Handler {
+public sealed interface Route
+    permits Problem, ProblemResponse, Route.Ping, Route.Handler, Route.Filtered, EventStreamRoute {
   /** Returns whether only a request that has passed its listener's token check gets this route. */
   default boolean isAuthenticated() {
     return this instanceof Handler && !(this instanceof PublicEndpoint);
@@ -13,6 +16,19 @@ public sealed interface Route permits Problem, ProblemResponse, Route.Ping, Rout
 
   /** Answered on the I/O loop, so its latency is that of the network and the machine alone. */
   record Ping(String json) implements Route {}
+
+  /**
+   * Wraps {@code route}, whose response, or whatever refusal replaces it, passes {@code
+   * responseFilter}.
+   *
+   * @param permitReleaser runs once when the request has ended. It is null unless the request has a
+   *     valid scoped token.
+   */
+  record Filtered(
+      Route route,
+      UnaryOperator<FullHttpResponse> responseFilter,
+      @Nullable Runnable permitReleaser)
+      implements Route {}
 
   /** A route that needs the request's body and the event loop. */
   non-sealed interface Handler extends Route {

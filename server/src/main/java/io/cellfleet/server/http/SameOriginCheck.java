@@ -27,13 +27,17 @@ record SameOriginCheck(List<String> hostNames) {
               "localhost, an IP address or the listener's name"));
     }
     String origin = request.headers().get(HttpHeaderNames.ORIGIN);
-    return origin == null
-            || Ascii.equalsIgnoreCase(origin, "http://" + authority)
-            || Ascii.equalsIgnoreCase(origin, "https://" + authority)
-            || trustedOrigins.contains(origin)
+    return origin == null || isOwnOrigin(request, origin) || trustedOrigins.contains(origin)
         ? Optional.empty()
         : Optional.of(
             createProblem("foreign_origin", "Origin", origin, "the listener's own origin"));
+  }
+
+  /** Returns whether {@code origin} has the request's {@code Host}. */
+  static boolean isOwnOrigin(HttpRequest request, String origin) {
+    String authority = request.headers().get(HttpHeaderNames.HOST, "");
+    return Ascii.equalsIgnoreCase(origin, "http://" + authority)
+        || Ascii.equalsIgnoreCase(origin, "https://" + authority);
   }
 
   private boolean isOwnAuthority(String authority) {

@@ -10,13 +10,11 @@ import io.cellfleet.api.Command;
 import io.cellfleet.api.Query;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.spi.ExecutionResult;
-import io.cellfleet.core.spi.JvmMonitor;
 import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.executor.Application;
 import io.cellfleet.executor.TransactionRunner;
 import io.cellfleet.server.testing.FakeNode;
 import io.cellfleet.server.testing.TestConfigs;
-import io.cellfleet.server.trace.RequestTracer;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
@@ -66,12 +64,11 @@ final class DecimalResultTest extends HttpServerFixture {
     node.clientHandler = _ -> completedFuture(result);
     startServer(
         TestConfigs.HTTP_LIMITS,
-        new CellApi(
-            node,
-            Application.fromClasses(List.of(Account.class)),
+        node.createCellApi(
             loop,
             BearerToken.NONE,
-            new RequestTracer(loop, JvmMonitor.NONE, (_, _) -> {})));
+            Application.fromClasses(List.of(Account.class)),
+            node.createStreams(0)));
   }
 
   @ParameterizedTest

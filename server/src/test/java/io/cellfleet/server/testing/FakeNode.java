@@ -14,6 +14,8 @@ import io.cellfleet.core.NodeReport;
 import io.cellfleet.core.OwnerRoutes;
 import io.cellfleet.core.cell.routing.ClientRequest;
 import io.cellfleet.core.cell.routing.ClientResponse;
+import io.cellfleet.core.cell.subscription.Subscriber;
+import io.cellfleet.core.cell.subscription.Subscription;
 import io.cellfleet.core.operations.rollout.GateDecision;
 import io.cellfleet.core.operations.rollout.GateQuery;
 import io.cellfleet.core.proto.CellReply;
@@ -26,21 +28,29 @@ import io.cellfleet.core.shard.activity.MethodTotals;
 import io.cellfleet.core.spi.JvmMonitor;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.spi.Scheduler;
+import io.cellfleet.core.spi.memory.MemoryPool;
 import io.cellfleet.core.storage.restore.RestoreRecordStore;
 import io.cellfleet.executor.Application;
 import io.cellfleet.server.http.BearerToken;
 import io.cellfleet.server.http.CellApi;
+import io.cellfleet.server.http.CorsPolicy;
+import io.cellfleet.server.http.EventStreams;
 import io.cellfleet.server.trace.RequestTracer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 
 /** Records its requests and, by default, echoes them. Its fields may be used from any thread. */
 public final class FakeNode implements Node {
+  /** Those that have not been cancelled. A test sends their events on the event loop. */
+  public final Set<Subscriber> subscribers = ConcurrentHashMap.newKeySet();
+
   public static final long DATE_SECONDS = 1_800_000_000;
 
   public static final Application APPLICATION = Application.fromClasses(List.of(Cart.class));
@@ -81,11 +91,22 @@ public final class FakeNode implements Node {
   }
 
   public CellApi createCellApi(Scheduler scheduler, BearerToken token) {
+    return createCellApi(scheduler, token, APPLICATION, createStreams(Integer.MAX_VALUE));
+  }
+
+  public EventStreams createStreams(int maxStreamCount) {
+    return new EventStreams(this, new MemoryPool(64 << 20), maxStreamCount);
+  }
+
+  public CellApi createCellApi(
+      Scheduler scheduler, BearerToken token, Application application, EventStreams streams) {
     return new CellApi(
         this,
-        APPLICATION,
+        application,
         scheduler,
         token,
+        CorsPolicy.NONE,
+        streams,
         new RequestTracer(scheduler, JvmMonitor.NONE, (_, _) -> {}));
   }
 
@@ -118,6 +139,13 @@ public final class FakeNode implements Node {
     var handler = clientHandler;
     clientRequests.add(request.request());
     return handler.apply(request.request()).thenApply(ClientResponse::of);
+  }
+
+  @Override
+  public Subscription subscribe(ClientRequest query, Subscriber subscriber) {
+    clientRequests.add(query.request());
+    subscribers.add(subscriber);
+    return () -> subscribers.remove(subscriber);
   }
 
   @Override

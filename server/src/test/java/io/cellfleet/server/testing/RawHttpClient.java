@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -87,6 +88,15 @@ public final class RawHttpClient implements AutoCloseable {
     }
     int length = Integer.parseInt(headers.getOrDefault("Content-Length", "0"));
     return new Response(status, headers, new String(input.readNBytes(length), UTF_8));
+  }
+
+  /** Returns the lines of the next server-sent event. */
+  public String readEvent() throws IOException {
+    var lines = new StringJoiner("\n");
+    for (String line = readLine(); !line.isEmpty(); line = readLine()) {
+      lines.add(line);
+    }
+    return lines.toString();
   }
 
   public boolean hasUnreadInput() throws IOException {

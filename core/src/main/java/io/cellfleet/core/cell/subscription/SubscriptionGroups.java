@@ -81,7 +81,7 @@ public final class SubscriptionGroups {
     this.finalized = finalized;
   }
 
-  /** Subscribes to {@code query}, whose request has {@code subscribed} set and no trace. */
+  /** Subscribes to {@code query}, whose request is marked as subscribed and has no trace. */
   public Subscription subscribe(ClientRequest query, Subscriber subscriber) {
     if (!finalized.getAsBoolean()) {
       subscriber.acceptFailure(SubscriptionErrors.NOT_FINALIZED);

@@ -1,0 +1,72 @@
+package io.cellfleet.server.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.cellfleet.core.proto.CellReply;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Encodes server-sent events. Their data is compact JSON, which has no line break. */
+final class EventEncoder {
+  static final String CONTENT_TYPE = "text/event-stream";
+
+  private EventEncoder() {}
+
+  /** Returns the head of a stream. The end of the connection ends its body. */
+  static FullHttpResponse createHead() {
+    FullHttpResponse head =
+        Responses.create(HttpResponseStatus.OK, CONTENT_TYPE, Unpooled.EMPTY_BUFFER);
+    // nginx would otherwise hold events until its buffer is full.
+    head.headers().remove("Content-Length").add("X-Accel-Buffering", "no");
+    return head;
+  }
+
+  /**
+   * Returns a stream whose only event is the retryable {@code problem}. An {@code EventSource}
+   * would never reconnect after the problem's own status.
+   */
+  static FullHttpResponse createRefusal(Problem problem) {
+    return Responses.create(HttpResponseStatus.OK, CONTENT_TYPE, encodeProblem(problem));
+  }
+
+  /**
+   * Returns a random delay, so that the clients of a failed cell do not reconnect together. A
+   * stopping node ends its streams one by one, and other nodes are ready, so that delay is short.
+   */
+  private static int chooseRetryMillis(Problem problem) {
+    return problem.equals(ConnectionProblems.NODE_STOPPING)
+        ? ThreadLocalRandom.current().nextInt(20, 100)
+        : ThreadLocalRandom.current().nextInt(500, 2_000);
+  }
+
+  static ByteBuf encodeResult(ByteBufAllocator allocator, CellReply result) {
+    String prefix =
+        "id: "
+            + result.getVersion()
+            + (result.getRejected() ? "\nevent: rejection" : "")
+            + "\ndata: ";
+    ByteBuf event = allocator.ioBuffer(prefix.length() + result.getBody().size() + 2);
+    event.writeCharSequence(prefix, US_ASCII);
+    result.getBody().asReadOnlyByteBufferList().forEach(event::writeBytes);
+    return event.writeByte('\n').writeByte('\n');
+  }
+
+  static ByteBuf encodeProblem(Problem problem) {
+    return Unpooled.wrappedBuffer(
+        encodeText("event: problem\nretry: " + chooseRetryMillis(problem) + "\ndata: "),
+        problem.toResponse().content(),
+        encodeText("\n\n"));
+  }
+
+  static ByteBuf encodeComment() {
+    return encodeText(":\n\n");
+  }
+
+  private static ByteBuf encodeText(String text) {
+    return Unpooled.wrappedBuffer(text.getBytes(US_ASCII));
+  }
+}

@@ -1,0 +1,138 @@
+package io.cellfleet.server.http;
+
+import com.google.common.base.Splitter;
+import io.cellfleet.server.token.TokenVerifier;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Replaces each request that has a scoped token by a {@link ScopedRequest}.
+ *
+ * <p>Invariant: input keeps its order. While a token is being verified, the socket is not read, and
+ * the rest of the last read waits here.
+ *
+ * <p>Not thread-safe. The channel's I/O loop owns each instance.
+ */
+final class ScopedTokenHandler extends ChannelInboundHandlerAdapter {
+  private static final String PARAMETER_PREFIX = "access_token=";
+
+  /** A JSON Web Token starts with the Base64 encoding of an opening brace and a quotation mark. */
+  private static final String JWT_PREFIX = "ey";
+
+  /** A token, and the request's URI without it. */
+  private record Credential(String token, String uri) {}
+
+  private final TokenVerifier verifier;
+  private final BearerToken apiToken;
+  private final Queue<Object> waitingInput = new ArrayDeque<>(0);
+  private boolean isVerifying;
+
+  ScopedTokenHandler(TokenVerifier verifier, BearerToken apiToken) {
+    this.verifier = verifier;
+    this.apiToken = apiToken;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    waitingInput.add(message);
+    passInput(context);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      channelRead(context, event);
+    } else {
+      context.fireUserEventTriggered(event);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    waitingInput.forEach(ReferenceCountUtil::release);
+    waitingInput.clear();
+    context.fireChannelInactive();
+  }
+
+  private void passInput(ChannelHandlerContext context) {
+    while (!isVerifying && !waitingInput.isEmpty()) {
+      switch (waitingInput.remove()) {
+        case ChannelInputShutdownEvent event -> context.fireUserEventTriggered(event);
+        case HttpRequest request when request.decoderResult().isSuccess() ->
+            findCredential(request)
+                .ifPresentOrElse(
+                    credential -> verifyRequest(context, request, credential),
+                    () -> context.fireChannelRead(request));
+        case Object other -> context.fireChannelRead(other);
+      }
+    }
+  }
+
+  private void verifyRequest(
+      ChannelHandlerContext context, HttpRequest request, Credential credential) {
+    CompletableFuture<ScopedRequest> verified =
+        verifier
+            .verifyToken(credential.token())
+            .thenApply(verification ->
+                new ScopedRequest(request, credential.uri(), verification, verifier));
+    if (verified.isDone()) {
+      context.fireChannelRead(verified.join());
+      return;
+    }
+    isVerifying = true;
+    context.channel().config().setAutoRead(false);
+    var _ = verified.thenAcceptAsync(scoped -> resumeInput(context, scoped), context.executor());
+  }
+
+  private void resumeInput(ChannelHandlerContext context, ScopedRequest request) {
+    isVerifying = false;
+    if (context.channel().isOpen()) {
+      context.fireChannelRead(request);
+      passInput(context);
+      context.fireChannelReadComplete();
+      context.channel().config().setAutoRead(!isVerifying);
+    }
+  }
+
+  private Optional<Credential> findCredential(HttpRequest request) {
+    if (request.headers().contains(HttpHeaderNames.AUTHORIZATION)) {
+      return BearerToken.findValue(request)
+          .filter(token -> token.startsWith(JWT_PREFIX) && !apiToken.isPresentIn(request))
+          .map(token -> new Credential(token, request.uri()));
+    }
+    return EventStreamRoute.isRequested(request) ? findParameter(request.uri()) : Optional.empty();
+  }
+
+  /** An {@code EventSource} cannot set a header. A token has no character that needs encoding. */
+  private static Optional<Credential> findParameter(String uri) {
+    int queryIndex = uri.indexOf('?') + 1;
+    if (queryIndex == 0) {
+      return Optional.empty();
+    }
+    List<String> tokens = new ArrayList<>();
+    List<String> otherParameters = new ArrayList<>();
+    for (String parameter : Splitter.on('&').split(uri.substring(queryIndex))) {
+      if (parameter.startsWith(PARAMETER_PREFIX)) {
+        tokens.add(parameter.substring(PARAMETER_PREFIX.length()));
+      } else {
+        otherParameters.add(parameter);
+      }
+    }
+    return tokens.size() == 1
+        ? Optional.of(
+            new Credential(
+                tokens.getFirst(),
+                uri.substring(0, queryIndex) + String.join("&", otherParameters)))
+        : Optional.empty();
+  }
+}
