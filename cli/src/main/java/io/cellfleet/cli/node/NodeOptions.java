@@ -101,9 +101,9 @@ final class NodeOptions extends OptionGroup {
   @Option(
       names = "--commit-interval",
       paramLabel = "DURATION",
-      defaultValue = "2ms",
+      defaultValue = "2.7ms",
       description =
-          "The least time between the PUTs of a shared log. Longer is cheaper and slower.")
+          "The least time between the segments of a shared log. Longer is cheaper and slower.")
   Duration commitInterval;
 
   @Option(

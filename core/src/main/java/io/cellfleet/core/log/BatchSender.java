@@ -93,7 +93,7 @@ final class BatchSender {
     return pending.confirmation();
   }
 
-  /** Returns whether {@code batch}, which has no records, reaches the bucket in one attempt. */
+  /** Returns whether {@code batch}, which has no records, is confirmed in one attempt. */
   CompletableFuture<Boolean> sendBarrier(LogBatch batch) {
     return callWriter(listTargetLogs().getLast(), batch, scope.readNanos())
         .thenApply(AppendOutcome.DURABLE::equals);

@@ -81,8 +81,7 @@ public final class CommitLog {
   }
 
   /**
-   * Returns whether a batch that is sent after this call reaches the bucket. An idle log refuses a
-   * batch without records.
+   * Returns whether a log's writer confirms a barrier or a batch that is sent after this call.
    */
   CompletableFuture<Boolean> appendBarrier() {
     sendTask.requestRun();
@@ -132,9 +131,14 @@ public final class CommitLog {
     LogBatch batch = unsentRecords.build();
     unsentRecords.clearRecords();
     long batchNumber = nextBatchNumber++;
-    if (batch.getRecordsCount() == 0) {
+    // A barrier has a call of its own, because the writer confirms it sooner than records.
+    if (barriers.containsKey(batchNumber)) {
       scope.spawn(
-          sender.sendBarrier(batch).thenAccept(durable -> finishBarrier(batchNumber, durable)));
+          sender
+              .sendBarrier(unsentRecords.build())
+              .thenAccept(durable -> finishBarrier(batchNumber, durable)));
+    }
+    if (batch.getRecordsCount() == 0) {
       return;
     }
     CompletableFuture<Void> commit = unsentCommit;

@@ -28,11 +28,7 @@ import java.util.stream.LongStream;
  * slot is deleted only after the writer's lease has published a floor at or above it.
  */
 final class HostedLog {
-  /**
-   * {@link #appendBarrier} refuses a barrier if no records were appended for this long, because the
-   * barrier would then need a PUT of its own.
-   */
-  private static final Duration IDLE_PERIOD = Duration.ofMillis(25);
+  
 
   private record RetainedBatch(long index, long appendNanos, LogBatch batch) {}
 
@@ -42,6 +38,7 @@ final class HostedLog {
   private final LogDescriptor descriptor;
   private final LogWriter writer;
   private final MarkWriter marks;
+  private final SealChecker sealChecker;
 
   /** By client, in arrival order. No queue is empty. */
   private final Map<String, Queue<RetainedBatch>> retainedBatches = new LinkedHashMap<>();
@@ -51,7 +48,7 @@ final class HostedLog {
 
   private long floorSlot;
   private long retainedBytes;
-  private long lastAppendNanos;
+  
   private boolean erased;
   private boolean lastBatchHasRecords;
 
@@ -59,15 +56,14 @@ final class HostedLog {
       TaskScope scope,
       LeaseKeeper lease,
       DeletionQueue deletions,
-      LogDescriptor descriptor,
-      LogWriter writer,
-      MarkWriter marks) {
+      LogWriter writer, MarkWriter marks, SealChecker sealChecker) {
     this.scope = scope;
     this.lease = lease;
     this.deletions = deletions;
-    this.descriptor = descriptor;
+    this.descriptor = writer.getDescriptor();
     this.writer = writer;
     this.marks = marks;
+this.sealChecker = sealChecker;
   }
 
   LogDescriptor getDescriptor() {
@@ -82,38 +78,37 @@ final class HostedLog {
     return writer;
   }
 
+  /** Completes once the log can commit without first creating its marks. */
+  CompletableFuture<Void> prepareMarks() {
+    return marks.prepareMarks();
+  }
+
   /**
-   * Completes with true once {@code batch} is in the bucket and its slot is marked, or with false
-   * if the log stops first.
+   * Completes with true once a segment holds {@code batch} and a mark covers it, or with false if the
+   * log stops first.
    */
   CompletableFuture<Boolean> appendBatch(LogBatch batch) {
     if (writer.isStopped()) {
       return completedFuture(false);
     }
     lastBatchHasRecords = true;
-    lastAppendNanos = scope.readNanos();
+    
     long index = writer.appendBatch(batch.toByteString(), batch.getRecordsCount());
     retainedBatches
         .computeIfAbsent(batch.getIncarnation(), _ -> new ArrayDeque<>())
-        .add(new RetainedBatch(index, lastAppendNanos, batch));
+        .add(new RetainedBatch(index, scope.readNanos(), batch));
     retainedBytes += batch.getSerializedSize();
-    marks.prepareMarks();
-    return writer
+    marks.startMarking(index); return writer
         .awaitConfirmation(index)
         .thenCompose(confirmed ->
             confirmed
-                ? marks.markSlot(writer.getHighestConfirmedSlot()).thenApply(_ -> true)
+                ? marks.awaitMark(index).thenApply(_ -> !erased)
                 : completedFuture(false));
   }
 
-  /**
-   * Completes with true once a segment that started after this call is in the bucket, or with false
-   * if the log is idle or stops first.
-   */
+  /** See {@link SealChecker#confirmBarrier}. */
   CompletableFuture<Boolean> appendBarrier() {
-    return writer.isStopped() || scope.hasElapsed(lastAppendNanos, IDLE_PERIOD)
-        ? completedFuture(false)
-        : writer.awaitConfirmation(writer.appendBatch(ByteString.EMPTY, /* recordCount= */ 0));
+    return sealChecker.confirmBarrier();
   }
 
   /** Returns the unreleased records that were accepted from {@code client}, confirmed or not. */
@@ -172,6 +167,11 @@ final class HostedLog {
     // A stopped log cannot write that empty segment, so once all records are released, its floor
     // slot is deleted too.
     erased = writer.isStopped() && retainedBatches.isEmpty();
+    if (erased) {
+      marks.eraseMarks();
+    } else {
+      marks.scrubMarks();
+    }
     long newFloor = erased ? writer.getLatestSlot() : writer.raiseFloor(releasedIndex);
     long endSlot = erased ? newFloor + 1 : newFloor;
     if (endSlot > oldFloor) {

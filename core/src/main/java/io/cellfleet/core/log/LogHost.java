@@ -1,5 +1,7 @@
 package io.cellfleet.core.log;
 
+import com.google.common.collect.Comparators;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.base.async.Counters;
@@ -49,7 +51,15 @@ public final class LogHost {
   private static final int OWN_LOG_WINDOW = 6;
 
   private static final int SHARED_LOG_WINDOW = 40;
-  private static final int SEGMENTS_PER_MARK = 4;
+  /** A log has a mark for each PUT that is normally in flight, and a few to spare. */
+  private static final int OWN_LOG_MARK_COUNT = 8;
+
+  private static final int SHARED_LOG_MARK_COUNT = 48;
+
+  private static final int BARRIER_READS_PER_SEGMENT = 2;
+
+  /** While the store throttles reads, barriers leave almost all of them to loads and recoveries. */
+  private static final Duration THROTTLED_BARRIER_INTERVAL = Duration.ofMillis(25);
   private static final Duration OWN_LOG_INTERVAL = Duration.ofMillis(25);
   private static final Duration TRUNCATION_INTERVAL = Duration.ofMillis(500);
 
@@ -114,8 +124,7 @@ public final class LogHost {
     this.sharedLogInterval = sharedLogInterval;
     addLog(
         describeOwnLog(lease.getIncarnation()),
-        OWN_LOG_INTERVAL,
-        () -> endIncarnation.accept("its log is sealed"));
+        OWN_LOG_MARK_COUNT, () -> Comparators.max(OWN_LOG_INTERVAL, sharedLogInterval.get()), () -> endIncarnation.accept("its log is sealed"));
   }
 
   public void startTimers() {
@@ -129,7 +138,7 @@ public final class LogHost {
     return LogDescriptor.newBuilder().setWriter(incarnation).setWindow(OWN_LOG_WINDOW).build();
   }
 
-  /** Returns the shared log, once this node's lease names it. */
+  /** Returns the shared log, once this node's lease names it and its marks. */
   public CompletableFuture<Optional<LogDescriptor>> openSharedLog() {
     if (closed) {
       return completedFuture(Optional.empty());
@@ -143,15 +152,16 @@ public final class LogHost {
               .setFormatVersion(lease.getDraftFormatVersion())
               .build();
       addLog(
-          opened,
-          Duration.ZERO,
+          opened, SHARED_LOG_MARK_COUNT, sharedLogInterval,
           () ->
               logger.warn(
                   "Shared log {} was sealed by a node that could not reach this one",
                   opened.getNumber()));
+      // The write of the lease that lists the marks also publishes the log, unless a renewal does.
       sharedLogPublished =
-          lease.updateLeaseNow(
-              draft -> draft.addWrittenLogs(WrittenLog.newBuilder().setLog(opened)));
+          CompletableFuture.allOf(
+              lease.updateLease(draft -> draft.addWrittenLogs(WrittenLog.newBuilder().setLog(opened))),
+              logs.getLast().prepareMarks());
     }
     LogDescriptor descriptor = logs.getLast().getDescriptor();
     return sharedLogPublished.thenApply(_ -> Optional.of(descriptor));
@@ -165,7 +175,7 @@ public final class LogHost {
   }
 
   /**
-   * Answers once the records or the barrier are in the bucket or cannot get there. A probe has
+   * Answers once the records are in the bucket or the barrier is confirmed, or that has failed. A probe has
    * neither, and is answered at once.
    */
   public CompletableFuture<AppendResponse> appendRecords(AppendRequest request) {
@@ -213,8 +223,7 @@ public final class LogHost {
 
   private CompletableFuture<AppendOutcome> appendToLog(HostedLog log, AppendRequest request) {
     LogBatch batch = request.getBatch();
-    if (request.getLogNumber() > 0
-        && (log.getWriter().getUnconfirmedBytes() >= MAX_UNCONFIRMED_BYTES
+    if (request.getLogNumber() > 0 && !request.getBarrier() && (log.getWriter().getUnconfirmedBytes() >= MAX_UNCONFIRMED_BYTES
             || log.getRetainedBytes() >= MAX_RETAINED_BYTES)) {
       return completedFuture(AppendOutcome.OVERLOADED);
     }
@@ -228,33 +237,30 @@ public final class LogHost {
         .thenApply(logged -> logged ? AppendOutcome.DURABLE : AppendOutcome.NOT_LOGGED);
   }
 
-  private void addLog(LogDescriptor descriptor, Duration minInterval, Runnable sealHandler) {
-    var marks =
-        new MarkWriter(
-            scope,
-            bucket,
-            lease,
-            deletions,
-            descriptor,
-            () -> sharedLogInterval.get().multipliedBy(SEGMENTS_PER_MARK));
-    if (descriptor.getNumber() > 0) {
-      marks.prepareMarks();
-    }
+  private void addLog(
+      LogDescriptor descriptor, int markCount, Supplier<Duration> minInterval, Runnable sealHandler) {
+    // Many own logs can be in use at once, so they repeat no request.
+    boolean shared = descriptor.getNumber() > 0;
+    var commitPacer =
+        new RequestPacer(
+            minInterval, () -> !shared || bucket.isThrottled(), RequestPacer.COMMIT_PRICE);
+    var barrierPacer =
+        new RequestPacer(
+            () ->
+                shared && !bucket.isReadThrottled()
+                    ? minInterval.get().dividedBy(BARRIER_READS_PER_SEGMENT)
+                    : THROTTLED_BARRIER_INTERVAL,
+            () -> !shared || bucket.isReadThrottled(),
+            RequestPacer.BARRIER_PRICE);
+    var writer = new LogWriter(scope, bucket, counters, descriptor, commitPacer, sealHandler);
     logs.add(
         new HostedLog(
             scope,
             lease,
             deletions,
-            descriptor,
-            new LogWriter(
-                scope,
-                bucket,
-                counters,
-                descriptor,
-                new SegmentPacer(sharedLogInterval),
-                minInterval,
-                sealHandler),
-            marks));
+            writer,
+            new MarkWriter(scope, bucket, lease, deletions, writer, commitPacer, markCount),
+            new SealChecker(scope, bucket, counters, writer, barrierPacer)));
   }
 
   private CompletableFuture<Void> releaseLaggingClients(HostedLog log) {

@@ -1,5 +1,7 @@
 package io.cellfleet.core.log;
 
+import java.util.OptionalLong;
+
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.CoalescingTask;
@@ -48,8 +50,7 @@ final class LogWriter {
   private record StartedSlot(
       long slot, long firstIndex, long lastIndex, StoreRequest.Create request) {}
 
-  /** The batches that were new in one slot, encoded once for all segments that repeat them. */
-  private record Chunk(int batchCount, long batchBytes, ByteString encoded) {}
+  
 
   private record CoverSlot(long slot, long lastIndex) {}
 
@@ -57,16 +58,13 @@ final class LogWriter {
   private final Bucket bucket;
   private final Counters counters;
   private final LogDescriptor log;
-  private final SegmentPacer pacer;
+  private final RequestPacer pacer;
   private final Runnable sealHandler;
   private final CoalescingTask writeTask;
 
   private final Watermark confirmedIndex = new Watermark();
-
-  /** The batches that no slot holds yet. */
-  private final List<ByteString> newBatches = new ArrayList<>();
-
-  private final Queue<Chunk> unconfirmedChunks = new ArrayDeque<>();
+  private final Watermark confirmedSlot = new Watermark();
+  private final UnconfirmedBatches unconfirmed = new UnconfirmedBatches();
 
   /**
    * A small set of confirmed slots, in ascending order, that together hold every confirmed batch
@@ -75,13 +73,14 @@ final class LogWriter {
   private final List<CoverSlot> cover = new ArrayList<>();
 
   private @Nullable StartedSlot latestSlot;
-  private long appendedIndex;
-  private int unconfirmedCount;
-  private long unconfirmedBytes;
+  
   private long highestConfirmedSlot;
   private long floorSlot;
   private long inFlightBytes;
   private int inFlightCount;
+
+  /** How many more slots should start for the latest records, unless one confirms them first. */
+  private int remainingAttemptCount;
   private int consecutiveFailureCount;
   private long latestAttemptNanos;
   private boolean awaitingAdmission;
@@ -93,8 +92,7 @@ final class LogWriter {
       Bucket bucket,
       Counters counters,
       LogDescriptor log,
-      SegmentPacer pacer,
-      Duration minInterval,
+      RequestPacer pacer,
       Runnable sealHandler) {
     this.scope = scope;
     this.bucket = bucket;
@@ -105,18 +103,41 @@ final class LogWriter {
     this.writeTask =
         new CoalescingTask(
             scope,
-            () -> Comparators.max(minInterval, pacer.computeInterval(scope.readNanos())),
+            () -> pacer.computeInterval(scope.readNanos()),
             this::submitAttempt);
   }
 
   /** Accepts a serialized {@link LogBatch} and returns its index, counted from 1. */
   long appendBatch(ByteString batch, int recordCount) {
-    pacer.addRecords(recordCount);
-    newBatches.add(batch);
-    unconfirmedCount++;
-    unconfirmedBytes += batch.size();
+    pacer.addDemand(recordCount);
+    remainingAttemptCount = Math.max(1, recordCount > 0 ? pacer.getMinAttemptCount() : remainingAttemptCount);
     writeTask.requestRun();
-    return ++appendedIndex;
+    return unconfirmed.appendBatch(batch);
+  }
+
+  LogDescriptor getDescriptor() {
+    return log;
+  }
+
+  /** See {@link UnconfirmedBatches#encodePrefix}. */
+  UnconfirmedBatches.Prefix encodeUnconfirmed(long minIndex, long maxBytes) {
+    return unconfirmed.encodePrefix(minIndex, maxBytes);
+  }
+
+  /** Completes once {@code slot} or a later one is confirmed, or the log stops. */
+  CompletableFuture<Void> awaitSlot(long slot) {
+    return confirmedSlot.awaitValue(slot);
+  }
+
+  /**
+   * Returns a slot within the window that has not started. It is far enough ahead that this writer
+   * rarely fills it during a GET, but not at the window's end, which the seals would miss if a
+   * sealer had not seen the latest slot.
+   */
+  OptionalLong findUnstartedSlot() {
+    return stopped || !isWindowOpen()
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.min(getLastStartableSlot(), getNextSlot() + log.getWindow() / 2));
   }
 
   /**
@@ -146,8 +167,17 @@ final class LogWriter {
     return highestConfirmedSlot;
   }
 
+  /** Returns the last batch that the confirmed slots hold. */
+  long getConfirmedIndex() {
+    return unconfirmed.getConfirmedIndex();
+  }
+
   long getUnconfirmedBytes() {
-    return unconfirmedBytes;
+    return unconfirmed.getByteCount();
+  }
+
+  long getMaxInFlightBytes() {
+    return IN_FLIGHT_BYTES_PER_SLOT * log.getWindow();
   }
 
   boolean isStopped() {
@@ -157,20 +187,25 @@ final class LogWriter {
   /** Stops for good: no further batch is confirmed. */
   void stop() {
     stopped = true;
-    newBatches.clear();
-    unconfirmedChunks.clear();
-    unconfirmedCount = 0;
+    unconfirmed.discardBatches();
     confirmedIndex.advanceTo(Long.MAX_VALUE);
+    confirmedSlot.advanceTo(Long.MAX_VALUE);
+  }
+
+  /** Stops because one of the log's slots holds a seal. */
+  void handleSeal() {
+    if (!stopped) {
+      stop();
+      sealHandler.run();
+    }
   }
 
   private void submitAttempt() {
-    if (stopped || awaitingAdmission || unconfirmedCount == 0) {
-      return;
+    if (stopped || awaitingAdmission || unconfirmed.isEmpty()) { writeTask.discountRun(); return;
     }
 
-    boolean due = isWindowOpen() && (!newBatches.isEmpty() || inFlightCount == 0);
-    if (isSaturated() || !(due || scope.hasElapsed(latestAttemptNanos, HEDGE_DELAY))) {
-      scheduleHedge();
+    boolean due = isWindowOpen() && (remainingAttemptCount > 0 || inFlightCount == 0);
+    if (isSaturated() || !(due || scope.hasElapsed(latestAttemptNanos, HEDGE_DELAY))) { writeTask.discountRun(); scheduleHedge();
       return;
     }
     // startAttempt builds the segment only when the request is admitted, so under throttling the
@@ -184,8 +219,7 @@ final class LogWriter {
                 () -> {
                   admitted.complete(startAttempt());
                   return admitted.resultNow().request();
-                },
-                unconfirmedBytes,
+                }, unconfirmed.getByteCount(),
                 consecutiveFailureCount,
                 Priority.COMMIT);
     scope.spawn(
@@ -209,11 +243,15 @@ final class LogWriter {
   }
 
   private boolean isSaturated() {
-    return inFlightBytes >= IN_FLIGHT_BYTES_PER_SLOT * log.getWindow();
+    return inFlightBytes >= getMaxInFlightBytes();
   }
 
   private boolean isWindowOpen() {
-    return getNextSlot() <= highestConfirmedSlot + log.getWindow();
+    return getNextSlot() <= getLastStartableSlot();
+  }
+
+  private long getLastStartableSlot() {
+    return highestConfirmedSlot + log.getWindow();
   }
 
   private long getNextSlot() {
@@ -236,31 +274,24 @@ final class LogWriter {
   }
 
   private StartedSlot buildNextSlot() {
-    if (!newBatches.isEmpty()) {
-      unconfirmedChunks.add(
-          new Chunk(
-              newBatches.size(),
-              newBatches.stream().mapToLong(ByteString::size).sum(),
-              Segment.newBuilder().addAllBatches(newBatches).build().toByteString()));
-      newBatches.clear();
+    if (--remainingAttemptCount > 0) {
+      writeTask.requestRun();
     }
+    UnconfirmedBatches.Prefix batches = unconfirmed.encodePrefix(0, Long.MAX_VALUE);
     Segment.Builder segment = Segment.newBuilder();
     cover.forEach(coverSlot -> segment.addCoverSlots(coverSlot.slot()));
-    // Concatenated messages parse as one, with their repeated fields concatenated.
-    List<ByteString> parts = new ArrayList<>(List.of(segment.build().toByteString()));
-    unconfirmedChunks.forEach(chunk -> parts.add(chunk.encoded()));
+    
     String key = LogKeys.getSlotKey(log, getNextSlot());
     return new StartedSlot(
         getNextSlot(),
-        appendedIndex - unconfirmedCount + 1,
-        appendedIndex,
-        new StoreRequest.Create(key, Frames.encodeParts(key, parts)));
+        unconfirmed.getConfirmedIndex() + 1, batches.lastIndex(),
+        new StoreRequest.Create(key, Frames.encodeParts(key, segment.build(), batches.parts())));
   }
 
   private void handleResult(StartedSlot slot, long startNanos, StoreResult result) {
     switch (result) {
       case StoreResult.Stored _ -> {
-        pacer.recordPutLatency(scope.readNanos() - startNanos);
+        pacer.recordLatency(scope.readNanos() - startNanos);
         finishAttempt(slot, true);
       }
       case StoreResult.PreconditionFailed _ -> scope.spawn(inspectOccupiedSlot(slot));
@@ -274,10 +305,7 @@ final class LogWriter {
         bucket
             .find(slot.request().key(), Segment.parser(), Priority.COMMIT)
             .thenAccept(stored -> {
-              if (stored.isPresent() && stored.get().value().getSeal() && !stopped) {
-                stop();
-                sealHandler.run();
-              }
+              if (stored.isPresent() && stored.get().value().getSeal()) { handleSeal(); }
               finishAttempt(slot, stored.isPresent());
             });
     return CorruptObjectException.handleWith(inspection, _ -> finishAttempt(slot, false));
@@ -288,9 +316,8 @@ final class LogWriter {
     inFlightCount--;
     consecutiveFailureCount = stored ? 0 : consecutiveFailureCount + 1;
     if (stored && !stopped) {
-      confirmSlot(slot);
-    }
-    if (unconfirmedCount > 0) {
+      confirmSlot(slot); confirmedSlot.advanceTo(slot.slot()); }
+    if (!unconfirmed.isEmpty()) {
       writeTask.requestRun();
     }
   }
@@ -304,11 +331,7 @@ final class LogWriter {
       cover.removeLast();
     }
     cover.add(new CoverSlot(slot.slot(), slot.lastIndex()));
-    while (unconfirmedCount > appendedIndex - slot.lastIndex()) {
-      Chunk chunk = unconfirmedChunks.remove();
-      unconfirmedCount -= chunk.batchCount();
-      unconfirmedBytes -= chunk.batchBytes();
-    }
+    unconfirmed.confirmPrefix(slot.lastIndex());
     confirmedIndex.advanceTo(slot.lastIndex());
   }
 }

@@ -1,220 +1,258 @@
 package io.cellfleet.core.log;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.CoalescingTask;
-import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.async.Watermark;
-import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogMark;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.storage.bucket.Bucket;
-import io.cellfleet.core.storage.bucket.CasResult;
-import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.DeletionQueue;
 import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
-import io.cellfleet.core.storage.segment.LogKeys;
-import io.cellfleet.core.storage.segment.WrittenLogs;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cellfleet.core.log.MarkSets.Mark;
 
 /**
  * Records how far one log reaches, in objects that must exist. Without them, a log whose newest
  * segments were deleted would equal one whose writer crashed before it sent them.
  *
- * <p>Invariant: a mark names only a confirmed slot, and the lease lists a mark that names at least
- * the slot of each acknowledged record. Writes rotate over {@code MARKS_PER_SET} objects, so that a
- * slow PUT does not block the next. A new set replaces them after {@code WRITES_PER_SET} writes,
- * which bounds the versions of each key.
+ * <p>A mark <em>covers</em> a batch if it names a confirmed slot that reaches the batch, or holds
+ * the batch itself. Holding it lets the mark's PUT overlap the segment's, so that a commit takes one
+ * round trip. A mark holds nothing before finalization, because the previous release ignores its
+ * batches, and little while bandwidth is short. It then follows the segment.
+ *
+ * <p>Invariant: the lease lists a mark that covers all batches up to {@code markedIndex}. Each new
+ * mark covers at least those, so replacing a mark never uncovers a batch.
  */
-public final class MarkWriter {
-  private static final int MARKS_PER_SET = 8;
-  private static final int WRITES_PER_SET = 2_048;
+final class MarkWriter {
+  /** Bounds what a recovery reads, which is every mark. */
+  private static final long MAX_MARK_BYTES = 512 << 10;
 
-  private static final Duration HEDGE_CHECK_INTERVAL = Duration.ofMillis(50);
+  /**
+   * After this time without a new mark, one more names the slot of the latest records. A recovery
+   * then reports the deletion of that slot, instead of placing its seals too low.
+   */
+  private static final Duration TRAILING_DELAY = Duration.ofMillis(50);
 
-  private record Mark(String key, @Nullable String etag, long setIndex, long slot) {}
+  /** A mark that has held batches for this long is replaced, which erases their bytes. */
+  private static final Duration MAX_BATCH_AGE = Duration.ofSeconds(30);
+
+  private record Attempt(LogMark header, boolean holdsBatches, StoreRequest.Replace request) {}
 
   private final TaskScope scope;
   private final Bucket bucket;
   private final LeaseKeeper lease;
-  private final DeletionQueue deletions;
-  private final LogDescriptor log;
+  private final LogWriter writer;
+  private final RequestPacer pacer;
+  private final MarkSets sets;
   private final CoalescingTask writeTask;
-  private final CoalescingTask hedgeTask;
-  private final Watermark markedSlot = new Watermark();
+  private final CoalescingTask checkTask;
+  private final Watermark markedIndex = new Watermark();
 
-  /** The marks of the current set that have no PUT in flight, least recently written first. */
-  private final Queue<Mark> idleMarks = new ArrayDeque<>();
-
-  /** The lease lists the marks from this index to {@code endIndex}. */
-  private long firstIndex;
-
-  private long endIndex;
-  private int setWriteCount;
+  private long requiredIndex;
   private long requiredSlot;
+  private long markedSlot;
+  private long startedIndex;
   private long startedSlot;
   private long startNanos;
-  private boolean creatingSet;
+
+  /** The attempts that have covered {@code startedIndex}. */
+  private int attemptCount;
+
+  private int inFlightCount;
+  private long inFlightBytes;
+  private boolean awaitingAdmission;
 
   MarkWriter(
       TaskScope scope,
       Bucket bucket,
       LeaseKeeper lease,
       DeletionQueue deletions,
-      LogDescriptor log,
-      Supplier<Duration> minInterval) {
+      LogWriter writer,
+      RequestPacer pacer,
+      int setSize) {
     this.scope = scope;
     this.bucket = bucket;
     this.lease = lease;
-    this.deletions = deletions;
-    this.log = log;
-    this.writeTask = new CoalescingTask(scope, minInterval, this::writeNextMark);
-    this.hedgeTask = new CoalescingTask(scope, HEDGE_CHECK_INTERVAL, writeTask::requestRun);
+    this.writer = writer;
+    this.pacer = pacer;
+    this.writeTask =
+        new CoalescingTask(scope, () -> pacer.computeInterval(scope.readNanos()), this::writeIfDue);
+    this.checkTask = new CoalescingTask(scope, TRAILING_DELAY, writeTask::requestRun);
+    this.sets =
+        new MarkSets(
+            scope, bucket, lease, deletions, writer.getDescriptor(), setSize, writeTask::requestRun);
   }
 
-  /** Creates the first set, unless that has begun. */
-  void prepareMarks() {
-    if (endIndex == 0) {
-      createSet();
+  /** Completes once the lease lists marks. */
+  CompletableFuture<Void> prepareMarks() {
+    return sets.prepareMarks();
+  }
+
+  /** Starts to cover the batch {@code index}, which the writer has just accepted. */
+  void startMarking(long index) {
+    if (requiredIndex == 0) {
+      scope.spawn(prepareMarks());
     }
-  }
-
-  /** Completes once a mark that the lease lists names {@code confirmedSlot} or a later one. */
-  CompletableFuture<Void> markSlot(long confirmedSlot) {
-    if (confirmedSlot > requiredSlot) {
-      requiredSlot = confirmedSlot;
-      writeTask.requestRun();
-    }
-    return markedSlot.awaitValue(confirmedSlot);
-  }
-
-  private void writeNextMark() {
-    if (markedSlot.getValue() >= requiredSlot || idleMarks.isEmpty()) {
-      return;
-    }
-    hedgeTask.requestRun();
-    if (requiredSlot <= startedSlot && !scope.hasElapsed(startNanos, LogWriter.HEDGE_DELAY)) {
-      return;
-    }
-    Mark mark = idleMarks.remove();
-    long slot = requiredSlot;
-    startedSlot = slot;
-    startNanos = scope.readNanos();
-    scope.spawn(attemptWrite(mark, slot));
-    if (++setWriteCount == WRITES_PER_SET) {
-      createSet();
-    }
-  }
-
-  /** A throttled attempt is not repeated, since the next mark supersedes it. */
-  private CompletableFuture<Void> attemptWrite(Mark mark, long slot) {
-    LogMark value = buildValue(slot);
-    var request =
-        new StoreRequest.Replace(
-            mark.key(), Frames.encode(mark.key(), value), requireNonNull(mark.etag()));
-    return bucket
-        .getSender()
-        .attemptWrite(() -> request, request.body().size(), /* failureCount= */ 0, Priority.MARK)
-        .thenCompose(result ->
-            switch (result) {
-              case StoreResult.Stored(String etag) ->
-                  completedFuture(Optional.of(new Mark(mark.key(), etag, mark.setIndex(), slot)));
-              case StoreResult.Throttled _ -> completedFuture(Optional.of(mark));
-              default -> writeMark(mark, value);
-            })
-        .thenAccept(written -> finishWrite(mark, written));
-  }
-
-  private LogMark buildValue(long slot) {
-    return LogMark.newBuilder().setWriteId(scope.getRandom().nextLong()).setSlot(slot).build();
-  }
-
-  /** Returns the new version, or nothing if somebody else has changed or deleted the object. */
-  private CompletableFuture<Optional<Mark>> writeMark(Mark mark, LogMark value) {
-    return CorruptObjectException.recoverWith(
-        bucket
-            .compareAndSet(mark.key(), mark.etag(), value, LogMark.parser(), Priority.COMMIT)
-            .thenApply(result ->
-                result instanceof CasResult.Applied<LogMark>
-                    ? Optional.of(
-                        new Mark(
-                            mark.key(), result.current().etag(), mark.setIndex(), value.getSlot()))
-                    : Optional.empty()),
-        _ -> completedFuture(Optional.empty()));
-  }
-
-  private void finishWrite(Mark mark, Optional<Mark> written) {
-    if (mark.setIndex() == getSetIndex()) {
-      written.ifPresentOrElse(
-          current -> {
-            idleMarks.add(current);
-            if (current.slot() > 0) {
-              markedSlot.advanceTo(current.slot());
-              dropEarlierSets();
-            }
-          },
-          this::createSet);
-    }
-    if (markedSlot.getValue() < requiredSlot) {
-      writeTask.requestRun();
-    }
-  }
-
-  private long getSetIndex() {
-    return endIndex - MARKS_PER_SET;
-  }
-
-  private void createSet() {
-    if (!creatingSet) {
-      creatingSet = true;
-      scope.spawn(publishSet(endIndex));
-    }
-  }
-
-  private CompletableFuture<Void> publishSet(long setIndex) {
-    long setEndIndex = setIndex + MARKS_PER_SET;
-    return Futures.mapAll(
-            LogKeys.listMarkKeys(log, setIndex, setEndIndex),
-            key -> writeMark(new Mark(key, /* etag= */ null, setIndex, 0), buildValue(0)))
-        .thenCompose(marks ->
-            lease
-                .updateLeaseNow(draft -> WrittenLogs.getBuilder(draft, log).setEndMark(setEndIndex))
-                .thenRun(() -> {
-                  creatingSet = false;
-                  endIndex = setEndIndex;
-                  setWriteCount = 0;
-                  startedSlot = 0;
-                  idleMarks.clear();
-                  marks.forEach(mark -> mark.ifPresentOrElse(idleMarks::add, this::createSet));
-                  writeTask.requestRun();
-                }));
+    requiredIndex = index;
+    writeTask.requestRun();
   }
 
   /**
-   * Removes the earlier sets from the lease and deletes them. Call only after a mark of the current
-   * set names a slot, which is then at least as high as any slot that the earlier sets name.
+   * Completes once a mark covers the batch {@code index}, which a segment has just confirmed, or
+   * once the marks are erased.
    */
-  private void dropEarlierSets() {
-    long setIndex = getSetIndex();
-    if (firstIndex < setIndex) {
-      List<String> keys = LogKeys.listMarkKeys(log, firstIndex, setIndex);
-      firstIndex = setIndex;
-      scope.spawn(
-          lease
-              .updateLease(draft -> WrittenLogs.getBuilder(draft, log).setFirstMark(setIndex))
-              .thenCompose(_ -> deletions.eraseSegments(keys)));
+  CompletableFuture<Void> awaitMark(long index) {
+    requiredSlot = writer.getHighestConfirmedSlot();
+    writeTask.requestRun();
+    return markedIndex.awaitValue(index);
+  }
+
+  /** Writes one mark, if that lets old batches disappear from the bucket. */
+  void scrubMarks() {
+    if (inFlightCount == 0 || !sets.hasEarlierSets()) {
+      (sets.hasEarlierSets() ? sets.findIdleMark() : sets.findStaleMark(MAX_BATCH_AGE))
+          .ifPresent(this::submitAttempt);
     }
+  }
+
+  /** Call only once the log has stopped and all its records are released. */
+  void eraseMarks() {
+    sets.eraseMarks();
+    markedIndex.advanceTo(Long.MAX_VALUE);
+  }
+
+  private void writeIfDue() {
+    // A stopped log still needs marks for the batches that its segments have confirmed.
+    long neededIndex =
+        writer.isStopped() ? Math.min(requiredIndex, writer.getConfirmedIndex()) : requiredIndex;
+    boolean pending =
+        markedIndex.getValue() < neededIndex || (markedSlot < requiredSlot && !writer.isStopped());
+    if (pending) {
+      checkTask.requestRun();
+    }
+    sets.findIdleMark()
+        .filter(_ -> pending && isDue(Math.min(neededIndex, encodeBatches().lastIndex())))
+        .ifPresentOrElse(this::submitAttempt, writeTask::discountRun);
+  }
+
+  /** A mark that started now would cover the records up to the batch {@code coverableIndex}. */
+  private boolean isDue(long coverableIndex) {
+    if (coverableIndex > markedIndex.getValue()) {
+      return coverableIndex > startedIndex
+          || inFlightCount == 0
+          || attemptCount < pacer.getMinAttemptCount()
+          || scope.hasElapsed(startNanos, LogWriter.HEDGE_DELAY);
+    }
+    return markedSlot < requiredSlot
+        && scope.hasElapsed(
+            startNanos, startedSlot < requiredSlot ? TRAILING_DELAY : LogWriter.HEDGE_DELAY);
+  }
+
+  private UnconfirmedBatches.Prefix encodeBatches() {
+    return writer.encodeUnconfirmed(
+        markedIndex.getValue(),
+        lease.isFleetFinalized() && !bucket.isCongested()
+            ? Math.min(MAX_MARK_BYTES, writer.getMaxInFlightBytes() - inFlightBytes)
+            : 0);
+  }
+
+  /** Builds the mark only when the rate limit admits it, so that it covers the latest batches. */
+  private void submitAttempt(Mark mark) {
+    if (awaitingAdmission) {
+      return;
+    }
+    awaitingAdmission = true;
+    sets.borrowMark(mark);
+    var admitted = new CompletableFuture<Attempt>();
+    CompletableFuture<StoreResult> result =
+        bucket
+            .getSender()
+            .attemptWrite(
+                () -> {
+                  admitted.complete(startAttempt(mark));
+                  return admitted.resultNow().request();
+                },
+                encodeBatches().parts().stream().mapToLong(ByteString::size).sum(),
+                /* failureCount= */ 0,
+                Priority.COMMIT);
+    scope.spawn(
+        admitted.thenCompose(
+            attempt -> result.thenCompose(outcome -> handleResult(mark, attempt, outcome))));
+  }
+
+  private Attempt startAttempt(Mark mark) {
+    UnconfirmedBatches.Prefix batches = encodeBatches();
+    LogMark header =
+        LogMark.newBuilder()
+            .setWriteId(scope.getRandom().nextLong())
+            .setSlot(writer.getHighestConfirmedSlot())
+            .setLastBatchIndex(batches.lastIndex())
+            .build();
+    ByteString body = Frames.encodeParts(mark.key(), header, batches.parts());
+    attemptCount = batches.lastIndex() > startedIndex ? 1 : attemptCount + 1;
+    startedIndex = Math.max(startedIndex, batches.lastIndex());
+    startedSlot = header.getSlot();
+    startNanos = scope.readNanos();
+    inFlightCount++;
+    inFlightBytes += body.size();
+    awaitingAdmission = false;
+    writeTask.requestRun();
+    return new Attempt(
+        header, !batches.parts().isEmpty(), new StoreRequest.Replace(mark.key(), body, mark.etag()));
+  }
+
+  /** A throttled attempt is not repeated, since the next mark supersedes it. */
+  private CompletableFuture<Void> handleResult(Mark mark, Attempt attempt, StoreResult result) {
+    if (result instanceof StoreResult.Throttled) {
+      finishAttempt(mark, attempt, Optional.of(mark));
+      return completedFuture(null);
+    }
+    CompletableFuture<Optional<String>> written =
+        result instanceof StoreResult.Stored(String etag)
+            ? completedFuture(Optional.of(etag))
+            : sets.writeMark(
+                mark.key(),
+                mark.etag(),
+                Frames.decode(mark.key(), attempt.request().body(), LogMark.parser()),
+                Priority.COMMIT);
+    return written.thenAccept(newEtag -> {
+      finishAttempt(
+          mark,
+          attempt,
+          newEtag.map(etag ->
+              new Mark(
+                  mark.key(), etag, mark.setIndex(), attempt.holdsBatches(), scope.readNanos())));
+      if (newEtag.isPresent() && sets.isListed(mark)) {
+        confirmMark(mark, attempt.header());
+      }
+    });
+  }
+
+  private void finishAttempt(Mark mark, Attempt attempt, Optional<Mark> current) {
+    inFlightCount--;
+    inFlightBytes -= attempt.request().body().size();
+    sets.returnMark(mark, current);
+    writeTask.requestRun();
+  }
+
+  private void confirmMark(Mark mark, LogMark header) {
+    // Otherwise a mark of an earlier set may be the only one that covers a batch or names a slot.
+    if (sets.isInCurrentSet(mark)
+        && header.getSlot() >= markedSlot
+        && (writer.isStopped()
+            ? header.getLastBatchIndex() >= writer.getConfirmedIndex()
+            : header.getLastBatchIndex() >= markedIndex.getValue())) {
+      sets.dropEarlierSets();
+    }
+    markedSlot = Math.max(markedSlot, header.getSlot());
+    markedIndex.advanceTo(header.getLastBatchIndex());
   }
 }

@@ -24,9 +24,9 @@ final class WriterElection {
 
   /**
    * If {@code logCount} exceeds this value, each log's segment interval grows in proportion. The
-   * fleet's segment PUTs and deletes then stay below 60% of S3's write limit per prefix.
+   * fleet's segments, marks and deletes then stay below half of S3's write limit per prefix.
    */
-  private static final double FULL_RATE_LOG_COUNT = 2;
+  private static final double FULL_RATE_LOG_COUNT = 1.5;
 
   /** A large fleet learns of new load slowly, so its size alone sets a minimum number of logs. */
   private static final int MAX_CLIENTS_PER_LOG = 110;
@@ -59,7 +59,7 @@ final class WriterElection {
     this.membership = membership;
   }
 
-  /** Returns the minimum time between the PUTs of one shared log. */
+  /** Returns the minimum time between the segments of one shared log. */
   Duration getMinSegmentInterval() {
     return Duration.ofNanos(
         (long) (Math.max(1, logCount / FULL_RATE_LOG_COUNT) * commitInterval.toNanos()));

@@ -36,21 +36,16 @@ class HostedLogTest {
     var lease = new LeaseKeeper(scope, new LeaseStore(scope, bucket), initial, _ -> {});
     environment.loop.awaitResult(lease.acquireLease());
     var deletions = new DeletionQueue(scope, environment.storeClock, bucket);
+    var pacer = new RequestPacer(() -> Duration.ofMillis(2), () -> false, RequestPacer.COMMIT_PRICE);
+    var writer = new LogWriter(scope, bucket, new Counters(), descriptor, pacer, () -> {});
     var log =
         new HostedLog(
             scope,
             lease,
             deletions,
-            descriptor,
-            new LogWriter(
-                scope,
-                bucket,
-                new Counters(),
-                descriptor,
-                new SegmentPacer(() -> Duration.ofMillis(2)),
-                Duration.ZERO,
-                () -> {}),
-            new MarkWriter(scope, bucket, lease, deletions, descriptor, () -> Duration.ZERO));
+            writer,
+            new MarkWriter(scope, bucket, lease, deletions, writer, pacer, /* setSize= */ 8),
+            new SealChecker(scope, bucket, new Counters(), writer, pacer));
     scope.repeat(Duration.ofMillis(500), log::truncateLog);
     environment.store.handler =
         request ->

@@ -187,8 +187,7 @@ class LogSealerTest {
               bucket,
               new Counters(),
               LOG,
-              new SegmentPacer(() -> Duration.ZERO),
-              WRITE_INTERVAL,
+              new RequestPacer(() -> WRITE_INTERVAL, () -> true, /* price= */ 0),
               () -> sealed = true);
       environment.loop.awaitResult(publishFloor());
       environment.scope.repeat(WRITE_INTERVAL.minusMillis(1), this::appendRecord);

@@ -10,6 +10,7 @@ public final class CoalescingTask {
   private final Runnable task;
   private boolean scheduled;
   private long lastDueNanos;
+  private long previousDueNanos;
 
   public CoalescingTask(TaskScope scope, Duration minInterval, Runnable task) {
     this(scope, () -> minInterval, task);
@@ -19,6 +20,11 @@ public final class CoalescingTask {
     this.scope = scope;
     this.minInterval = minInterval;
     this.task = task;
+  }
+
+  /** Called by a run that has done nothing, so that it does not delay the next one. */
+  public void discountRun() {
+    lastDueNanos = previousDueNanos;
   }
 
   public void requestRun() {
@@ -33,6 +39,7 @@ public final class CoalescingTask {
         Duration.ofNanos(intervalNanos),
         () -> {
           scheduled = false;
+ previousDueNanos = lastDueNanos;
           // Count the next interval from dueNanos, so that a late timer does not lower the rate,
           // but from at most half an interval ago, so that a stall causes no burst of runs.
           lastDueNanos = Math.max(dueNanos, scope.readNanos() - intervalNanos / 2);

@@ -58,11 +58,14 @@ public final class Frames {
     return addHeader(key, FormatVersion.getVersion(message), frame);
   }
 
-  /** Frames a message of format 1 that is the concatenation of {@code parts}. */
-  public static ByteString encodeParts(String key, List<ByteString> parts) {
+  /**
+   * Frames a message of format 1 that consists of {@code header} and the encoded fields in {@code
+   * parts}. Concatenated messages parse as one, with their repeated fields concatenated.
+   */
+  public static ByteString encodeParts(String key, MessageLite header, List<ByteString> parts) {
     ByteBuffer frame =
-        ByteBuffer.allocate(HEADER_BYTES + parts.stream().mapToInt(ByteString::size).sum());
-    frame.position(HEADER_BYTES);
+        ByteBuffer.allocate(HEADER_BYTES + header.getSerializedSize() + parts.stream().mapToInt(ByteString::size).sum());
+    frame.position(HEADER_BYTES).put(header.toByteArray());
     parts.forEach(part -> part.copyTo(frame));
     return addHeader(key, FormatVersion.FORMAT_1, frame.array());
   }

@@ -4,18 +4,19 @@ package io.cellfleet.core.storage.bucket;
 public enum Priority {
   /** Renewals, which have their own connections and retry without backoff. */
   LEASE(false, 8),
-  /** Log segments and read barriers. */
-  COMMIT(true, 64),
+  /** Log segments and marks, and the GETs with which a node checks its own lease. */
+  COMMIT(true, 128),
   /**
    * Fencing, sealing and ownership changes. Requests wait for them and their callers pace them, so
    * they back off one by one instead of waiting for the node's rate limit.
    */
   OWNERSHIP(false, 64),
-  /** Log marks, of which each follows a segment that the rate limit has admitted. */
-  MARK(false, 64),
+  
   /** The bulk of a recovery. */
   RECOVERY(true, 192),
   RESTORE(true, 32),
+  /** The GETs of a log's read barriers, which its segments also confirm. */
+  BARRIER(true, 128),
   CHECKPOINT(true, 16),
   PREFETCH(true, 4),
   GARBAGE_COLLECTION(true, 4),

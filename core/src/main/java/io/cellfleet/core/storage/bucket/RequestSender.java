@@ -89,7 +89,8 @@ public final class RequestSender {
         () -> sendAttempt(request.get(), expectedBytes, priority, failureCount));
   }
 
-  CompletableFuture<StoreResult> attemptRead(
+  /** Makes one attempt of a read. */
+  public CompletableFuture<StoreResult> attemptRead(
       StoreRequest.GetRange request, int failureCount, Priority priority) {
     return reads.submit(
         priority,

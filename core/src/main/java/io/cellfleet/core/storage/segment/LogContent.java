@@ -57,7 +57,7 @@ public final class LogContent {
     return List.copyOf(batchesByClient.keySet());
   }
 
-  /** Adds a serialized {@link LogBatch} of the segment {@code key}. */
+  /** Adds a serialized {@link LogBatch} of the object {@code key}. */
   void addBatch(String key, ByteString batch) {
     String client = "";
     long lastSequence;

@@ -1,5 +1,7 @@
 package io.cellfleet.core.storage.segment;
 
+import io.cellfleet.core.proto.LogMark;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
@@ -23,8 +25,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
- * Reads one log from the bucket: its highest data slot, and the slots that this one names as its
- * cover.
+ * Reads one log from the bucket: its highest data slot, the slots that this one names as its cover, and its marks.
  *
  * <p>One client that is slow to release its records keeps all later batches of a shared log above
  * the floor. So this class reads only some segments at a time, and omits the released batches of a
@@ -97,17 +98,16 @@ public final class LogReader {
 
   /** Like {@link #readUnsealed}, for all of the log's clients. */
   public CompletableFuture<LogContent> readUnsealedBatches() {
-    CompletableFuture<Long> markedSlot = marks.readMarkedSlot();
-    return markedSlot
+    CompletableFuture<LogMark> mark = marks.readMergedMark(); return mark
         .thenCompose(_ -> readWrittenLog())
         .thenCompose(written -> findExtent(written.getFloorSlot()))
         .thenCompose(this::addUnlistedSlots)
-        .thenCompose(extent -> readVerifiedBatches(extent, markedSlot));
+        .thenCompose(extent -> readVerifiedBatches(extent, mark));
   }
 
   /** Reads a log that is sealed or closed after {@code extent}. */
   CompletableFuture<LogContent> readBatches(Extent extent) {
-    return readVerifiedBatches(extent, marks.readMarkedSlot());
+    return readVerifiedBatches(extent, marks.readMergedMark());
   }
 
   static CorruptObjectException reportMissingSlot(LogDescriptor log, long slot) {
@@ -116,11 +116,15 @@ public final class LogReader {
   }
 
   private CompletableFuture<LogContent> readVerifiedBatches(
-      Extent extent, CompletableFuture<Long> markedSlot) {
+      Extent extent, CompletableFuture<LogMark> mergedMark) {
     return readSegments(extent)
         .thenCombine(
-            markedSlot.thenCompose(slot -> marks.verifyLastSlot(extent.lastSlot(), slot)),
-            (content, _) -> content);
+            mergedMark.thenCompose(mark -> marks.verifyLastSlot(extent.lastSlot(), mark.getSlot())),
+            (content, _) -> {
+              // These are already in the segments, unless the newest were deleted or never stored.
+              mergedMark.resultNow().getBatchesList().forEach(batch -> content.addBatch(LogKeys.getMarkPrefix(log), batch));
+              return content;
+            });
   }
 
   private CompletableFuture<LogContent> readSegments(Extent extent) {
@@ -195,7 +199,7 @@ public final class LogReader {
    * it. Lists from {@code floorSlot} only if that finds no data slot.
    */
   private CompletableFuture<Optional<Long>> searchFromMarks(long floorSlot) {
-    return CorruptObjectException.recoverWith(marks.readMarkedSlot(), _ -> completedFuture(0L))
+    return CorruptObjectException.recoverWith(marks.readMergedMark().thenApply(LogMark::getSlot), _ -> completedFuture(0L))
         .thenCompose(markedSlot ->
             markedSlot - 1 > floorSlot
                 ? searchAfter(markedSlot - 1)

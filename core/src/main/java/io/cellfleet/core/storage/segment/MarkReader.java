@@ -1,5 +1,7 @@
 package io.cellfleet.core.storage.segment;
 
+import io.cellfleet.core.storage.bucket.Versioned;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -14,7 +16,7 @@ import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import java.util.concurrent.CompletableFuture;
 
-/** Detects that a log ends before a slot that {@link MarkWriter} has recorded. */
+/** Reads a log's marks, which show how far it reaches and hold its newest batches. */
 final class MarkReader {
   private final Bucket bucket;
   private final LeaseStore leases;
@@ -28,8 +30,11 @@ final class MarkReader {
     this.priority = priority;
   }
 
-  /** Returns the highest marked slot. It is 0 for a writer of an earlier release. */
-  CompletableFuture<Long> readMarkedSlot() {
+  /**
+   * Returns the highest marked slot, with the batches of the mark that covers the most. Marks cover
+   * prefixes of the log, so no other mark adds to that. The slot is 0 if the log has no marks.
+   */
+  CompletableFuture<LogMark> readMergedMark() {
     return findWrittenLog().thenCompose(this::readMarks);
   }
 
@@ -50,17 +55,16 @@ final class MarkReader {
   }
 
   /**
-   * Returns the highest slot in the marks that {@code written} lists. A mark is deleted only after
+   * Merges the marks that {@code written} lists. A mark is deleted only after
    * the lease stops listing it, so a failed read is damage only if the lease still lists the same
    * marks. Otherwise the read is repeated with the current ones.
    */
-  private CompletableFuture<Long> readMarks(WrittenLog written) {
+  private CompletableFuture<LogMark> readMarks(WrittenLog written) {
     return CorruptObjectException.recoverWith(
         Futures.mapAll(
                 LogKeys.listMarkKeys(log, written.getFirstMark(), written.getEndMark()),
                 key -> bucket.read(key, LogMark.parser(), priority))
-            .thenApply(
-                marks -> marks.stream().mapToLong(mark -> mark.value().getSlot()).max().orElse(0)),
+            .thenApply(marks -> marks.stream().map(Versioned::value).reduce(LogMark.getDefaultInstance(), MarkReader::mergeMarks)),
         corruption ->
             findWrittenLog()
                 .thenCompose(current ->
@@ -68,6 +72,11 @@ final class MarkReader {
                             && current.getEndMark() == written.getEndMark()
                         ? failedFuture(corruption)
                         : readMarks(current)));
+  }
+
+  private static LogMark mergeMarks(LogMark first, LogMark second) {
+    return (second.getLastBatchIndex() > first.getLastBatchIndex() ? second : first)
+        .toBuilder().setSlot(Math.max(first.getSlot(), second.getSlot())).build();
   }
 
   /**
