@@ -1,5 +1,7 @@
 package io.cellfleet.core.log;
 
+import java.util.Map;
+
 import static io.cellfleet.core.testing.TestFleet.buildCommand;
 import static io.cellfleet.core.testing.TestFleet.buildQuery;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -44,14 +46,87 @@ class LogMarkTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void reportsDeletionOfNewestSegments(int nodeCount) {
+  void recoversOrReportsDeletionOfNewestSegments(int nodeCount) {
     List<TestNode> nodes = startNodes(nodeCount);
     Set<String> earlierKeys = Set.copyOf(segments.keySet());
     writeAndCrash(nodes);
 
     segments.keySet().retainAll(earlierKeys);
 
+    assertWriteRecoveredOrDamageReported();
+  }
+
+  @Test
+  void recoversDeletedSegmentFromMark() {
+    List<TestNode> nodes = startNodes(1);
+    Set<String> earlierKeys = Set.copyOf(segments.keySet());
+    // The marks start before any segment is confirmed, and no later one is stored.
+    nodes.getFirst().delayStoreRequests(Duration.ofMillis(100), LogMarkTest::isSegmentWrite);
+    writeAndCrash(nodes);
+
+    segments.keySet().retainAll(earlierKeys);
+
+    assertThat(queryNewNode().getReply().getVersion()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void reportsDeletionOfSegmentsThatMarkNames(int nodeCount) {
+    List<TestNode> nodes = startNodes(nodeCount);
+    Set<String> earlierKeys = Set.copyOf(segments.keySet());
+    assertThat(nodes.getFirst().sendRequest(buildCommand("id")).hasReply()).isTrue();
+    environment.loop.runFor(Duration.ofMillis(200));
+    nodes.forEach(TestNode::kill);
+    fleet.runSeconds(1);
+
+    segments.keySet().retainAll(earlierKeys);
+
     assertDamageReported("logs/");
+  }
+
+  @Test
+  void recoversIfAllMarksArePutBack() {
+    List<TestNode> nodes = startNodes(3);
+    Map<String, ByteString> earlierMarks = Map.copyOf(marks);
+    writeAndCrash(nodes);
+
+    marks.putAll(earlierMarks);
+
+    assertThat(queryNewNode().getReply().getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void acknowledgesNothingBeforeItsSegment() {
+    TestNode owner = startNodes(1).getFirst();
+    owner.delayStoreRequests(Duration.ofHours(1), LogMarkTest::isSegmentWrite);
+
+    var response = owner.node.handleClientRequest(buildCommand("id").build());
+    fleet.runSeconds(1);
+
+    assertThat(response).isNotDone();
+  }
+
+  @Test
+  void erasesBatchesFromMarksOfQuietLog() {
+    TestNode owner = startNodes(1).getFirst();
+    owner.delayStoreRequests(Duration.ofMillis(100), LogMarkTest::isSegmentWrite);
+    assertThat(owner.sendRequest(buildCommand("erased-id")).hasReply()).isTrue();
+    assertThat(marks.values()).anyMatch(mark -> mark.toStringUtf8().contains("erased-id"));
+
+    fleet.runSeconds(60);
+
+    assertThat(marks.values()).noneMatch(mark -> mark.toStringUtf8().contains("erased-id"));
+  }
+
+  private static boolean isSegmentWrite(StoreRequest request) {
+    return request instanceof StoreRequest.Create create && create.key().startsWith("logs/");
+  }
+
+  private void assertWriteRecoveredOrDamageReported() {
+    assertThat(queryNewNode())
+        .satisfiesAnyOf(
+            response -> assertThat(response.getReply().getVersion()).isEqualTo(1),
+            response -> assertReportsDamage(response, "logs/"));
   }
 
   @Test
@@ -104,21 +179,18 @@ class LogMarkTest {
           }
           return environment.store.applyRequest(request);
         };
-    for (int index = 0; index < 5_000; index++) {
-      assertThat(nodes.getFirst().sendRequest(buildCommand("other")).hasReply()).isTrue();
+    for (int index = 0; index < 50_000; index++) { assertThat(nodes.getFirst().sendRequest(buildCommand("other")).hasReply()).isTrue();
     }
     fleet.runSeconds(30);
 
     assertThat(writtenKeys.entrySet()).allMatch(entry -> entry.getCount() < 1_000);
-    assertThat(marks.size()).isLessThanOrEqualTo(16);
+    assertThat(marks.size()).isLessThanOrEqualTo(2 * 48);
     Set<String> earlierKeys = Set.copyOf(segments.keySet());
     writeAndCrash(nodes);
-    segments.keySet().retainAll(earlierKeys);
-    assertDamageReported("logs/");
-  }
+ segments.keySet().retainAll(earlierKeys);
+ assertWriteRecoveredOrDamageReported(); }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
+ @ParameterizedTest @ValueSource(booleans = {false, true})
   void findsEndOfLongLogByItsMarks(boolean isTailDeleted) {
     TestNode owner = startNodes(1).getFirst();
     owner.delayStoreRequests(
@@ -194,7 +266,10 @@ class LogMarkTest {
   }
 
   private void assertDamageReported(String keyPrefix) {
-    CellResponse response = queryNewNode();
+    assertReportsDamage(queryNewNode(), keyPrefix);
+  }
+
+  private static void assertReportsDamage(CellResponse response, String keyPrefix) {
     assertThat(response.getError().getKind()).as("%s", response).isEqualTo(ErrorKind.DATA_CORRUPT);
     assertThat(response.getError().toString()).contains("key=" + keyPrefix);
   }

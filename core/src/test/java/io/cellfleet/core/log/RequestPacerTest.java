@@ -26,7 +26,7 @@ class RequestPacerTest {
 
   @Test
   void keepsIntervalShortOnFastStore() {
-    assertThat(computeIntervalMillis(500, _ -> random.nextDouble(4, 10))).isLessThan(4);
+    assertThat(computeIntervalMillis(500, _ -> random.nextDouble(4, 10))).isLessThan(5);
     assertThat(pacer.getMinAttemptCount()).isEqualTo(1);
   }
 

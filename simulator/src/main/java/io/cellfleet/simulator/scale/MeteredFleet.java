@@ -50,7 +50,7 @@ final class MeteredFleet {
         new SimulatedNodes.Settings(
             "zone",
             /* memoryLimitBytes= */ 1L << 30,
-            Duration.ofMillis(2),
+            Duration.ofNanos(2_700_000),
             options.buildTuning(),
             /* postponesFinalization= */ false);
     this.system = system;

@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.cellfleet.core.base.async.Futures;
-import io.cellfleet.core.log.MarkWriter;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogMark;
 import io.cellfleet.core.proto.WrittenLog;

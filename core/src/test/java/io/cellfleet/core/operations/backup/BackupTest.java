@@ -125,7 +125,8 @@ class BackupTest {
                     Optional.of(ByteString.copyFromUtf8("acknowledged value"))));
     writeCell("bob");
     source.loop.runFor(Duration.ofSeconds(1));
-    String markKey = source.store.objects.ceilingKey("marks/");
+    // The last mark holds no batch, so the idle writer does not replace it.
+    String markKey = source.store.objects.lowerKey("marks0");
     source.store.objects.remove(markKey);
 
     var backup = startBackup(source.scope);
