@@ -181,13 +181,18 @@ final class CellScanner {
     return failures;
   }
 
-  /** Without {@code log} the cells would be stale, so the layers are only verified. */
+  /** Without {@code ownerLog} the cells would be stale, so the layers are only verified. */
   private void scanShards(
-      List<Assignment> assignments, Range<Long> hashes, Optional<OwnerLog> log) {
+      List<Assignment> assignments, Range<Long> hashes, Optional<OwnerLog> ownerLog) {
     runConcurrently(
         assignments,
         MAX_CONCURRENT_SHARDS,
         assignment -> {
+          Optional<OwnerLog> log =
+              assignment.successor().isEmpty()
+                  ? ownerLog
+                  : ownerLog.flatMap(
+                      intact -> readOwnerLog(assignment.successor()).map(intact::addRecords));
           for (StoredRange range : readRanges(assignment.shard(), hashes, log)) {
             runWithBuffer(
                 range.content().countBytes(range.hashes()),

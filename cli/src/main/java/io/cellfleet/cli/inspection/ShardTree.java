@@ -18,8 +18,11 @@ import java.util.stream.Gatherers;
 final class ShardTree {
   private static final int MAX_CONCURRENT_READS = 64;
 
-  /** A stored record that holds cells: a leaf, or a parent whose split is pending. */
-  record Assignment(ShardId shard, ShardOwner owner) {}
+  /**
+   * A stored record that holds cells: a leaf, or a parent whose split is pending. {@code successor}
+   * is empty unless a handoff is prepared.
+   */
+  record Assignment(ShardId shard, ShardOwner owner, String successor) {}
 
   private record Visit(List<Assignment> assignments, List<ShardId> children) {}
 
@@ -82,7 +85,9 @@ final class ShardTree {
       OwnershipRecord record = connection.callReader(reader -> reader.readRecord(shard));
       return record.getSplitState() == SplitState.SPLIT_COMPLETE
           ? new Visit(List.of(), shard.getChildren())
-          : new Visit(List.of(new Assignment(shard, ShardOwner.of(record))), List.of());
+          : new Visit(
+              List.of(new Assignment(shard, ShardOwner.of(record), record.getSuccessor())),
+              List.of());
     } catch (CorruptObjectException corruption) {
       damageHandler.accept(corruption);
       boolean hasDescendant =

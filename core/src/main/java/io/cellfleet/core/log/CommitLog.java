@@ -80,9 +80,7 @@ public final class CommitLog {
     return appendedSequence;
   }
 
-  /**
-   * Returns whether a log's writer confirms a barrier or a batch that is sent after this call.
-   */
+  /** Returns whether a log's writer confirms a barrier or a batch that is sent after this call. */
   CompletableFuture<Boolean> appendBarrier() {
     sendTask.requestRun();
     return barriers.computeIfAbsent(nextBatchNumber, _ -> new CompletableFuture<>());

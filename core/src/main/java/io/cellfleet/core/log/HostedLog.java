@@ -28,7 +28,6 @@ import java.util.stream.LongStream;
  * slot is deleted only after the writer's lease has published a floor at or above it.
  */
 final class HostedLog {
-  
 
   private record RetainedBatch(long index, long appendNanos, LogBatch batch) {}
 
@@ -48,7 +47,7 @@ final class HostedLog {
 
   private long floorSlot;
   private long retainedBytes;
-  
+
   private boolean erased;
   private boolean lastBatchHasRecords;
 
@@ -56,14 +55,16 @@ final class HostedLog {
       TaskScope scope,
       LeaseKeeper lease,
       DeletionQueue deletions,
-      LogWriter writer, MarkWriter marks, SealChecker sealChecker) {
+      LogWriter writer,
+      MarkWriter marks,
+      SealChecker sealChecker) {
     this.scope = scope;
     this.lease = lease;
     this.deletions = deletions;
     this.descriptor = writer.getDescriptor();
     this.writer = writer;
     this.marks = marks;
-this.sealChecker = sealChecker;
+    this.sealChecker = sealChecker;
   }
 
   LogDescriptor getDescriptor() {
@@ -84,26 +85,25 @@ this.sealChecker = sealChecker;
   }
 
   /**
-   * Completes with true once a segment holds {@code batch} and a mark covers it, or with false if the
-   * log stops first.
+   * Completes with true once a segment holds {@code batch} and a mark covers it, or with false if
+   * the log stops first.
    */
   CompletableFuture<Boolean> appendBatch(LogBatch batch) {
     if (writer.isStopped()) {
       return completedFuture(false);
     }
     lastBatchHasRecords = true;
-    
+
     long index = writer.appendBatch(batch.toByteString(), batch.getRecordsCount());
     retainedBatches
         .computeIfAbsent(batch.getIncarnation(), _ -> new ArrayDeque<>())
         .add(new RetainedBatch(index, scope.readNanos(), batch));
     retainedBytes += batch.getSerializedSize();
-    marks.startMarking(index); return writer
+    marks.startMarking(index);
+    return writer
         .awaitConfirmation(index)
         .thenCompose(confirmed ->
-            confirmed
-                ? marks.awaitMark(index).thenApply(_ -> !erased)
-                : completedFuture(false));
+            confirmed ? marks.awaitMark(index).thenApply(_ -> !erased) : completedFuture(false));
   }
 
   /** See {@link SealChecker#confirmBarrier}. */

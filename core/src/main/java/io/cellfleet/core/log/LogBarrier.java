@@ -10,8 +10,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Confirms ownership without a clock, by a barrier that the log's writer checks for all its clients at
- * once. If the writer refuses or is slow, a GET of the lease does it instead.
+ * Confirms ownership without a clock, by a barrier that the log's writer checks for all its clients
+ * at once. If the writer refuses or is slow, a GET of the lease does it instead.
  */
 public final class LogBarrier implements OwnershipCheck {
   /**

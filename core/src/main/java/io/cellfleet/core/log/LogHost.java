@@ -1,9 +1,8 @@
 package io.cellfleet.core.log;
 
-import com.google.common.collect.Comparators;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import io.cellfleet.core.base.async.Counters;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
@@ -51,6 +50,7 @@ public final class LogHost {
   private static final int OWN_LOG_WINDOW = 6;
 
   private static final int SHARED_LOG_WINDOW = 40;
+
   /** A log has a mark for each PUT that is normally in flight, and a few to spare. */
   private static final int OWN_LOG_MARK_COUNT = 8;
 
@@ -60,6 +60,7 @@ public final class LogHost {
 
   /** While the store throttles reads, barriers leave almost all of them to loads and recoveries. */
   private static final Duration THROTTLED_BARRIER_INTERVAL = Duration.ofMillis(25);
+
   private static final Duration OWN_LOG_INTERVAL = Duration.ofMillis(25);
   private static final Duration TRUNCATION_INTERVAL = Duration.ofMillis(500);
 
@@ -124,7 +125,9 @@ public final class LogHost {
     this.sharedLogInterval = sharedLogInterval;
     addLog(
         describeOwnLog(lease.getIncarnation()),
-        OWN_LOG_MARK_COUNT, () -> Comparators.max(OWN_LOG_INTERVAL, sharedLogInterval.get()), () -> endIncarnation.accept("its log is sealed"));
+        OWN_LOG_MARK_COUNT,
+        () -> Comparators.max(OWN_LOG_INTERVAL, sharedLogInterval.get()),
+        () -> endIncarnation.accept("its log is sealed"));
   }
 
   public void startTimers() {
@@ -152,7 +155,9 @@ public final class LogHost {
               .setFormatVersion(lease.getDraftFormatVersion())
               .build();
       addLog(
-          opened, SHARED_LOG_MARK_COUNT, sharedLogInterval,
+          opened,
+          SHARED_LOG_MARK_COUNT,
+          sharedLogInterval,
           () ->
               logger.warn(
                   "Shared log {} was sealed by a node that could not reach this one",
@@ -160,7 +165,8 @@ public final class LogHost {
       // The write of the lease that lists the marks also publishes the log, unless a renewal does.
       sharedLogPublished =
           CompletableFuture.allOf(
-              lease.updateLease(draft -> draft.addWrittenLogs(WrittenLog.newBuilder().setLog(opened))),
+              lease.updateLease(
+                  draft -> draft.addWrittenLogs(WrittenLog.newBuilder().setLog(opened))),
               logs.getLast().prepareMarks());
     }
     LogDescriptor descriptor = logs.getLast().getDescriptor();
@@ -175,8 +181,8 @@ public final class LogHost {
   }
 
   /**
-   * Answers once the records are in the bucket or the barrier is confirmed, or that has failed. A probe has
-   * neither, and is answered at once.
+   * Answers once the records are in the bucket or the barrier is confirmed, or that has failed. A
+   * probe has neither, and is answered at once.
    */
   public CompletableFuture<AppendResponse> appendRecords(AppendRequest request) {
     LogBatch batch = request.getBatch();
@@ -223,7 +229,9 @@ public final class LogHost {
 
   private CompletableFuture<AppendOutcome> appendToLog(HostedLog log, AppendRequest request) {
     LogBatch batch = request.getBatch();
-    if (request.getLogNumber() > 0 && !request.getBarrier() && (log.getWriter().getUnconfirmedBytes() >= MAX_UNCONFIRMED_BYTES
+    if (request.getLogNumber() > 0
+        && !request.getBarrier()
+        && (log.getWriter().getUnconfirmedBytes() >= MAX_UNCONFIRMED_BYTES
             || log.getRetainedBytes() >= MAX_RETAINED_BYTES)) {
       return completedFuture(AppendOutcome.OVERLOADED);
     }
@@ -238,7 +246,10 @@ public final class LogHost {
   }
 
   private void addLog(
-      LogDescriptor descriptor, int markCount, Supplier<Duration> minInterval, Runnable sealHandler) {
+      LogDescriptor descriptor,
+      int markCount,
+      Supplier<Duration> minInterval,
+      Runnable sealHandler) {
     // Many own logs can be in use at once, so they repeat no request.
     boolean shared = descriptor.getNumber() > 0;
     var commitPacer =

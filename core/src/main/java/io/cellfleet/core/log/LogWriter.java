@@ -1,8 +1,5 @@
 package io.cellfleet.core.log;
 
-import java.util.OptionalLong;
-
-import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.CoalescingTask;
 import io.cellfleet.core.base.async.Counters;
@@ -19,10 +16,9 @@ import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.segment.LogKeys;
 import io.cellfleet.core.storage.segment.LogSealer;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -50,8 +46,6 @@ final class LogWriter {
   private record StartedSlot(
       long slot, long firstIndex, long lastIndex, StoreRequest.Create request) {}
 
-  
-
   private record CoverSlot(long slot, long lastIndex) {}
 
   private final TaskScope scope;
@@ -73,7 +67,7 @@ final class LogWriter {
   private final List<CoverSlot> cover = new ArrayList<>();
 
   private @Nullable StartedSlot latestSlot;
-  
+
   private long highestConfirmedSlot;
   private long floorSlot;
   private long inFlightBytes;
@@ -81,6 +75,7 @@ final class LogWriter {
 
   /** How many more slots should start for the latest records, unless one confirms them first. */
   private int remainingAttemptCount;
+
   private int consecutiveFailureCount;
   private long latestAttemptNanos;
   private boolean awaitingAdmission;
@@ -102,15 +97,14 @@ final class LogWriter {
     this.pacer = pacer;
     this.writeTask =
         new CoalescingTask(
-            scope,
-            () -> pacer.computeInterval(scope.readNanos()),
-            this::submitAttempt);
+            scope, () -> pacer.computeInterval(scope.readNanos()), this::submitAttempt);
   }
 
   /** Accepts a serialized {@link LogBatch} and returns its index, counted from 1. */
   long appendBatch(ByteString batch, int recordCount) {
     pacer.addDemand(recordCount);
-    remainingAttemptCount = Math.max(1, recordCount > 0 ? pacer.getMinAttemptCount() : remainingAttemptCount);
+    remainingAttemptCount =
+        Math.max(1, recordCount > 0 ? pacer.getMinAttemptCount() : remainingAttemptCount);
     writeTask.requestRun();
     return unconfirmed.appendBatch(batch);
   }
@@ -201,11 +195,15 @@ final class LogWriter {
   }
 
   private void submitAttempt() {
-    if (stopped || awaitingAdmission || unconfirmed.isEmpty()) { writeTask.discountRun(); return;
+    if (stopped || awaitingAdmission || unconfirmed.isEmpty()) {
+      writeTask.discountRun();
+      return;
     }
 
     boolean due = isWindowOpen() && (remainingAttemptCount > 0 || inFlightCount == 0);
-    if (isSaturated() || !(due || scope.hasElapsed(latestAttemptNanos, HEDGE_DELAY))) { writeTask.discountRun(); scheduleHedge();
+    if (isSaturated() || !(due || scope.hasElapsed(latestAttemptNanos, HEDGE_DELAY))) {
+      writeTask.discountRun();
+      scheduleHedge();
       return;
     }
     // startAttempt builds the segment only when the request is admitted, so under throttling the
@@ -219,7 +217,8 @@ final class LogWriter {
                 () -> {
                   admitted.complete(startAttempt());
                   return admitted.resultNow().request();
-                }, unconfirmed.getByteCount(),
+                },
+                unconfirmed.getByteCount(),
                 consecutiveFailureCount,
                 Priority.COMMIT);
     scope.spawn(
@@ -280,11 +279,12 @@ final class LogWriter {
     UnconfirmedBatches.Prefix batches = unconfirmed.encodePrefix(0, Long.MAX_VALUE);
     Segment.Builder segment = Segment.newBuilder();
     cover.forEach(coverSlot -> segment.addCoverSlots(coverSlot.slot()));
-    
+
     String key = LogKeys.getSlotKey(log, getNextSlot());
     return new StartedSlot(
         getNextSlot(),
-        unconfirmed.getConfirmedIndex() + 1, batches.lastIndex(),
+        unconfirmed.getConfirmedIndex() + 1,
+        batches.lastIndex(),
         new StoreRequest.Create(key, Frames.encodeParts(key, segment.build(), batches.parts())));
   }
 
@@ -305,7 +305,9 @@ final class LogWriter {
         bucket
             .find(slot.request().key(), Segment.parser(), Priority.COMMIT)
             .thenAccept(stored -> {
-              if (stored.isPresent() && stored.get().value().getSeal()) { handleSeal(); }
+              if (stored.isPresent() && stored.get().value().getSeal()) {
+                handleSeal();
+              }
               finishAttempt(slot, stored.isPresent());
             });
     return CorruptObjectException.handleWith(inspection, _ -> finishAttempt(slot, false));
@@ -316,7 +318,9 @@ final class LogWriter {
     inFlightCount--;
     consecutiveFailureCount = stored ? 0 : consecutiveFailureCount + 1;
     if (stored && !stopped) {
-      confirmSlot(slot); confirmedSlot.advanceTo(slot.slot()); }
+      confirmSlot(slot);
+      confirmedSlot.advanceTo(slot.slot());
+    }
     if (!unconfirmed.isEmpty()) {
       writeTask.requestRun();
     }

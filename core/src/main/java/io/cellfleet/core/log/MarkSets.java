@@ -1,5 +1,7 @@
 package io.cellfleet.core.log;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.proto.LogDescriptor;
@@ -19,7 +21,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 /**
  * Creates, lends and deletes the marks of one log. Writes rotate over a set of keys, so that a slow
@@ -151,8 +152,8 @@ final class MarkSets {
                   key -> createMark(key, setIndex))
               .thenCompose(marks ->
                   lease
-                      .updateLeaseNow(
-                          draft -> WrittenLogs.getBuilder(draft, log).setEndMark(setIndex + setSize))
+                      .updateLeaseNow(draft ->
+                          WrittenLogs.getBuilder(draft, log).setEndMark(setIndex + setSize))
                       .thenRun(() -> adoptSet(marks)));
     }
     return latestCreation;
@@ -163,8 +164,8 @@ final class MarkSets {
     // Below the priority of commits, which a whole set would delay while the store throttles.
     return writeMark(key, /* etag= */ null, value, Priority.RECOVERY)
         .thenApply(written ->
-            written.map(
-                etag -> new Mark(key, etag, setIndex, /* holdsBatches= */ false, scope.readNanos())));
+            written.map(etag ->
+                new Mark(key, etag, setIndex, /* holdsBatches= */ false, scope.readNanos())));
   }
 
   private void adoptSet(List<Optional<Mark>> marks) {

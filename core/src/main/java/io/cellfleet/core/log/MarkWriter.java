@@ -1,9 +1,12 @@
 package io.cellfleet.core.log;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.CoalescingTask;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.async.Watermark;
+import io.cellfleet.core.log.MarkSets.Mark;
 import io.cellfleet.core.proto.LogMark;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
@@ -15,18 +18,15 @@ import io.cellfleet.core.storage.lease.LeaseKeeper;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import io.cellfleet.core.log.MarkSets.Mark;
 
 /**
  * Records how far one log reaches, in objects that must exist. Without them, a log whose newest
  * segments were deleted would equal one whose writer crashed before it sent them.
  *
  * <p>A mark <em>covers</em> a batch if it names a confirmed slot that reaches the batch, or holds
- * the batch itself. Holding it lets the mark's PUT overlap the segment's, so that a commit takes one
- * round trip. A mark holds nothing before finalization, because the previous release ignores its
- * batches, and little while bandwidth is short. It then follows the segment.
+ * the batch itself. Holding it lets the mark's PUT overlap the segment's, so that a commit takes
+ * one round trip. A mark holds nothing before finalization, because the previous release ignores
+ * its batches, and little while bandwidth is short. It then follows the segment.
  *
  * <p>Invariant: the lease lists a mark that covers all batches up to {@code markedIndex}. Each new
  * mark covers at least those, so replacing a mark never uncovers a batch.
@@ -88,7 +88,13 @@ final class MarkWriter {
     this.checkTask = new CoalescingTask(scope, TRAILING_DELAY, writeTask::requestRun);
     this.sets =
         new MarkSets(
-            scope, bucket, lease, deletions, writer.getDescriptor(), setSize, writeTask::requestRun);
+            scope,
+            bucket,
+            lease,
+            deletions,
+            writer.getDescriptor(),
+            setSize,
+            writeTask::requestRun);
   }
 
   /** Completes once the lease lists marks. */
@@ -206,7 +212,9 @@ final class MarkWriter {
     awaitingAdmission = false;
     writeTask.requestRun();
     return new Attempt(
-        header, !batches.parts().isEmpty(), new StoreRequest.Replace(mark.key(), body, mark.etag()));
+        header,
+        !batches.parts().isEmpty(),
+        new StoreRequest.Replace(mark.key(), body, mark.etag()));
   }
 
   /** A throttled attempt is not repeated, since the next mark supersedes it. */

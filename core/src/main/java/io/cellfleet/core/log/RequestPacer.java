@@ -11,8 +11,9 @@ import java.util.function.Supplier;
  *
  * <p>More requests help much if their latencies are spread widely and independently, and little if
  * they are alike. This class replays recent latencies at each candidate interval, and minimizes the
- * logarithm of the predicted wait plus the price of the request rate. So a gain counts in proportion
- * to the store's own latency. {@code journal/paired-commits.md} has the costs and latencies.
+ * logarithm of the predicted wait plus the price of the request rate. So a gain counts in
+ * proportion to the store's own latency. {@code journal/paired-commits.md} has the costs and
+ * latencies.
  */
 final class RequestPacer {
   /**
@@ -27,7 +28,9 @@ final class RequestPacer {
   /** The candidates, as multiples of the minimum interval. */
   private static final double[] INTERVAL_FACTORS = {1, 1.2, 1.4, 1.7, 2, 2.4, 2.8, 3.4, 4};
 
-  /** A lone arrival gets this many requests, if they shorten its wait by {@code MIN_REPEAT_GAIN}. */
+  /**
+   * A lone arrival gets this many requests, if they shorten its wait by {@code MIN_REPEAT_GAIN}.
+   */
   private static final int REPEATED_ATTEMPT_COUNT = 3;
 
   private static final double MIN_REPEAT_GAIN = 0.1;

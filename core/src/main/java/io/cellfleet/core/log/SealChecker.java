@@ -1,5 +1,7 @@
 package io.cellfleet.core.log;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.cellfleet.core.base.async.CoalescingTask;
 import io.cellfleet.core.base.async.Counters;
 import io.cellfleet.core.base.async.TaskScope;
@@ -12,21 +14,22 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 /**
  * Confirms read barriers: shows without a clock that a log was not yet sealed when a barrier
  * arrived.
  *
- * <p>A complete sealing occupies the {@code window} slots after the highest data slot. Those include
- * every slot that the writer may start but has not started. So it suffices that such a slot is found
- * empty after the barrier's arrival, either by a segment's conditional PUT or by a GET. GETs cost a
- * twelfth as much and overlap more densely, so a read is faster than a commit.
+ * <p>A complete sealing occupies the {@code window} slots after the highest data slot. Those
+ * include every slot that the writer may start but has not started. So it suffices that such a slot
+ * is found empty after the barrier's arrival, either by a segment's conditional PUT or by a GET.
+ * GETs cost a twelfth as much and overlap more densely, so a read is faster than a commit.
  */
 final class SealChecker {
   private static final int MAX_IN_FLIGHT = 128;
 
-  /** The barriers that arrived before the start of both GET {@code checkNumber} and {@code slot}. */
+  /**
+   * The barriers that arrived before the start of both GET {@code checkNumber} and {@code slot}.
+   */
   private record BarrierGroup(long checkNumber, long slot, CompletableFuture<Boolean> result) {}
 
   private final TaskScope scope;

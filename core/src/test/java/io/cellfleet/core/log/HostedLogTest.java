@@ -36,7 +36,8 @@ class HostedLogTest {
     var lease = new LeaseKeeper(scope, new LeaseStore(scope, bucket), initial, _ -> {});
     environment.loop.awaitResult(lease.acquireLease());
     var deletions = new DeletionQueue(scope, environment.storeClock, bucket);
-    var pacer = new RequestPacer(() -> Duration.ofMillis(2), () -> false, RequestPacer.COMMIT_PRICE);
+    var pacer =
+        new RequestPacer(() -> Duration.ofMillis(2), () -> false, RequestPacer.COMMIT_PRICE);
     var writer = new LogWriter(scope, bucket, new Counters(), descriptor, pacer, () -> {});
     var log =
         new HostedLog(

@@ -1,7 +1,5 @@
 package io.cellfleet.core.log;
 
-import java.util.Map;
-
 import static io.cellfleet.core.testing.TestFleet.buildCommand;
 import static io.cellfleet.core.testing.TestFleet.buildQuery;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +21,7 @@ import io.cellfleet.core.testing.TestFleet.TestNode;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -179,7 +178,8 @@ class LogMarkTest {
           }
           return environment.store.applyRequest(request);
         };
-    for (int index = 0; index < 50_000; index++) { assertThat(nodes.getFirst().sendRequest(buildCommand("other")).hasReply()).isTrue();
+    for (int index = 0; index < 50_000; index++) {
+      assertThat(nodes.getFirst().sendRequest(buildCommand("other")).hasReply()).isTrue();
     }
     fleet.runSeconds(30);
 
@@ -187,10 +187,12 @@ class LogMarkTest {
     assertThat(marks.size()).isLessThanOrEqualTo(2 * 48);
     Set<String> earlierKeys = Set.copyOf(segments.keySet());
     writeAndCrash(nodes);
- segments.keySet().retainAll(earlierKeys);
- assertWriteRecoveredOrDamageReported(); }
+    segments.keySet().retainAll(earlierKeys);
+    assertWriteRecoveredOrDamageReported();
+  }
 
- @ParameterizedTest @ValueSource(booleans = {false, true})
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void findsEndOfLongLogByItsMarks(boolean isTailDeleted) {
     TestNode owner = startNodes(1).getFirst();
     owner.delayStoreRequests(

@@ -11,7 +11,8 @@ class RequestPacerTest {
   private final Random random = new Random(1);
   private boolean throttled;
   private final RequestPacer pacer =
-      new RequestPacer(() -> Duration.ofNanos(2_700_000), () -> throttled, RequestPacer.COMMIT_PRICE);
+      new RequestPacer(
+          () -> Duration.ofNanos(2_700_000), () -> throttled, RequestPacer.COMMIT_PRICE);
 
   @Test
   void usesMinimumIntervalForBusyLogOnStoreWithWideSpread() {

@@ -39,7 +39,7 @@ public final class CoalescingTask {
         Duration.ofNanos(intervalNanos),
         () -> {
           scheduled = false;
- previousDueNanos = lastDueNanos;
+          previousDueNanos = lastDueNanos;
           // Count the next interval from dueNanos, so that a late timer does not lower the rate,
           // but from at most half an interval ago, so that a stall causes no burst of runs.
           lastDueNanos = Math.max(dueNanos, scope.readNanos() - intervalNanos / 2);

@@ -10,8 +10,8 @@ import java.time.Duration;
  * @param cellUrl the base URL at which clients reach this node
  * @param schema the application's stored schema; empty for the default, the examples
  * @param memoryLimitBytes the bound on resident cell state
- * @param commitInterval the minimum time between the segments of a shared log; a longer one costs less
- *     and commits later
+ * @param commitInterval the minimum time between the segments of a shared log; a longer one costs
+ *     less and commits later
  * @param postponesFinalization whether this node prevents the automatic finalization of the cluster
  *     version, also that of a new bucket
  */

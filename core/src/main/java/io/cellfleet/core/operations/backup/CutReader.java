@@ -7,13 +7,16 @@ import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
+import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.lease.LeaseStore;
+import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.ownership.ShardOwner;
 import io.cellfleet.core.storage.reader.BucketReader;
 import io.cellfleet.core.storage.reader.BucketReader.UnresolvedLog;
+import io.cellfleet.core.storage.reader.RecordReplay;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +25,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Determines a consistent cut: a state of each shard, such that senders and receivers agree on
@@ -141,10 +145,7 @@ final class CutReader {
         .listIncarnations()
         .thenCompose(listed -> {
           Set<String> others = new TreeSet<>(listed);
-          leaves.stream()
-              .filter(leaf -> ShardOwner.of(leaf) instanceof ShardOwner.Assigned)
-              .map(OwnershipRecord::getOwner)
-              .forEach(others::add);
+          leaves.forEach(leaf -> others.addAll(OwnershipStore.listLogOwners(leaf)));
           members.forEach(member -> others.remove(member.getIncarnation()));
           return Futures.runAll(
               others,
@@ -170,8 +171,12 @@ final class CutReader {
         Maps.uniqueIndex(logs, log -> log.lease().getIncarnation());
     return leaves.stream()
         .map(leaf -> {
-          UnresolvedLog log = logsByOwner.get(leaf.getOwner());
-          return ShardImage.of(leaf, log == null ? List.of() : log.selectRecords(leaf));
+          List<LogRecord> logged =
+              OwnershipStore.listLogOwners(leaf).stream()
+                  .flatMap(owner -> Stream.ofNullable(logsByOwner.get(owner)))
+                  .flatMap(log -> log.records().stream())
+                  .toList();
+          return ShardImage.of(leaf, RecordReplay.selectLaterChanges(leaf, logged));
         })
         .toList();
   }

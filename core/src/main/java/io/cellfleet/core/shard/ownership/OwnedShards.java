@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
+import com.google.common.collect.SortedMultiset;
+import com.google.common.collect.TreeMultiset;
 import com.google.common.collect.TreeRangeMap;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.proto.OwnershipRecord;
@@ -20,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +48,10 @@ public final class OwnedShards {
   private final RangeMap<Long, Long> activatedGenerations = TreeRangeMap.create();
   private final SequencedMap<ShardId, Route> departedRoutes = new LinkedHashMap<>();
   private final List<Consumer<Route>> listeners = new ArrayList<>();
+
+  /** For each logged handoff that is not yet in its record, the first record that a claim needs. */
+  private final SortedMultiset<Long> retainedSequences = TreeMultiset.create();
+
   private boolean closed;
 
   public OwnedShards(String incarnation, OwnershipStore store, Consumer<String> endIncarnation) {
@@ -92,8 +99,25 @@ public final class OwnedShards {
   public long getFirstUncheckpointedSequence() {
     return shardsByStartHash.values().stream()
         .mapToLong(Shard::getFirstUncheckpointedSequence)
-        .min()
-        .orElse(Long.MAX_VALUE);
+        .reduce(
+            retainedSequences.isEmpty() ? Long.MAX_VALUE : retainedSequences.elementSet().first(),
+            Math::min);
+  }
+
+  /** Returns whether a shard is here, or has left in a handoff whose record is not yet stored. */
+  boolean isLogNeeded() {
+    return !shardsByStartHash.isEmpty() || !retainedSequences.isEmpty();
+  }
+
+  /**
+   * Keeps the records of the frozen {@code shard}, which end at {@code transferSequence}, until
+   * {@code stored} completes, even after the shard's removal.
+   */
+  public CompletableFuture<Void> retainRecords(
+      Shard shard, long transferSequence, CompletableFuture<?> stored) {
+    long sequence = Math.min(transferSequence, shard.getFirstUncheckpointedSequence());
+    retainedSequences.add(sequence);
+    return stored.thenRun(() -> retainedSequences.remove(sequence));
   }
 
   /**
@@ -131,6 +155,48 @@ public final class OwnedShards {
 
   /** Serves a shard. {@code cache} must be at least as recent as the record's layers. */
   public void activateShard(Versioned<OwnershipRecord> record, CellCache cache) {
+    createShard(record, cache).ifPresent(this::addShard);
+  }
+
+  /**
+   * Serves a shard whose transfer is committed, and keeps it busy until {@code record} is stored.
+   * {@code record} has the ETag of the prepared record. {@code notice} completes with the stored
+   * record if the source reports that, and otherwise with nothing; this node then writes it.
+   */
+  public CompletableFuture<Void> activateBeforeRecord(
+      Versioned<OwnershipRecord> record,
+      CellCache cache,
+      CompletableFuture<Optional<Versioned<OwnershipRecord>>> notice) {
+    Shard shard = createShard(record, cache).orElse(null);
+    if (shard == null) {
+      return completedFuture(null);
+    }
+    CompletableFuture<Void> adoption =
+        shard.runExclusively(() ->
+            notice
+                .thenCompose(stored ->
+                    stored
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> storeRecord(record)))
+                .thenAccept(shard::adoptCheckpoint));
+    addShard(shard);
+    return adoption;
+  }
+
+  /** The source or a claim may have been first. They write the same layers and changes. */
+  private CompletableFuture<Versioned<OwnershipRecord>> storeRecord(
+      Versioned<OwnershipRecord> record) {
+    return endOnCorruption(
+            store.replaceRecord(record, record.value().toBuilder(), Priority.OWNERSHIP))
+        .thenCompose(result ->
+            OwnershipStore.toRoute(result.current().value())
+                    .equals(OwnershipStore.toRoute(record.value()))
+                ? completedFuture(result.current())
+                : requireApplied(result));
+  }
+
+  /** Returns nothing if the generation of {@code record} must not be served. */
+  private Optional<Shard> createShard(Versioned<OwnershipRecord> record, CellCache cache) {
     OwnershipRecord value = record.value();
     checkState(
         value.getOwner().equals(incarnation),
@@ -141,21 +207,21 @@ public final class OwnedShards {
     Range<Long> hashes = ShardId.of(value).getHashRange();
     boolean repeated = hasActivated(value);
     if (closed || repeated) {
-      return;
+      return Optional.empty();
     }
     // A shard can return before this node has learned that its own handoff succeeded.
     for (Shard outgoing : listShards()) {
       if (outgoing.getId().containsHash(hashes.lowerEndpoint())) {
         if (!outgoing.isFrozen()) {
           endIncarnation.accept("a successor has had its shard " + outgoing.getId());
-          return;
+          return Optional.empty();
         }
         shardsByStartHash.remove(outgoing.getId().getStartHash());
       }
     }
     activatedGenerations.put(hashes, value.getGeneration());
     value.getInlineChangesList().forEach(cache::replayChange);
-    addShard(new Shard(record, cache));
+    return Optional.of(new Shard(record, cache));
   }
 
   /**
@@ -165,7 +231,12 @@ public final class OwnedShards {
    */
   public CompletableFuture<Versioned<OwnershipRecord>> updateRecord(
       Shard shard, OwnershipRecord.Builder replacement) {
-    return writeRecord(shard, replacement, Priority.CHECKPOINT).thenCompose(this::requireApplied);
+    return updateRecord(shard, replacement, Priority.CHECKPOINT);
+  }
+
+  public CompletableFuture<Versioned<OwnershipRecord>> updateRecord(
+      Shard shard, OwnershipRecord.Builder replacement, Priority priority) {
+    return writeRecord(shard, replacement, priority).thenCompose(this::requireApplied);
   }
 
   /**
@@ -198,7 +269,7 @@ public final class OwnedShards {
         });
   }
 
-  /** Stops serving a frozen shard, whose record now has {@code route}. */
+  /** Stops serving a frozen shard, which now has {@code route}. */
   public void removeShard(Shard shard, Route route) {
     shardsByStartHash.remove(shard.getId().getStartHash(), shard);
     departedRoutes.putLast(shard.getId(), route);
@@ -211,8 +282,7 @@ public final class OwnedShards {
 
   /** Refuses all further shards, so that the lease can be retired. */
   public void close() {
-    checkState(
-        shardsByStartHash.isEmpty(), "Cannot retire with %s shards", shardsByStartHash.size());
+    checkState(!isLogNeeded(), "Cannot retire with %s shards", shardsByStartHash.size());
     closed = true;
   }
 

@@ -31,7 +31,7 @@ public final class OwnershipSubsystem {
     shards.addListener(routes::updateRoute);
     shards.addListener(this::announceDeparture);
 
-    context.lifecycle().addDrainedCondition(() -> shards.getShardCount() == 0);
+    context.lifecycle().addDrainedCondition(() -> !shards.isLogNeeded());
 
     Registry registry = context.registry();
     registry.addPeerHandler(BodyCase.CLAIMED_ROUTES, this::handleClaimedRoutes);

@@ -36,8 +36,9 @@ import org.slf4j.LoggerFactory;
  * objects of those that have ended.
  *
  * <p>Invariant: an incarnation's objects are deleted only once its lease is retired, and a
- * recovered lease is retired only once no shard with one of its recovered records still names it. A
- * delayed handoff may name it later, but under a generation for which it has no records.
+ * recovered lease is retired only once no shard with one of its recovered records still names it,
+ * as its owner or successor. A delayed handoff may name it later, but under a generation for which
+ * it has no records.
  */
 final class IncarnationSweeper {
   private static final Logger logger = LoggerFactory.getLogger(IncarnationSweeper.class);
@@ -122,7 +123,7 @@ final class IncarnationSweeper {
         .readLeaf(ShardId.of(routes.findRoute(firstHash)), firstHash, PRIORITY)
         .thenCompose(record -> {
           routes.updateRoute(OwnershipStore.toRoute(record));
-          return record.getOwner().equals(incarnation)
+          return OwnershipStore.listLogOwners(record).contains(incarnation)
               ? completedFuture(false)
               : ownership
                   .raiseMark(record, PRIORITY)

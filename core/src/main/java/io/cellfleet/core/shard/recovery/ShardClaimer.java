@@ -1,15 +1,20 @@
 package io.cellfleet.core.shard.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
+import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.WeightedSemaphore;
 import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.cluster.membership.StatusExchange;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
+import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.proto.ShardTransfer;
 import io.cellfleet.core.shard.activity.MoveHistory;
 import io.cellfleet.core.shard.checkpoint.TransferBuilder;
 import io.cellfleet.core.shard.ownership.OwnedShards;
@@ -26,6 +31,7 @@ import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.ownership.ShardOwner;
 import io.cellfleet.core.storage.reader.RecordReplay;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -34,7 +40,9 @@ import java.util.function.BooleanSupplier;
  * this incarnation, or claims it if it is released or its owner has been recovered.
  *
  * <p>Invariant: a claim adds every recovered record of the previous owner that the ownership record
- * lacks, and is conditional on the very version of the record from which that was decided.
+ * lacks, and is conditional on the very version of the record from which that was decided. If those
+ * records end in a transfer, the successor may already serve the shard, so the claim is made for
+ * it.
  */
 public final class ShardClaimer {
 
@@ -138,7 +146,7 @@ public final class ShardClaimer {
         .thenCompose(lease ->
             lease.getState() == LeaseState.RETIRED
                 ? claimIfRecovered(record, lease)
-                : CompletableFuture.failedFuture(corruption));
+                : failedFuture(corruption));
   }
 
   private CompletableFuture<Lease> readLease(String incarnation) {
@@ -161,11 +169,48 @@ public final class ShardClaimer {
         () ->
             layers
                 .readRange(recovered, hashes, Priority.OWNERSHIP)
-                .thenCompose(records ->
-                    transfers.buildTransfer(
-                        record,
-                        new ShardOwner.Assigned(membership.getOwnIncarnation()),
-                        RecordReplay.selectMissingChanges(record, records))));
+                .thenCompose(records -> {
+                  List<LogRecord> missing = RecordReplay.selectMissingChanges(record, records);
+                  return RecordReplay.findTransfer(record, records)
+                      .map(transfer -> finishTransfer(record, transfer, missing))
+                      .orElseGet(() ->
+                          transfers.buildTransfer(
+                              record,
+                              new ShardOwner.Assigned(membership.getOwnIncarnation()),
+                              missing));
+                }));
+  }
+
+  /**
+   * Builds the record that the source would have written, which the successor is using. The source
+   * has checked that the changes fit inline.
+   */
+  private CompletableFuture<OwnershipRecord.Builder> finishTransfer(
+      OwnershipRecord record, ShardTransfer transfer, List<LogRecord> missing) {
+    return layers
+        .resolveReferences(missing, Priority.RECOVERY)
+        .thenApply(resolved ->
+            OwnershipStore.buildTransfer(
+                    record,
+                    new ShardOwner.Assigned(transfer.getSuccessor()),
+                    record.getInlineChangesList())
+                .addAllInlineChanges(Lists.transform(resolved, LogRecord::getChange)));
+  }
+
+  /**
+   * A record that was read before its owner's last checkpoint lacks changes that the recovered
+   * records no longer have. Merging the two then fails, before the write could find the conflict.
+   */
+  private CompletableFuture<CasResult<OwnershipRecord>> detectConflict(
+      Versioned<OwnershipRecord> record, Throwable failure) {
+    return Futures.unwrapFailure(failure) instanceof IllegalStateException
+        ? store
+            .readRecord(ShardId.of(record.value()), Priority.OWNERSHIP)
+            .thenCompose(current ->
+                current.etag().equals(record.etag())
+                    ? failedFuture(failure)
+                    : completedFuture(new CasResult.Conflict<>(current)))
+        : failedFuture(failure);
   }
 
   private CompletableFuture<Void> claimShard(Versioned<OwnershipRecord> record, Layer recovered) {
@@ -183,8 +228,15 @@ public final class ShardClaimer {
         .thenApply(
             transfer -> transfer.setFormatVersion(ownLease.getPublishedLease().getFormatVersion()))
         .thenCompose(transfer -> store.replaceRecord(record, transfer, Priority.OWNERSHIP))
+        .exceptionallyCompose(failure -> detectConflict(record, failure))
         .thenCompose(result -> {
-          if (result instanceof CasResult.Applied<OwnershipRecord>) {
+          OwnershipRecord current = result.current().value();
+          if (!current.getOwner().equals(membership.getOwnIncarnation())) {
+            if (result instanceof CasResult.Applied<OwnershipRecord>) {
+              // The source may have failed before it told its successor.
+              statuses.announceClaim(OwnershipStore.toRoute(current));
+            }
+          } else if (result instanceof CasResult.Applied<OwnershipRecord>) {
             moves.recordClaim(
                 ShardId.of(record.value()),
                 membership

@@ -64,7 +64,10 @@ public final class Frames {
    */
   public static ByteString encodeParts(String key, MessageLite header, List<ByteString> parts) {
     ByteBuffer frame =
-        ByteBuffer.allocate(HEADER_BYTES + header.getSerializedSize() + parts.stream().mapToInt(ByteString::size).sum());
+        ByteBuffer.allocate(
+            HEADER_BYTES
+                + header.getSerializedSize()
+                + parts.stream().mapToInt(ByteString::size).sum());
     frame.position(HEADER_BYTES).put(header.toByteArray());
     parts.forEach(part -> part.copyTo(frame));
     return addHeader(key, FormatVersion.FORMAT_1, frame.array());

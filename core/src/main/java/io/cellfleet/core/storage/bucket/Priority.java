@@ -11,7 +11,7 @@ public enum Priority {
    * they back off one by one instead of waiting for the node's rate limit.
    */
   OWNERSHIP(false, 64),
-  
+
   /** The bulk of a recovery. */
   RECOVERY(true, 192),
   RESTORE(true, 32),

@@ -35,7 +35,8 @@ public final class VersionMarks<T> {
   private static final Comparator<VersionMark> ORDER =
       Comparator.comparingInt(VersionMark::getState)
           .thenComparingLong(VersionMark::getGeneration)
-          .thenComparingLong(VersionMark::getSequence);
+          .thenComparingLong(VersionMark::getSequence)
+          .thenComparingInt(VersionMark::getPreparationCount);
 
   private final TaskScope scope;
   private final Bucket bucket;

@@ -16,9 +16,11 @@ public final class LogRecords {
   }
 
   public static long getHash(LogRecord record) {
-    return record.hasReference()
-        ? record.getReference().getBlocks(0).getFirstHash()
-        : record.getChange().getHash();
+    return switch (record.getContentCase()) {
+      case REFERENCE -> record.getReference().getBlocks(0).getFirstHash();
+      case TRANSFER -> record.getTransfer().getHash();
+      case CHANGE, CONTENT_NOT_SET -> record.getChange().getHash();
+    };
   }
 
   public static long getChangeBytes(LogRecord record) {

@@ -19,6 +19,7 @@ import io.cellfleet.core.storage.bucket.VersionMarks;
 import io.cellfleet.core.storage.bucket.Versioned;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,9 +53,25 @@ public final class OwnershipStore {
     return record.toBuilder()
         .setOwner(owner.encode())
         .setGeneration(record.getGeneration() + 1)
+        .clearSuccessor()
+        .clearPreparationCount()
         .clearCheckpointSequence()
         .clearInlineChanges()
         .addAllInlineChanges(inlineChanges);
+  }
+
+  /** Returns {@code record} with a prepared handoff to {@code successor}. */
+  public static OwnershipRecord.Builder buildPreparation(OwnershipRecord record, String successor) {
+    return record.toBuilder()
+        .setSuccessor(successor)
+        .setPreparationCount(record.getPreparationCount() + 1);
+  }
+
+  /** Returns the incarnations whose logs may hold changes that {@code record} lacks. */
+  public static List<String> listLogOwners(OwnershipRecord record) {
+    return Stream.of(record.getOwner(), record.getSuccessor())
+        .filter(incarnation -> !incarnation.isEmpty())
+        .toList();
   }
 
   public static Route toRoute(OwnershipRecord record) {
@@ -196,6 +213,7 @@ public final class OwnershipStore {
         .setState(isSplit(record) ? record.getSplitStateValue() : 0)
         .setGeneration(record.getGeneration())
         .setSequence(record.getCheckpointSequence())
+        .setPreparationCount(record.getPreparationCount())
         .build();
   }
 

@@ -27,7 +27,6 @@ import io.cellfleet.core.storage.layer.ShardContent;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
-import io.cellfleet.core.storage.ownership.ShardOwner;
 import io.cellfleet.core.storage.segment.LogContent;
 import io.cellfleet.core.storage.segment.LogReader;
 import io.cellfleet.core.storage.state.CellChanges;
@@ -44,10 +43,10 @@ import java.util.stream.Stream;
 /**
  * Reads cells from the bucket alone, as a recovery would find them, and writes nothing.
  *
- * <p>A caller finds a shard's owner, reads that {@link OwnerLog}, and then reads the ownership
- * record again. Invariant: the two together hold every write that was acknowledged before the first
- * step, because the later record covers all that the lease has dropped, and a transfer includes
- * every change of the previous owner.
+ * <p>A caller finds a shard's owner and any successor, reads their {@link OwnerLog}, and then reads
+ * the ownership record again. Invariant: together they hold every write that was acknowledged
+ * before the first step, because the later record covers all that the lease has dropped, and a
+ * transfer includes every change of the previous owner.
  *
  * <p>A running fleet may delete an object while it is read, so a caller should repeat these steps
  * after a {@link CorruptObjectException} before it reports damage.
@@ -59,18 +58,15 @@ public final class BucketReader {
   /** The records of an incarnation that its shards' ownership records may lack. */
   public record OwnerLog(List<LogRecord> records) {
     public static final OwnerLog EMPTY = new OwnerLog(List.of());
+
+    /** Adds the records of the successor of a prepared handoff. */
+    public OwnerLog addRecords(OwnerLog other) {
+      return new OwnerLog(Stream.concat(records.stream(), other.records().stream()).toList());
+    }
   }
 
   /** Like {@link OwnerLog}, with a reference in place of each large change. */
-  public record UnresolvedLog(Lease lease, List<LogRecord> records) {
-    /** Returns the records that follow the inline changes of {@code leaf}. */
-    public List<LogRecord> selectRecords(OwnershipRecord leaf) {
-      ShardId shard = ShardId.of(leaf);
-      return RecordReplay.selectMissingChanges(leaf, records).stream()
-          .filter(record -> shard.containsHash(LogRecords.getHash(record)))
-          .toList();
-    }
-  }
+  public record UnresolvedLog(Lease lease, List<LogRecord> records) {}
 
   /** What the bucket holds for a range of one shard. */
   public record StoredShard(OwnershipRecord record, Map<CellId, CellState> cells) {}
@@ -100,11 +96,10 @@ public final class BucketReader {
     return ownership
         .readLeafWithoutRepair(ancestor, hash, PRIORITY)
         .thenCompose(record ->
-            switch (ShardOwner.of(record)) {
-              case ShardOwner.None _ -> completedFuture(OwnerLog.EMPTY);
-              case ShardOwner.Assigned(String owner) ->
-                  readLease(owner).thenCompose(this::readOwnerLog);
-            })
+            Futures.mapAll(
+                OwnershipStore.listLogOwners(record),
+                owner -> readLease(owner).thenCompose(this::readOwnerLog)))
+        .thenApply(logs -> logs.stream().reduce(OwnerLog.EMPTY, OwnerLog::addRecords))
         .thenCompose(log ->
             ownership
                 .readLeafWithoutRepair(ancestor, hash, PRIORITY)
@@ -202,7 +197,7 @@ public final class BucketReader {
         record.getLayersList(),
         Stream.concat(
                 record.getInlineChangesList().stream().map(LogRecords::wrapChange),
-                RecordReplay.selectMissingChanges(record, log.records()).stream())
+                RecordReplay.selectLaterChanges(record, log.records()).stream())
             .filter(logged -> shard.containsHash(LogRecords.getHash(logged)))
             .toList());
   }

@@ -9,14 +9,21 @@ import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.proto.ShardTransfer;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.layer.LayerStore;
+import io.cellfleet.core.storage.layer.LogRecords;
+import io.cellfleet.core.storage.ownership.OwnershipStore;
+import io.cellfleet.core.storage.ownership.ShardId;
+import io.cellfleet.core.storage.ownership.ShardOwner;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Selects the log records that belong to a shard's state. A recovery and {@link BucketReader} share
@@ -57,6 +64,38 @@ public final class RecordReplay {
     return recovered.stream()
         .filter(logged -> logged.getGeneration() == record.getGeneration())
         .filter(logged -> logged.getSequence() > record.getCheckpointSequence())
+        .filter(logged -> !logged.hasTransfer())
+        .toList();
+  }
+
+  /** Returns the record among {@code logged} that ends the generation of {@code record}. */
+  public static Optional<ShardTransfer> findTransfer(
+      OwnershipRecord record, List<LogRecord> logged) {
+    return logged.stream()
+        .filter(last -> last.hasTransfer() && last.getGeneration() == record.getGeneration())
+        .map(LogRecord::getTransfer)
+        .filter(transfer -> ShardId.of(record).containsHash(transfer.getHash()))
+        .findFirst();
+  }
+
+  /**
+   * Returns the changes that follow the inline changes of {@code leaf}, each cell's in version
+   * order. {@code logged} has the records of all that {@link OwnershipStore#listLogOwners} names.
+   */
+  public static List<LogRecord> selectLaterChanges(OwnershipRecord leaf, List<LogRecord> logged) {
+    ShardId shard = ShardId.of(leaf);
+    List<LogRecord> inShard =
+        logged.stream().filter(record -> shard.containsHash(LogRecords.getHash(record))).toList();
+    return Stream.concat(
+            selectMissingChanges(leaf, inShard).stream(),
+            findTransfer(leaf, inShard).stream()
+                .flatMap(transfer ->
+                    selectMissingChanges(
+                        OwnershipStore.buildTransfer(
+                                leaf, new ShardOwner.Assigned(transfer.getSuccessor()), List.of())
+                            .build(),
+                        inShard)
+                        .stream()))
         .toList();
   }
 }

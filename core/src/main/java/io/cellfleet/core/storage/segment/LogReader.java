@@ -1,13 +1,12 @@
 package io.cellfleet.core.storage.segment;
 
-import io.cellfleet.core.proto.LogMark;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.WeightedSemaphore;
 import io.cellfleet.core.proto.LogDescriptor;
+import io.cellfleet.core.proto.LogMark;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.Segment;
 import io.cellfleet.core.proto.WrittenLog;
@@ -25,7 +24,8 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
- * Reads one log from the bucket: its highest data slot, the slots that this one names as its cover, and its marks.
+ * Reads one log from the bucket: its highest data slot, the slots that this one names as its cover,
+ * and its marks.
  *
  * <p>One client that is slow to release its records keeps all later batches of a shared log above
  * the floor. So this class reads only some segments at a time, and omits the released batches of a
@@ -98,8 +98,8 @@ public final class LogReader {
 
   /** Like {@link #readUnsealed}, for all of the log's clients. */
   public CompletableFuture<LogContent> readUnsealedBatches() {
-    CompletableFuture<LogMark> mark = marks.readMergedMark(); return mark
-        .thenCompose(_ -> readWrittenLog())
+    CompletableFuture<LogMark> mark = marks.readMergedMark();
+    return mark.thenCompose(_ -> readWrittenLog())
         .thenCompose(written -> findExtent(written.getFloorSlot()))
         .thenCompose(this::addUnlistedSlots)
         .thenCompose(extent -> readVerifiedBatches(extent, mark));
@@ -122,7 +122,10 @@ public final class LogReader {
             mergedMark.thenCompose(mark -> marks.verifyLastSlot(extent.lastSlot(), mark.getSlot())),
             (content, _) -> {
               // These are already in the segments, unless the newest were deleted or never stored.
-              mergedMark.resultNow().getBatchesList().forEach(batch -> content.addBatch(LogKeys.getMarkPrefix(log), batch));
+              mergedMark
+                  .resultNow()
+                  .getBatchesList()
+                  .forEach(batch -> content.addBatch(LogKeys.getMarkPrefix(log), batch));
               return content;
             });
   }
@@ -199,7 +202,8 @@ public final class LogReader {
    * it. Lists from {@code floorSlot} only if that finds no data slot.
    */
   private CompletableFuture<Optional<Long>> searchFromMarks(long floorSlot) {
-    return CorruptObjectException.recoverWith(marks.readMergedMark().thenApply(LogMark::getSlot), _ -> completedFuture(0L))
+    return CorruptObjectException.recoverWith(
+            marks.readMergedMark().thenApply(LogMark::getSlot), _ -> completedFuture(0L))
         .thenCompose(markedSlot ->
             markedSlot - 1 > floorSlot
                 ? searchAfter(markedSlot - 1)

@@ -1,7 +1,5 @@
 package io.cellfleet.core.storage.segment;
 
-import io.cellfleet.core.storage.bucket.Versioned;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -12,6 +10,7 @@ import io.cellfleet.core.proto.WrittenLog;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import java.util.concurrent.CompletableFuture;
 
@@ -54,16 +53,19 @@ final class MarkReader {
   }
 
   /**
-   * Merges the marks that {@code written} lists. A mark is deleted only after
-   * the lease stops listing it, so a failed read is damage only if the lease still lists the same
-   * marks. Otherwise the read is repeated with the current ones.
+   * Merges the marks that {@code written} lists. A mark is deleted only after the lease stops
+   * listing it, so a failed read is damage only if the lease still lists the same marks. Otherwise
+   * the read is repeated with the current ones.
    */
   private CompletableFuture<LogMark> readMarks(WrittenLog written) {
     return CorruptObjectException.recoverWith(
         Futures.mapAll(
                 LogKeys.listMarkKeys(log, written.getFirstMark(), written.getEndMark()),
                 key -> bucket.read(key, LogMark.parser(), priority))
-            .thenApply(marks -> marks.stream().map(Versioned::value).reduce(LogMark.getDefaultInstance(), MarkReader::mergeMarks)),
+            .thenApply(marks ->
+                marks.stream()
+                    .map(Versioned::value)
+                    .reduce(LogMark.getDefaultInstance(), MarkReader::mergeMarks)),
         corruption ->
             findWrittenLog()
                 .thenCompose(current ->
