@@ -4,15 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.cellfleet.core.base.tenant.FairQueue;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -45,13 +44,15 @@ final class Bulkhead {
   private final Map<String, Long> largeValueNanosByMethod = new HashMap<>();
 
   /** Has no empty queue. */
-  private final Map<String, Queue<Invocation>> waitingByMethod = new LinkedHashMap<>();
+  private final Map<String, FairQueue<Invocation>> waitingByMethod = new LinkedHashMap<>();
 
   /** Counts {@code invocation} as running, or queues it and returns false. */
   synchronized boolean startOrQueue(Invocation invocation) {
     String method = invocation.getMethod().name();
     if (!hasCapacity(method)) {
-      waitingByMethod.computeIfAbsent(method, _ -> new ArrayDeque<>()).add(invocation);
+      waitingByMethod
+          .computeIfAbsent(method, _ -> new FairQueue<>(/* quantum= */ 1))
+          .add(invocation.getTenantHash(), invocation);
       return false;
     }
     runningMethods.add(method);
@@ -80,17 +81,17 @@ final class Bulkhead {
 
   synchronized List<Invocation> removeCancelledInvocations() {
     List<Invocation> cancelled = new ArrayList<>();
-    for (Queue<Invocation> waiting : waitingByMethod.values()) {
+    for (FairQueue<Invocation> waiting : waitingByMethod.values()) {
       waiting.removeIf(invocation -> invocation.isCancelled() && cancelled.add(invocation));
     }
-    waitingByMethod.values().removeIf(Queue::isEmpty);
+    waitingByMethod.values().removeIf(FairQueue::isEmpty);
     return cancelled;
   }
 
   private Invocation startQueuedInvocation(String method) {
     // Removing and adding the queue serves the methods in rotation.
-    Queue<Invocation> waiting = requireNonNull(waitingByMethod.remove(method));
-    Invocation next = waiting.remove();
+    FairQueue<Invocation> waiting = requireNonNull(waitingByMethod.remove(method));
+    Invocation next = requireNonNull(waiting.poll());
     if (!waiting.isEmpty()) {
       waitingByMethod.put(method, waiting);
     }

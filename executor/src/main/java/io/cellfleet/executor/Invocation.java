@@ -1,5 +1,6 @@
 package io.cellfleet.executor;
 
+import io.cellfleet.core.base.tenant.Tenants;
 import io.cellfleet.core.cell.execution.SystemCommands;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.ExecutionResult;
@@ -79,6 +80,10 @@ final class Invocation {
 
   CellKey getCell() {
     return cell;
+  }
+
+  int getTenantHash() {
+    return Tenants.selectHash(request.getTenantHash(), cell.hashCode());
   }
 
   /** Returns what is quarantined if this invocation exceeds a limit. */

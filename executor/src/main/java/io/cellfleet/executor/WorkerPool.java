@@ -1,5 +1,6 @@
 package io.cellfleet.executor;
 
+import io.cellfleet.core.base.tenant.FairQueue;
 import io.cellfleet.core.spi.ExecutionResult;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -11,7 +12,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: one cell's queries occupy at most {@link #MAX_QUERIES_PER_CELL} workers, so a cell
  * that hangs under heavy traffic cannot exhaust the pool. The core already serializes commands. A
- * {@link Bulkhead} does the same for many cells of one type.
+ * {@link Bulkhead} does the same for many cells of one type. Waiting invocations start in a
+ * rotation of their tenants.
  *
  * <p>A thread wakeup costs more than a typical method, so the invocations of one event loop
  * iteration share one. Those behind a slow invocation get another worker at the next wakeup or
@@ -47,8 +48,11 @@ final class WorkerPool {
   private final Executor eventLoop;
   private final BiConsumer<Invocation, ExecutionResult> resultHandler;
 
-  /** {@link ApplicationExecutor} bounds the number of invocations, and so this queue. */
-  private final Queue<Invocation> runQueue = new ConcurrentLinkedQueue<>();
+  /**
+   * {@link ApplicationExecutor} bounds the number of invocations, and so this queue. Its monitor
+   * guards it.
+   */
+  private final FairQueue<Invocation> runQueue = new FairQueue<>(/* quantum= */ 1);
 
   /** Invocations that their bulkhead has admitted, and whose worker has then retired. */
   private final Queue<Invocation> startedQueue = new ConcurrentLinkedQueue<>();
@@ -73,7 +77,7 @@ final class WorkerPool {
 
   void submitInvocation(Invocation invocation) {
     if (invocation.isCommand()) {
-      runQueue.add(invocation);
+      enqueueInvocation(invocation);
     } else {
       queriesByCell.compute(invocation.getCell(), (_, queries) -> addQuery(queries, invocation));
     }
@@ -89,7 +93,7 @@ final class WorkerPool {
       queries.waiting.add(query);
     } else {
       queries.dispatchedCount++;
-      runQueue.add(query);
+      enqueueInvocation(query);
     }
     return queries;
   }
@@ -99,9 +103,15 @@ final class WorkerPool {
     if (queries.waiting.isEmpty()) {
       queries.dispatchedCount--;
     } else {
-      runQueue.add(queries.waiting.remove());
+      enqueueInvocation(queries.waiting.remove());
     }
     return queries.dispatchedCount == 0 ? null : queries;
+  }
+
+  private void enqueueInvocation(Invocation invocation) {
+    synchronized (runQueue) {
+      runQueue.add(invocation.getTenantHash(), invocation);
+    }
   }
 
   private void wakeWorker() {
@@ -113,7 +123,9 @@ final class WorkerPool {
     while (!threads.isShutdown()) {
       Invocation invocation = startedQueue.poll();
       if (invocation == null) {
-        invocation = runQueue.poll();
+        synchronized (runQueue) {
+          invocation = runQueue.poll();
+        }
         if (invocation == null) {
           return;
         }
@@ -185,9 +197,13 @@ final class WorkerPool {
       threads.setCorePoolSize(size);
       threads.setMaximumPoolSize(size);
     }
-    Stream.concat(startedQueue.stream(), runQueue.stream())
-        .limit(size)
-        .forEach(_ -> threads.execute(this::drainRunQueue));
+    int waitingCount = startedQueue.size();
+    synchronized (runQueue) {
+      waitingCount += runQueue.getSize();
+    }
+    for (int index = 0; index < Math.min(size, waitingCount); index++) {
+      threads.execute(this::drainRunQueue);
+    }
   }
 
   /** Interrupts the workers and discards queued and later invocations. Any thread may call it. */

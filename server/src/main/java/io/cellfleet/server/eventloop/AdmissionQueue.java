@@ -1,5 +1,6 @@
 package io.cellfleet.server.eventloop;
 
+import io.cellfleet.core.base.tenant.FairQueue;
 import io.cellfleet.core.cell.execution.RequestDeadline;
 import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.spi.Scheduler;
@@ -8,17 +9,21 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 
 /**
  * The one queue in which requests for cells, from clients or forwarded by peers, wait for the event
- * loop. It refuses them for lack of CPU time, as {@link OverloadShedder} does before they reach it.
+ * loop. It refuses them for lack of CPU time.
  *
- * <p>Each iteration of the event loop starts requests for only a short time slice. Heartbeats, log
- * appends, timers and the requests in progress therefore come first, and all excess load shows as
- * delay in this queue. A request whose delay exceeds the limit is refused. As in CoDel, the limit
- * absorbs a burst, and is lower for a standing queue, which adds latency but no throughput. While a
- * queue stands, {@link #isFull} predicts that refusal, so that an I/O loop can make it instead.
+ * <p>Each iteration of the event loop starts requests for only a short time slice, and those of
+ * clients only while the {@link OverloadShedder} permits. Heartbeats, log appends, timers and the
+ * requests in progress therefore come first, and all excess load shows as delay in this queue. A
+ * request whose delay exceeds the limit is refused. As in CoDel, the limit absorbs a burst, and is
+ * lower for a standing queue, which adds latency but no throughput. While a queue stands, {@link
+ * #isFull} predicts that refusal, so that an I/O loop can make it instead.
+ *
+ * <p>Tenants take turns, so the delay and the refusals fall on those with the most requests.
  *
  * <p>Invariant: each request is either started or refused, once, on the event loop.
  *
@@ -28,7 +33,8 @@ import java.util.function.LongConsumer;
 public final class AdmissionQueue {
   /** The two outcomes of a request. */
   public interface Request {
-    void start();
+    /** A client's request must release {@code permit} when it has its response. */
+    void start(OverloadShedder.Permit permit);
 
     void refuse();
   }
@@ -68,23 +74,44 @@ public final class AdmissionQueue {
   /** A slice is this many times shorter than the wait for it, so other work cannot starve it. */
   private static final int WAIT_PER_SLICE = 8;
 
-  private record Entry(Request request, Source source, long submitNanos) {}
+  /** Keeps a transient backlog close to arrival order, and lets a busy cell batch its commands. */
+  private static final int REQUESTS_PER_TURN = 16;
+
+  /** How often the queue checks whether the requests in progress have fallen below their limit. */
+  private static final Duration PERMIT_POLL_INTERVAL = Duration.ofMillis(2);
+
+  private record Entry(Request request, Source source, int tenantHash, long submitNanos) {}
+
+  /**
+   * Which clients' requests would wait too long in a standing queue.
+   *
+   * @param length the queue's length from which they would
+   * @param isAffected tests a tenant's hash
+   */
+  private record Forecast(int length, IntPredicate isAffected) {
+    static final Forecast NONE = new Forecast(Integer.MAX_VALUE, _ -> false);
+  }
 
   private final Scheduler scheduler;
   private final Clock clock;
   private final boolean shedsLoad;
   private final OverloadShedder shedder;
   private final LongConsumer delayObserver;
-  private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
+  private final Queue<Entry> submitted = new ConcurrentLinkedQueue<>();
+  private final FairQueue<Entry> clientEntries = new FairQueue<>(REQUESTS_PER_TURN);
+  private final FairQueue<Entry> peerEntries = new FairQueue<>(REQUESTS_PER_TURN);
   private final AtomicInteger length = new AtomicInteger();
   private final AtomicBoolean sliceScheduled = new AtomicBoolean();
+  private boolean isPermitPollScheduled;
+  private boolean hasBacklog;
   private long backlogStartNanos;
   private long sliceEndNanos;
   private long windowStartNanos;
   private int windowStartedCount;
+  private volatile Forecast forecast = Forecast.NONE;
 
-  /** The length from which a client's request would wait too long. */
-  private volatile int fullLength = Integer.MAX_VALUE;
+  /** Whether the latest slice has left requests waiting in an overload. */
+  private volatile boolean refusesRetries;
 
   /**
    * Creates an empty queue.
@@ -107,87 +134,147 @@ public final class AdmissionQueue {
     return shedder;
   }
 
-  /** Returns whether a client's request that is submitted now would probably be refused. */
-  public boolean isFull() {
-    return shedsLoad && length.get() >= fullLength;
+  /**
+   * Returns whether a client's request should be refused without being submitted.
+   *
+   * @param isRetry whether it repeats a refused one. It then gets only the capacity that first
+   *     attempts leave, so the backlog of an overload does not prolong that overload
+   */
+  public boolean isFull(int tenantHash, boolean isRetry) {
+    Forecast latest = forecast;
+    return shedsLoad
+        && ((isRetry && refusesRetries)
+            || (length.get() >= latest.length() && latest.isAffected().test(tenantHash)));
   }
 
-  public void submitRequest(Source source, Request request) {
+  public void submitRequest(Source source, int tenantHash, Request request) {
     length.incrementAndGet();
-    entries.add(new Entry(request, source, clock.readNanos()));
-    scheduleFirstSlice();
+    submitted.add(new Entry(request, source, tenantHash, clock.readNanos()));
+    scheduleSlice();
   }
 
-  private void scheduleFirstSlice() {
+  private void scheduleSlice() {
     if (!sliceScheduled.get() && sliceScheduled.compareAndSet(false, true)) {
-      scheduler.schedule(
-          Duration.ZERO,
-          () -> {
-            backlogStartNanos = clock.readNanos();
-            windowStartNanos = backlogStartNanos;
-            windowStartedCount = 0;
-            runSlice();
-          });
+      scheduler.schedule(Duration.ZERO, this::runSlice);
     }
   }
 
   private void runSlice() {
-    Entry first = entries.peek();
+    long nowNanos = clock.readNanos();
+    if (!hasBacklog) {
+      backlogStartNanos = nowNanos;
+      windowStartNanos = nowNanos;
+      windowStartedCount = 0;
+    }
+    for (Entry entry = submitted.poll(); entry != null; entry = submitted.poll()) {
+      (entry.source() == Source.PEER ? peerEntries : clientEntries).add(entry.tenantHash(), entry);
+    }
+    Entry first = selectQueue(/* includesClients= */ true).peek();
+    boolean isSliceExhausted = false;
     if (first != null) {
-      long nowNanos = clock.readNanos();
       long delayNanos = nowNanos - first.submitNanos();
       delayObserver.accept(delayNanos);
-      updateFullLength(nowNanos);
+      updateForecast(nowNanos);
       long waitNanos = Math.min(delayNanos, nowNanos - sliceEndNanos);
-      if (processEntries(
-          Math.clamp(waitNanos / WAIT_PER_SLICE, MIN_SLICE_NANOS, MAX_SLICE_NANOS))) {
-        scheduler.schedule(NodeEventLoop.AFTER_NEXT_POLL, this::runSlice);
-        return;
-      }
+      isSliceExhausted =
+          processEntries(Math.clamp(waitNanos / WAIT_PER_SLICE, MIN_SLICE_NANOS, MAX_SLICE_NANOS));
     }
-    fullLength = Integer.MAX_VALUE;
+    hasBacklog = !clientEntries.isEmpty() || !peerEntries.isEmpty();
+    refusesRetries = hasBacklog && (isStanding(nowNanos) || shedder.isAtLimit());
+    if (hasBacklog && isSliceExhausted) {
+      scheduler.schedule(NodeEventLoop.AFTER_NEXT_POLL, this::runSlice);
+      return;
+    }
+    if (hasBacklog) {
+      schedulePermitPoll();
+    } else {
+      forecast = Forecast.NONE;
+    }
     sliceScheduled.set(false);
-    if (!entries.isEmpty()) {
-      scheduleFirstSlice();
+    if (!submitted.isEmpty()) {
+      scheduleSlice();
     }
+  }
+
+  private void schedulePermitPoll() {
+    if (!isPermitPollScheduled) {
+      isPermitPollScheduled = true;
+      scheduler.schedule(
+          PERMIT_POLL_INTERVAL,
+          () -> {
+            isPermitPollScheduled = false;
+            scheduleSlice();
+          });
+    }
+  }
+
+  /** Returns the queue whose next entry is older. It is empty if no entry qualifies. */
+  private FairQueue<Entry> selectQueue(boolean includesClients) {
+    Entry client = includesClients ? clientEntries.peek() : null;
+    Entry peer = peerEntries.peek();
+    return client != null && (peer == null || client.submitNanos() - peer.submitNanos() <= 0)
+        ? clientEntries
+        : peerEntries;
   }
 
   /**
-   * Starts requests for {@code sliceNanos}, and returns whether any are left. Refusals do not count
-   * against the slice, which bounds the queue whatever the arrival rate.
+   * Starts requests for {@code sliceNanos}, and returns whether it has used that time. Refusals do
+   * not count against the slice, which bounds the queue whatever the arrival rate.
    */
   private boolean processEntries(long sliceNanos) {
     long startNanos = clock.readNanos();
-
     long remainingNanos = sliceNanos;
     sliceEndNanos = startNanos;
-    int remainingCount = MIN_SLICE_REQUESTS;
-    Entry entry;
-    while ((remainingNanos > 0 || remainingCount > 0) && (entry = entries.poll()) != null) {
-      boolean isAdmitted =
-          startNanos - entry.submitNanos()
-              <= computeMaxDelayNanos(entry.source(), length.decrementAndGet(), startNanos);
-      NodeEventLoop.runGuarded(isAdmitted ? entry.request()::start : entry.request()::refuse);
-      long nowNanos = clock.readNanos();
-      if (isAdmitted) {
-        remainingNanos -= nowNanos - sliceEndNanos;
-        remainingCount--;
-        windowStartedCount++;
+    for (int count = 0; remainingNanos > 0 || count < MIN_SLICE_REQUESTS; count++) {
+      refuseLateEntries(clientEntries, startNanos);
+      refuseLateEntries(peerEntries, startNanos);
+      Entry entry = selectQueue(/* includesClients= */ !shedder.isAtLimit()).poll();
+      if (entry == null) {
+        return false;
       }
+      length.decrementAndGet();
+      OverloadShedder.Permit permit =
+          entry.source() == Source.CLIENT ? shedder.acquirePermit() : OverloadShedder.NO_PERMIT;
+      NodeEventLoop.runGuarded(() -> entry.request().start(permit));
+      long nowNanos = clock.readNanos();
+      remainingNanos -= nowNanos - sliceEndNanos;
       sliceEndNanos = nowNanos;
+      windowStartedCount++;
     }
-    return remainingNanos <= 0 && !entries.isEmpty();
+    return true;
+  }
+
+  /** Refuses entries until the next one had not waited too long at {@code nowNanos}. */
+  private void refuseLateEntries(FairQueue<Entry> entries, long nowNanos) {
+    for (Entry entry = entries.peek(); entry != null; entry = entries.peek()) {
+      int queueLength = entries.estimateCompetingSize() - 1;
+      if (nowNanos - entry.submitNanos()
+          <= computeMaxDelayNanos(entry.source(), queueLength, nowNanos)) {
+        return;
+      }
+      length.decrementAndGet();
+      NodeEventLoop.runGuarded(entries.discardNext().request()::refuse);
+      sliceEndNanos = clock.readNanos();
+    }
   }
 
   /** Converts the limit of the delay to a length, at the rate of the latest window. */
-  private void updateFullLength(long nowNanos) {
+  private void updateForecast(long nowNanos) {
     long windowNanos = nowNanos - windowStartNanos;
     if (windowNanos < MAX_STANDING_DELAY.toNanos()) {
       return;
     }
     if (isStanding(nowNanos)) {
       long startedCount = windowStartedCount * TARGET_STANDING_DELAY.toNanos() / windowNanos;
-      fullLength = (int) Math.max(MIN_OVERLOAD_LENGTH, startedCount);
+      int fullLength = (int) Math.max(MIN_OVERLOAD_LENGTH, startedCount);
+      // Half of the length, because the queue shrinks as soon as the forecast refuses requests.
+      int minSize = fullLength / 2;
+      forecast =
+          new Forecast(
+              fullLength,
+              clientEntries.getTenantCount() + peerEntries.getTenantCount() >= minSize
+                  ? _ -> true
+                  : clientEntries.findLargeTenants(minSize)::contains);
     }
     windowStartNanos = nowNanos;
     windowStartedCount = 0;

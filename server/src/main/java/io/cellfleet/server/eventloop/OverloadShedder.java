@@ -4,19 +4,19 @@ import io.cellfleet.core.spi.Clock;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the clients' requests in progress while the node lacks CPU time.
+ * Bounds the clients' requests in progress while the node lacks CPU time. Further ones wait in the
+ * {@link AdmissionQueue}.
  *
- * <p>Starting a request is a small part of its cost, so {@link AdmissionQueue} alone lets work
- * accumulate behind it: at the workers, the peers and the log. That work lengthens each iteration
- * of the loops, and so delays the refusals too. Waiting clients then open more connections, which
- * cost more CPU time than their requests.
+ * <p>Starting a request is a small part of its cost, so that queue alone lets work accumulate
+ * behind it: at the workers, the peers and the log. That work lengthens each iteration of the
+ * loops, and so delays the refusals too. Waiting clients then open more connections, which cost
+ * more CPU time than their requests.
  *
  * <p>A shortage shows as late timers. A stall causes one late timer, and an overload a series.
  *
- * <p>Invariant: nothing is refused unless a loop has run a timer late within the last {@link
+ * <p>Invariant: nothing waits unless a loop has run a timer late within the last {@link
  * #OVERLOAD_RETENTION}. Requests that are older than two windows do not count, so those that wait
  * for a takeover or a slow store cannot exclude all others.
  *
@@ -28,6 +28,9 @@ public final class OverloadShedder {
     /** Called once, when the request has its response. */
     void release();
   }
+
+  /** For a request that does not count against the limit. */
+  public static final Permit NO_PERMIT = () -> {};
 
   /** Enough to keep a core busy while each request waits for the store. */
   static final int MIN_LIMIT = AdmissionQueue.MIN_OVERLOAD_LENGTH;
@@ -64,12 +67,15 @@ public final class OverloadShedder {
     windowStartNanos = clock.readNanos();
   }
 
-  /** Returns null if the request must be refused. */
-  public @Nullable Permit tryAcquire() {
+  /** Returns whether a further request must wait. */
+  public boolean isAtLimit() {
+    return overloaded
+        && currentWindow.pendingCount.get() + previousWindow.pendingCount.get() >= limit;
+  }
+
+  /** Counts a request as in progress, whatever the limit is. */
+  public Permit acquirePermit() {
     Window window = currentWindow;
-    if (overloaded && window.pendingCount.get() + previousWindow.pendingCount.get() >= limit) {
-      return null;
-    }
     window.pendingCount.incrementAndGet();
     return window;
   }

@@ -51,6 +51,7 @@ final class CellCalls {
             .withMaxDeadline(maxDeadlineDateSeconds);
     return new Call(
         /* needsAdmission= */ true,
+        request.tenantHash(),
         waitedNanos -> {
           // An owner of 60a4fa4 ignores a precondition and a request for explicit nulls.
           boolean isFinalized = node.isFinalized();

@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
  * A {@link Call} on its way from an I/O loop to the event loop and back. Immutable.
  *
  * @param receivedNanos when the request reached its socket
+ * @param isRetry whether the request repeats one that was refused
  * @param responseExecutor runs tasks of the event loop on the I/O loop
  * @param responseHandler called once, on the I/O loop
  */
@@ -37,29 +38,18 @@ record DispatchedCall(
 
   void submitToEventLoop() {
     if (!call.needsAdmission()) {
-      NodeEventLoop.runOnLoop(server.loop.getNettyLoop(), this::start);
-      return;
-    }
-    OverloadShedder.Permit permit =
-        server.admissionQueue.isFull() ? null : server.admissionQueue.getShedder().tryAcquire();
-    if (permit == null) {
+      NodeEventLoop.runOnLoop(server.loop.getNettyLoop(), () -> start(OverloadShedder.NO_PERMIT));
+    } else if (server.admissionQueue.isFull(call.tenantHash(), isRetry)) {
       responseHandler.accept(OVERLOAD_RESPONSE.retain());
-      return;
+    } else {
+      server.admissionQueue.submitRequest(AdmissionQueue.Source.CLIENT, call.tenantHash(), this);
     }
-    Consumer<FullHttpResponse> releasingHandler =
-        response -> {
-          permit.release();
-          responseHandler.accept(response);
-        };
-    server.admissionQueue.submitRequest(
-        AdmissionQueue.Source.CLIENT,
-        new DispatchedCall(
-            server, channel, call, receivedNanos, isRetry, responseExecutor, releasingHandler));
   }
 
   @Override
-  public void start() {
-    if (!server.pauseDetector.dispatchUnlessPaused(channel, this::runOperation)) {
+  public void start(OverloadShedder.Permit permit) {
+    if (!server.pauseDetector.dispatchUnlessPaused(channel, () -> runOperation(permit))) {
+      permit.release();
       sendResult(new Call.Result(0, ConnectionProblems.CLOCK_STEP::toResponse));
     }
   }
@@ -69,16 +59,20 @@ record DispatchedCall(
     sendResult(new Call.Result(0, OVERLOAD_RESPONSE::retain));
   }
 
-  private void runOperation() {
+  private void runOperation(OverloadShedder.Permit permit) {
     try {
       var _ =
-          call.operation().apply(System.nanoTime() - receivedNanos).whenComplete(this::sendOutcome);
+          call.operation()
+              .apply(System.nanoTime() - receivedNanos)
+              .whenComplete((result, failure) -> sendOutcome(permit, result, failure));
     } catch (Throwable failure) {
-      sendOutcome(null, failure);
+      sendOutcome(permit, null, failure);
     }
   }
 
-  private void sendOutcome(Call.@Nullable Result result, Throwable failure) {
+  private void sendOutcome(
+      OverloadShedder.Permit permit, Call.@Nullable Result result, Throwable failure) {
+    permit.release();
     sendResult(result != null ? result : new Call.Result(0, () -> reportInternalError(failure)));
   }
 

@@ -9,6 +9,7 @@ import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.AdmissionQueue;
 import io.cellfleet.server.eventloop.FatalErrors;
 import io.cellfleet.server.eventloop.NodeEventLoop;
+import io.cellfleet.server.eventloop.OverloadShedder;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.eventloop.TlsChannels;
 import io.cellfleet.server.eventloop.UnauthenticatedConnections;
@@ -16,6 +17,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.util.ArrayDeque;
+import java.util.OptionalInt;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -103,10 +105,11 @@ final class InboundConnection extends FramedConnection {
     } else {
       requireType(frame, Frame.Type.REQUEST);
       var request = new InboundRequest(frame, handshake.target().incarnation());
-      if (ForwardMessages.isForwardRequest(frame.payload())) {
-        admissionQueue.submitRequest(AdmissionQueue.Source.PEER, request);
+      OptionalInt tenantHash = ForwardMessages.findTenantHash(frame.payload());
+      if (tenantHash.isPresent()) {
+        admissionQueue.submitRequest(AdmissionQueue.Source.PEER, tenantHash.getAsInt(), request);
       } else {
-        request.start();
+        request.start(OverloadShedder.NO_PERMIT);
       }
     }
   }
@@ -197,7 +200,7 @@ final class InboundConnection extends FramedConnection {
     }
 
     @Override
-    public void start() {
+    public void start(OverloadShedder.Permit permit) {
       pauseDetector.dispatchUnlessPaused(
           channel, () -> deliverRequest(frame, incarnation, System.nanoTime() - receivedNanos));
     }

@@ -1,29 +1,42 @@
 package io.cellfleet.server.eventloop;
 
+import static io.cellfleet.server.eventloop.OverloadShedder.MIN_LIMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellfleet.core.spi.Scheduler;
 import io.cellfleet.server.eventloop.AdmissionQueue.Source;
+import io.cellfleet.server.eventloop.OverloadShedder.Permit;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs on simulated time, with an event loop that can start 10 requests per millisecond. */
 final class AdmissionQueueTest {
   private static final long MILLISECOND = 1_000_000;
+  private static final int NOISY_TENANT = -1;
   private static final long START_COST_NANOS = MILLISECOND / 10;
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final List<Long> startDelaysNanos = new ArrayList<>();
   private final List<Source> refusals = new ArrayList<>();
+  private final Set<Integer> refusedTenants = new HashSet<>();
+  private final Queue<Permit> permits = new ArrayDeque<>();
+  private Runnable noise = () -> {};
+  private int tenantCount;
   private long nowNanos;
   private long startCostNanos = START_COST_NANOS;
   private long reportedDelayNanos;
@@ -137,11 +150,85 @@ final class AdmissionQueueTest {
     assertThat(refusals).contains(Source.PEER);
   }
 
+  @ParameterizedTest
+  @EnumSource(Source.class)
+  void delaysAndRefusesOnlyNoisyTenant(Source source) {
+    checksFullness = true;
+    noise = () -> IntStream.range(0, 40).forEach(_ -> submitRequest(source, NOISY_TENANT));
+
+    offerLoad(1, 1, 3000);
+
+    assertThat(refusedTenants).containsExactly(NOISY_TENANT);
+    assertThat(Collections.max(startDelaysNanos)).isLessThan(10 * MILLISECOND);
+    assertThat(permits.size()).isBetween(29_900, 30_100);
+  }
+
+  @Test
+  void refusesRetriesWhileFirstAttemptsWaitInStandingQueue() {
+    offerLoad(11, 0, 500);
+    assertThat(queue.isFull(0, /* isRetry= */ true)).isFalse();
+
+    offerLoad(10, 0, 1000);
+    offerLoad(8, 0, 100);
+    assertThat(queue.isFull(0, /* isRetry= */ true)).isTrue();
+    assertThat(queue.isFull(0, /* isRetry= */ false)).isFalse();
+
+    offerLoad(8, 0, 500);
+    assertThat(queue.isFull(0, /* isRetry= */ true)).isFalse();
+  }
+
+  @Test
+  void holdsClientsAtLimitOfRequestsInProgressAndStartsPeers() {
+    reportLateTimers();
+    IntStream.range(0, MIN_LIMIT + 100).forEach(_ -> submitRequest(Source.CLIENT));
+    runTasks(100);
+    assertThat(startDelaysNanos).hasSize(MIN_LIMIT);
+    assertThat(queue.isFull(0, /* isRetry= */ true)).isTrue();
+
+    submitRequest(Source.PEER);
+    runTasks(2);
+    assertThat(startDelaysNanos).hasSize(MIN_LIMIT + 1);
+
+    IntStream.range(0, 100).forEach(_ -> permits.remove().release());
+    runTasks(100);
+    assertThat(startDelaysNanos).hasSize(MIN_LIMIT + 101);
+    assertThat(refusals).isEmpty();
+  }
+
+  /** The stalls have lasted 240 ms, in which half of the capacity is 1,200 requests. */
+  @Test
+  void servesBurstAfterTwoConsecutiveStalls() {
+    reportLateTimers();
+    IntStream.range(0, 1_200).forEach(_ -> submitRequest(Source.CLIENT));
+
+    while (!tasks.isEmpty()) {
+      runTasks(100);
+      nowNanos += 100 * MILLISECOND;
+      permits.forEach(Permit::release);
+      permits.clear();
+    }
+
+    assertThat(startDelaysNanos).hasSize(1_200);
+  }
+
+  private void reportLateTimers() {
+    LongConsumer lagObserver = queue.getShedder().createLagObserver();
+    lagObserver.accept(120 * MILLISECOND);
+    lagObserver.accept(120 * MILLISECOND);
+  }
+
+  private void runTasks(int maxCount) {
+    for (int index = 0; index < maxCount && !tasks.isEmpty(); index++) {
+      tasks.remove().run();
+    }
+  }
+
   private void offerLoad(int clientsPerMillisecond, int peersPerMillisecond, int durationMillis) {
     long endNanos = nowNanos + durationMillis * MILLISECOND;
     long arrivalNanos = nowNanos;
     while (nowNanos < endNanos) {
       for (; arrivalNanos <= nowNanos; arrivalNanos += MILLISECOND) {
+        noise.run();
         for (int index = 0; index < clientsPerMillisecond + peersPerMillisecond; index++) {
           submitRequest(index < clientsPerMillisecond ? Source.CLIENT : Source.PEER);
         }
@@ -154,24 +241,37 @@ final class AdmissionQueueTest {
     }
   }
 
+  /** Submits a request of a new tenant. */
   private void submitRequest(Source source) {
-    if (checksFullness && source == Source.CLIENT && queue.isFull()) {
+    submitRequest(source, ++tenantCount);
+  }
+
+  private void submitRequest(Source source, int tenantHash) {
+    if (checksFullness
+        && source == Source.CLIENT
+        && queue.isFull(tenantHash, /* isRetry= */ false)) {
       earlyRefusalCount++;
+      refusedTenants.add(tenantHash);
       return;
     }
     long submitNanos = nowNanos;
     queue.submitRequest(
         source,
+        tenantHash,
         new AdmissionQueue.Request() {
           @Override
-          public void start() {
-            startDelaysNanos.add(nowNanos - submitNanos);
+          public void start(Permit permit) {
+            permits.add(permit);
+            if (tenantHash != NOISY_TENANT) {
+              startDelaysNanos.add(nowNanos - submitNanos);
+            }
             nowNanos += startCostNanos;
           }
 
           @Override
           public void refuse() {
             refusals.add(source);
+            refusedTenants.add(tenantHash);
           }
         });
   }

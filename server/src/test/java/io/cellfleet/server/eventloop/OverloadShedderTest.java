@@ -6,11 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellfleet.server.eventloop.OverloadShedder.Permit;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class OverloadShedderTest {
   private static final int BURST_SIZE = 10_000;
@@ -37,15 +36,6 @@ final class OverloadShedderTest {
       assertThat(offerBurst()).hasSize(BURST_SIZE);
       runTimers(1, 1);
     }
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void admitsBurstAfterTwoConsecutiveStalls() {
-    runTimers(2, 120);
-    runTimers(1, 0);
-
-    assertThat(offerBurst()).hasSize(BURST_SIZE);
   }
 
   @Test
@@ -81,7 +71,7 @@ final class OverloadShedderTest {
   @Test
   void limitFollowsThroughput() {
     for (int timer = 0; timer < 20; timer++) {
-      Stream.generate(limit::tryAcquire).limit(1_000).forEach(Permit::release);
+      Stream.generate(limit::acquirePermit).limit(1_000).forEach(Permit::release);
       runTimers(1, 0);
     }
     runTimers(2, 60);
@@ -101,7 +91,10 @@ final class OverloadShedderTest {
   }
 
   private List<Permit> offerBurst() {
-    return Stream.generate(limit::tryAcquire).limit(BURST_SIZE).filter(Objects::nonNull).toList();
+    return IntStream.range(0, BURST_SIZE)
+        .takeWhile(_ -> !limit.isAtLimit())
+        .mapToObj(_ -> limit.acquirePermit())
+        .toList();
   }
 
   private void runTimers(int timerCount, int lagMillis) {

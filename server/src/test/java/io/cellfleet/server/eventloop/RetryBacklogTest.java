@@ -51,10 +51,7 @@ final class RetryBacklogTest {
       lagObserver.accept(TICK_NANOS);
       backlogFlags.addAll(Collections.nCopies(newRequestsPerSecond / TICKS_PER_SECOND, false));
       Collections.shuffle(backlogFlags, random);
-      backlogFlags.removeIf(_ -> {
-        OverloadShedder.Permit permit = limit.tryAcquire();
-        return permit != null && inProgress.add(permit);
-      });
+      backlogFlags.removeIf(_ -> !limit.isAtLimit() && inProgress.add(limit.acquirePermit()));
       for (int index = 0; index < SERVED_PER_TICK && !inProgress.isEmpty(); index++) {
         inProgress.remove().release();
       }

@@ -1,6 +1,8 @@
 package io.cellfleet.core.cell.execution;
 
 import io.cellfleet.core.base.config.NodeConfig;
+import io.cellfleet.core.base.tenant.TenantUsage;
+import io.cellfleet.core.base.tenant.Tenants;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.shard.activity.ActivityMonitor;
@@ -10,7 +12,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Bounds the memory and the log backlog of the work that an owner has accepted. */
+/**
+ * Bounds the memory and the log backlog of the work that an owner has accepted. The tenant that
+ * uses the most of a resource is refused first.
+ */
 public final class AdmissionControl {
   private static final int MAX_INVOCATIONS = 20_000;
 
@@ -19,8 +24,8 @@ public final class AdmissionControl {
   private final MemoryBudget memory;
   private final ActivityMonitor activity;
   private final long maxArgumentBytes;
-  private int invocationCount;
-  private long argumentBytes;
+  private final TenantUsage invocations = new TenantUsage();
+  private final TenantUsage argumentBytes = new TenantUsage();
 
   public AdmissionControl(
       NodeConfig config, BacklogBudget backlog, MemoryBudget memory, ActivityMonitor activity) {
@@ -32,12 +37,13 @@ public final class AdmissionControl {
   }
 
   public int getInvocationCount() {
-    return invocationCount;
+    return (int) invocations.getTotalAmount();
   }
 
   /** Counts {@code invocation} until it is answered, or refuses it and returns false. */
   boolean admitInvocation(Invocation invocation, boolean queueFull) {
-    String exhausted = findExhaustedResource(invocation.request(), queueFull);
+    int tenantHash = getTenantHash(invocation);
+    String exhausted = findExhaustedResource(invocation.request(), tenantHash, queueFull);
     if (exhausted != null) {
       CellResponse refusal = CellErrors.buildOverloadResponse(exhausted);
       activity.countResponse(refusal);
@@ -50,22 +56,20 @@ public final class AdmissionControl {
       return false;
     }
     long bytes = countArgumentBytes(invocation.request());
-    invocationCount++;
-
-    argumentBytes += bytes;
+    invocations.addAmount(tenantHash, 1);
+    argumentBytes.addAmount(tenantHash, bytes);
     var _ =
         invocation
             .response()
             .thenAccept(answer -> {
               activity.countResponse(answer.getResponse());
-              invocationCount--;
-
+              invocations.addAmount(tenantHash, -1);
               activity.recordRequest(
                   invocation.cellId(),
                   invocation.request().getCommand(),
                   invocation.arrivalNanos(),
                   RequestDeadline.ROUTING_TIMEOUT);
-              argumentBytes -= bytes;
+              argumentBytes.addAmount(tenantHash, -bytes);
               activity.recordResponse(
                   invocation.request(),
                   invocation.attempt().getCellHash(),
@@ -81,13 +85,17 @@ public final class AdmissionControl {
    */
   CompletableFuture<Void> admitChange(
       Invocation invocation, int changeBytes, Supplier<CompletableFuture<Void>> append) {
-    String exhausted = backlog.findExhaustedResource(changeBytes);
+    String exhausted = backlog.findExhaustedResource(getTenantHash(invocation), changeBytes);
     if (exhausted != null) {
       invocation.refuseRequest(CellErrors.buildOverloadResponse(exhausted));
       return CompletableFuture.completedFuture(null);
     }
     return backlog.runWithReservation(
-        changeBytes, () -> memory.runAfterEviction(changeBytes, append));
+        getTenantHash(invocation), changeBytes, () -> memory.runAfterEviction(changeBytes, append));
+  }
+
+  private static int getTenantHash(Invocation invocation) {
+    return Tenants.selectHash(invocation.request().getTenantHash(), invocation.cellId().hash());
   }
 
   void retainVersion(long sequence, long copiedBytes) {
@@ -102,19 +110,25 @@ public final class AdmissionControl {
     return Math.min(request.getArgument().size(), maxArgumentBytes / 4);
   }
 
-  private @Nullable String findExhaustedResource(CellRequest request, boolean queueFull) {
-
-    if (invocationCount >= MAX_INVOCATIONS) {
+  private @Nullable String findExhaustedResource(
+      CellRequest request, int tenantHash, boolean queueFull) {
+    long freeCount = MAX_INVOCATIONS - invocations.getTotalAmount();
+    long freeBytes = maxArgumentBytes - argumentBytes.getTotalAmount();
+    if (freeCount <= 0) {
       return "requests in progress";
+    } else if (TenantUsage.exceedsFairShare(invocations.estimateAmount(tenantHash), freeCount)) {
+      return "requests in progress for one tenant";
     } else if (!request.getCommand()) {
       return null;
-    } else if (argumentBytes + countArgumentBytes(request) > maxArgumentBytes) {
+    } else if (countArgumentBytes(request) > freeBytes) {
       return "request bytes in progress";
+    } else if (TenantUsage.exceedsFairShare(argumentBytes.estimateAmount(tenantHash), freeBytes)) {
+      return "request bytes in progress for one tenant";
     } else if (memory.isExhausted()) {
       return "memory for cells in use";
     } else if (queueFull) {
       return "queued commands for this cell";
     }
-    return backlog.findExhaustedResource(0);
+    return backlog.findExhaustedResource(tenantHash, 0);
   }
 }

@@ -87,7 +87,7 @@ final class CommandRunner {
   }
 
   private CompletableFuture<Void> runCommand(CommandQueue queue, Shard shard, ResidentCell cell) {
-    shard.getRequestRate().countRequest();
+    shard.getRequestRate().countRequest(cell.getId().hash());
     Invocation invocation = queue.getFirst();
     if (invocation.request().getRestore()) {
       RestoreRequests.expireEarlierRestores(invocation, clock);

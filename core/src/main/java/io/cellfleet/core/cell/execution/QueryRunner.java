@@ -59,7 +59,7 @@ final class QueryRunner {
 
   private CompletableFuture<Void> runQuery(Invocation invocation, Shard shard, ResidentCell cell) {
     CellState state = cell.advanceCommittedState(commitLog.getCommittedSequence());
-    shard.getRequestRate().countRequest();
+    shard.getRequestRate().countRequest(cell.getId().hash());
     CompletableFuture<ExecutionResult> execution = executeQuery(invocation, state);
     queriedCells.add(invocation.cellId());
     return execution.thenAccept(result -> {

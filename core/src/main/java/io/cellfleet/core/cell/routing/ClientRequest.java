@@ -1,5 +1,6 @@
 package io.cellfleet.core.cell.routing;
 
+import io.cellfleet.core.base.tenant.Tenants;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.storage.state.CellId;
 
@@ -17,6 +18,10 @@ public record ClientRequest(
         CellId.computeHash(request.getType(), request.getId()),
         !request.getIdempotencyKey().isEmpty(),
         Long.MAX_VALUE);
+  }
+
+  public int tenantHash() {
+    return Tenants.selectHash(request.getTenantHash(), cellHash);
   }
 
   public ClientRequest withMaxDeadline(long dateSeconds) {

@@ -149,6 +149,7 @@ final class Balancer {
     return shards.listShards().stream()
         .filter(shard ->
             !shard.isBusy() && (ignoreCooldown || !mover.hasMovedWithin(shard, SHARD_COOLDOWN)))
+        .filter(shard -> !mover.isDominatedByOneCell(shard))
         .map(mover::describeShard)
         .toList();
   }

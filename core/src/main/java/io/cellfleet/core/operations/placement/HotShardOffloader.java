@@ -45,6 +45,7 @@ final class HotShardOffloader {
             .filter(shard ->
                 shard.getRequestRate().getSustainedRate() >= policy.hotRequestRate()
                     || mover.describeSource().weight() < 1)
+            .filter(shard -> !mover.isDominatedByOneCell(shard))
             .map(mover::describeShard)
             .toList();
     if (hotShards.isEmpty() || !enabled.getAsBoolean()) {

@@ -37,7 +37,7 @@ record PlacementPolicy(long hotRequestRate) {
   private static final double SHARE_TOLERANCE = 0.1;
 
   /** A move stalls the shard's requests, so it must reduce their utilization to this fraction. */
-  private static final double MAX_UTILIZATION_RATIO = 0.6;
+  static final double MAX_UTILIZATION_RATIO = 0.6;
 
   /** A shard may itself be what makes each owner slow, so offloading stops after this many. */
   private static final int MAX_RECENT_OWNERS = 3;

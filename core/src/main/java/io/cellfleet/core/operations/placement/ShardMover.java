@@ -140,6 +140,16 @@ final class ShardMover {
         inbound.size());
   }
 
+  /**
+   * Returns whether one hot cell of {@code shard} gets most of this node's requests. Another owner
+   * would be as busy, so a move would only pause that cell.
+   */
+  boolean isDominatedByOneCell(Shard shard) {
+    long cellRate = shard.getRequestRate().getLatestRateOfBusiestCell();
+    return cellRate >= policy.hotRequestRate()
+        && cellRate > PlacementPolicy.MAX_UTILIZATION_RATIO * sumRequestRates(shards.listShards());
+  }
+
   ShardLoad describeShard(Shard shard) {
     return new ShardLoad(
         shard.getId(),

@@ -3,6 +3,7 @@ package io.cellfleet.core.shard.memory;
 import io.cellfleet.core.base.async.CallbackBatcher;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.config.NodeConfig;
+import io.cellfleet.core.base.tenant.TenantUsage;
 import io.cellfleet.core.log.CommitLog;
 import io.cellfleet.core.log.RollUpWriter;
 import io.cellfleet.core.shard.ownership.OwnedShards;
@@ -20,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * half of the free budget, so a burst of large changes leaves room for small ones. A change of any
  * size is admitted while half of the budget is free, so the backlog never exceeds the greater of
  * the budget, and half of it plus one change.
+ *
+ * <p>The tenant that has written the most is refused first. Its part of each limit is estimated
+ * from its share of the latest changes, because commits, roll-ups and checkpoints release bytes
+ * without regard to their tenant.
  */
 public final class BacklogBudget {
   private static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
@@ -45,6 +50,9 @@ public final class BacklogBudget {
   /** The pages that only the uncommitted versions of cells hold. */
   private final MemoryPool uncommittedVersions;
 
+  /** The latest changes, which sum to between half of the budget and all of it. */
+  private final TenantUsage recentBytes = new TenantUsage();
+
   public BacklogBudget(
       TaskScope scope,
       NodeConfig config,
@@ -67,26 +75,43 @@ public final class BacklogBudget {
   }
 
   /**
-   * Returns the name of a limit that leaves no room for a change of {@code changeBytes}, if any.
+   * Returns the name of a limit that leaves the tenant no room for a change of {@code changeBytes},
+   * if any.
    */
-  public @Nullable String findExhaustedResource(long changeBytes) {
-    if (commitLog.getPendingBytes() >= MAX_UNCOMMITTED_BYTES) {
+  public @Nullable String findExhaustedResource(int tenantHash, long changeBytes) {
+    double share =
+        (double) recentBytes.estimateAmount(tenantHash) / Math.max(1, recentBytes.getTotalAmount());
+    long pendingBytes = commitLog.getPendingBytes();
+    if (isExhausted(share, pendingBytes, MAX_UNCOMMITTED_BYTES)) {
       return "uncommitted bytes";
     }
-    if (uncommittedVersions.getAvailableBytes() <= 0) {
+    if (isExhausted(share, uncommittedVersions.getReservedBytes(), budgetBytes)) {
       return "memory for uncommitted versions";
     }
     // Checkpoints alone do not shorten a recovery: the lease must also have dropped the records.
-    if (commitLog.getPendingBytes() + rollUps.getRetainedBytes() >= budgetBytes) {
+    if (isExhausted(share, pendingBytes + rollUps.getRetainedBytes(), budgetBytes)) {
       return "log bytes";
     }
-    long freeBytes = unloggedChanges.getAvailableBytes() - estimateLoggedBytes();
-    return freeBytes < Math.min(2 * changeBytes, budgetBytes / 2) ? "uncheckpointed bytes" : null;
+    long usedBytes = unloggedChanges.getReservedBytes() + estimateLoggedBytes();
+    return budgetBytes - usedBytes < Math.min(2 * changeBytes, budgetBytes / 2)
+            || isExhausted(share, usedBytes, budgetBytes)
+        ? "uncheckpointed bytes"
+        : null;
+  }
+
+  /** {@code share} is the fraction of {@code usedBytes} that the tenant accounts for. */
+  private static boolean isExhausted(double share, long usedBytes, long limitBytes) {
+    return usedBytes >= limitBytes
+        || TenantUsage.exceedsFairShare((long) (share * usedBytes), limitBytes - usedBytes);
   }
 
   /** Counts {@code changeBytes} from now on. {@code append} logs the change, or drops it. */
   public CompletableFuture<Void> runWithReservation(
-      long changeBytes, Supplier<CompletableFuture<Void>> append) {
+      int tenantHash, long changeBytes, Supplier<CompletableFuture<Void>> append) {
+    if (recentBytes.getTotalAmount() > budgetBytes) {
+      recentBytes.halveAmounts();
+    }
+    recentBytes.addAmount(tenantHash, changeBytes);
     MemoryPool.Reservation reservation = unloggedChanges.forceReserve(changeBytes);
     return append
         .get()
