@@ -6,6 +6,7 @@ import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.spi.memory.MemoryPool;
 import io.cellfleet.server.eventloop.AdmissionQueue;
+import io.cellfleet.server.eventloop.OverloadShedder;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -81,7 +82,8 @@ final class EventStream {
             server.loop.execute(nodeSide::cancelSubscription);
           }
         });
-    server.admissionQueue.submitRequest(AdmissionQueue.Source.CLIENT, nodeSide);
+    server.admissionQueue.submitRequest(
+        AdmissionQueue.Source.CLIENT, route.query().tenantHash(), nodeSide);
   }
 
   void checkTimeouts(long nowNanos) {
@@ -197,7 +199,8 @@ final class EventStream {
     private Subscription subscription = Subscription.ENDED;
 
     @Override
-    public void start() {
+    public void start(OverloadShedder.Permit permit) {
+      permit.release(); // A stream has no end that a waiting request could expect.
       if (channel.isOpen()) {
         subscription = route.streams().node.subscribe(route.query(), this);
       }

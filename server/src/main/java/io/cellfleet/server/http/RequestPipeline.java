@@ -161,7 +161,7 @@ final class RequestPipeline {
       refusal = Optional.of(MethodRouter.QUERY_WITH_BODY);
     } else if (server.isStopping()) {
       refusal = Optional.of(ConnectionProblems.NODE_STOPPING);
-    } else if (server.admissionQueue.isFull()) {
+    } else if (server.admissionQueue.isFull(route.query().tenantHash(), exchange.isRetry)) {
       refusal = Optional.of(ConnectionProblems.OVERLOADED);
     } else {
       refusal =
