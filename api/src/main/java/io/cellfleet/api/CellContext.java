@@ -1,6 +1,7 @@
 package io.cellfleet.api;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -16,8 +17,8 @@ import java.util.Optional;
  * LocalDate}, {@code Duration} and enums. A record component may also be an {@code Optional}, a
  * {@code List} or a {@code Map} with string keys. No value is ever null.
  *
- * <p>Alarms, messages and deletion are writes: they commit or roll back with the command, and a
- * query cannot make them.
+ * <p>Alarms, messages, calls, tasks and deletion are writes: they commit or roll back with the
+ * command, and a query cannot make them.
  */
 public interface CellContext {
   /** Returns the id of this cell, which is unique within its type. */
@@ -112,8 +113,55 @@ public interface CellContext {
   <C> void sendMessage(String cellId, MethodReference.WithoutArgument<C> method);
 
   /**
+   * Like {@link #sendMessage}, and in order with this cell's messages, but keeps the outcome of
+   * {@code method}. Other commands of this cell can run before that arrives. A call has no timeout:
+   * a callee that fails is retried. One whose result exceeds 8 KiB of JSON is rolled back.
+   *
+   * @throws IllegalArgumentException also if {@code method} returns a {@link CommandReply}
+   */
+  <C, A extends Record, R> DurableFuture<Outcome<R>> callCell(
+      String cellId, CallReference<C, A, R> method, A argument);
+
+  /** Calls a method without a parameter. */
+  <C, R> DurableFuture<Outcome<R>> callCell(
+      String cellId, CallReference.WithoutArgument<C, R> method);
+
+  /**
+   * Runs {@code task} after this command has committed, and retries it under one idempotency key.
+   *
+   * @throws InvalidArgumentException unless {@code argument} satisfies its {@link Range} bounds and
+   *     has at most 256 KiB of JSON
+   * @throws IllegalArgumentException unless {@code task} is a {@link Task} of this cell's class
+   */
+  <A extends Record, R> DurableFuture<Outcome<R>> scheduleTask(
+      TaskReference<A, R> task, A argument);
+
+  /**
+   * Returns the future of all outcomes, in the order of {@code futures}.
+   *
+   * @throws InvalidArgumentException if there are more than 256
+   */
+  <R> DurableFuture<List<Outcome<R>>> gatherOutcomes(List<DurableFuture<Outcome<R>>> futures);
+
+  /**
+   * Runs {@code handler} of this cell with {@code argument} and the outcome of {@code future}. It
+   * takes effect exactly once. If it throws, even a {@link RejectionException}, it is retried.
+   */
+  <C, A extends Record, O> void setHandler(
+      DurableFuture<O> future, HandlerReference<C, A, O> handler, A argument);
+
+  /**
+   * Like {@link #setHandler}, and answers the client with the result of {@code handler}, which may
+   * defer again. The current method must return the returned reply. Its writes commit at once, and
+   * stay even if the client stops waiting.
+   */
+  <C, A extends Record, O, R> CommandReply<R> deferReply(
+      DurableFuture<O> future, ReplyReference<C, A, O, R> handler, A argument);
+
+  /**
    * Deletes all state and alarms of this cell, which then reads like a new one and can be written
-   * again. Its type, id and version remain, and the messages that it has sent are still delivered.
+   * again. Its type, id and version remain, and its pending messages, calls, tasks and their
+   * handlers still run.
    */
   void deleteCell();
 }

@@ -7,8 +7,9 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Marks a command that alarms and messages can call and HTTP clients cannot. The method is public,
- * takes one record or nothing, and returns nothing.
+ * Marks a command that alarms, messages and calls can call and HTTP clients cannot. It has the
+ * signature of a {@link Command}. The handler of a {@link DurableFuture} instead takes a record and
+ * the future's outcome; see {@link CellContext#setHandler}.
  *
  * <p>If it returns, its writes commit together with the consumption of the alarm or message, so it
  * takes effect exactly once. If it throws {@link RejectionException}, its writes are rolled back

@@ -1,12 +1,14 @@
 package io.cellfleet.client;
 
 import io.cellfleet.api.Command;
+import io.cellfleet.api.CommandReply;
 import io.cellfleet.api.Query;
 import java.io.Serializable;
 import java.lang.invoke.MethodHandleInfo;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.SerializedLambda;
 import java.lang.reflect.Method;
+import java.lang.reflect.ParameterizedType;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -45,6 +47,11 @@ record RemoteMethod(String name, boolean isCommand, Class<?> resultType) {
               .formatted(method.getDeclaringClass().getName(), method.getName()));
     }
     Class<?> returnType = method.getReturnType();
+    if (returnType == CommandReply.class) {
+      returnType =
+          (Class<?>)
+              ((ParameterizedType) method.getGenericReturnType()).getActualTypeArguments()[0];
+    }
     return new RemoteMethod(
         method.getName(), isCommand, returnType == void.class ? Void.class : returnType);
   }

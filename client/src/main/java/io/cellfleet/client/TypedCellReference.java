@@ -2,6 +2,7 @@ package io.cellfleet.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cellfleet.api.CommandReply;
 import io.cellfleet.api.MethodReference;
 import java.io.Serializable;
 import java.util.Map;
@@ -32,6 +33,20 @@ public final class TypedCellReference<C> {
     interface WithoutArgument<C, R> extends Serializable {
       /** Defines the signature. The client never calls it. */
       R invokeMethod(C cell) throws Exception;
+    }
+  }
+
+  /** Names a command that can defer its reply. */
+  @FunctionalInterface
+  public interface DeferredReference<C, A extends Record, R> extends Serializable {
+    /** Defines the signature. The client never calls it. */
+    CommandReply<R> invokeMethod(C cell, A argument) throws Exception;
+
+    /** Names a method without a parameter. */
+    @FunctionalInterface
+    interface WithoutArgument<C, R> extends Serializable {
+      /** Defines the signature. The client never calls it. */
+      CommandReply<R> invokeMethod(C cell) throws Exception;
     }
   }
 
@@ -71,6 +86,16 @@ public final class TypedCellReference<C> {
     return sendRequest(method, Map.of());
   }
 
+  /** Runs a command at most once, and waits for its reply, which may be deferred. */
+  public <A extends Record, R> Reply<R> callMethod(DeferredReference<C, A, R> method, A argument) {
+    return sendRequest(method, argument);
+  }
+
+  /** Runs a command without a parameter, and waits for its reply, which may be deferred. */
+  public <R> Reply<R> callMethod(DeferredReference.WithoutArgument<C, R> method) {
+    return sendRequest(method, Map.of());
+  }
+
   /** Runs a command without a result. */
   public <A extends Record> Reply<Void> callMethod(MethodReference<C, A> method, A argument) {
     return sendRequest(method, argument);
@@ -90,6 +115,18 @@ public final class TypedCellReference<C> {
   /** Runs a command or query without a parameter. Does not block. */
   public <R> CompletableFuture<Reply<R>> callMethodAsync(
       ResultReference.WithoutArgument<C, R> method) {
+    return sendRequestAsync(method, Map.of());
+  }
+
+  /** Runs a command whose reply may be deferred. Does not block. */
+  public <A extends Record, R> CompletableFuture<Reply<R>> callMethodAsync(
+      DeferredReference<C, A, R> method, A argument) {
+    return sendRequestAsync(method, argument);
+  }
+
+  /** Runs a command without a parameter, whose reply may be deferred. Does not block. */
+  public <R> CompletableFuture<Reply<R>> callMethodAsync(
+      DeferredReference.WithoutArgument<C, R> method) {
     return sendRequestAsync(method, Map.of());
   }
 

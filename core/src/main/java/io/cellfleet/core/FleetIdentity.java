@@ -24,11 +24,17 @@ final class FleetIdentity {
   private static final Pattern FORMAT =
       Pattern.compile("[0-9a-f]{10}(?<incarnation>[0-9a-f]{16})(?<locationHash>[0-9a-f]{8})?");
 
+  private final String bucketLocation;
   private final String locationHash;
   private volatile String id = "";
 
   FleetIdentity(String bucketLocation) {
+    this.bucketLocation = bucketLocation;
     locationHash = Hashing.sha256().hashString(bucketLocation, UTF_8).toString().substring(0, 8);
+  }
+
+  String getBucketLocation() {
+    return bucketLocation;
   }
 
   /** Returns the id, which is empty until the node has heard of one or has joined. */

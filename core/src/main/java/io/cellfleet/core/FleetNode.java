@@ -387,6 +387,7 @@ public final class FleetNode implements Node {
     ended.cells.router.failPendingRequests(NOT_JOINED);
     ended.dispatcher.failPendingRequests();
     environment.executor().releaseResults();
+    environment.executor().getTaskExecutor().interruptAttempts();
     if (drainRequested) {
       drained.complete(null);
     }

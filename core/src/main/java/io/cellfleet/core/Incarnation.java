@@ -89,7 +89,15 @@ final class Incarnation {
     var handoff = new HandoffSubsystem(context, cluster, ownership, activity, shardState, recovery);
     cells =
         new CellSubsystem(
-            context, storage, cluster, ownership, activity, log, shardState, recovery);
+            context,
+            storage,
+            cluster,
+            ownership,
+            activity,
+            log,
+            shardState,
+            recovery,
+            identity.getBucketLocation());
     var placement = new PlacementSubsystem(context, storage, cluster, ownership, recovery, handoff);
     rollout =
         new RolloutSubsystem(

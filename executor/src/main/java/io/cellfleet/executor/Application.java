@@ -3,6 +3,7 @@ package io.cellfleet.executor;
 import static java.util.Objects.requireNonNull;
 
 import io.cellfleet.api.Cell;
+import io.cellfleet.api.TaskReference;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.StoredClass;
@@ -32,16 +33,21 @@ public final class Application {
   /** Few enough that repeated samples meet existing state as well as new cells. */
   private static final int SAMPLE_CELL_COUNT = 64;
 
+  public static final int DEFAULT_TASK_CONCURRENCY = 256;
+
   private final Map<String, CellType> types;
   private final ApplicationConfig config;
   private final CellLogSink logSink;
   private final CallTracer tracer;
+  private final int taskConcurrency;
 
   private Application(
       Map<String, CellType> types,
       ApplicationConfig config,
       CellLogSink logSink,
-      CallTracer tracer) {
+      CallTracer tracer,
+      int taskConcurrency) {
+    this.taskConcurrency = taskConcurrency;
     this.types = new LinkedHashMap<>(types);
     this.config = config;
     this.logSink = logSink;
@@ -82,20 +88,34 @@ public final class Application {
                 .formatted(type.name(), duplicate.cellClass().getName(), cellClass.getName()));
       }
     }
-    return new Application(types, ApplicationConfig.EMPTY, new NodeLogSink(), CallTracer.NONE);
+    return new Application(
+        types,
+        ApplicationConfig.EMPTY,
+        new NodeLogSink(),
+        CallTracer.NONE,
+        DEFAULT_TASK_CONCURRENCY);
   }
 
   public Application withConfig(ApplicationConfig newConfig) {
-    return new Application(types, newConfig, logSink, tracer);
+    return new Application(types, newConfig, logSink, tracer, taskConcurrency);
   }
 
   /** Returns a copy whose cells log to {@code newLogSink} instead of the node's log. */
   public Application withLogSink(CellLogSink newLogSink) {
-    return new Application(types, config, newLogSink, tracer);
+    return new Application(types, config, newLogSink, tracer, taskConcurrency);
   }
 
   public Application withTracer(CallTracer newTracer) {
-    return new Application(types, config, logSink, newTracer);
+    return new Application(types, config, logSink, newTracer, taskConcurrency);
+  }
+
+  /** Returns a copy that runs at most {@code newConcurrency} attempts of tasks at a time. */
+  public Application withTaskConcurrency(int newConcurrency) {
+    return new Application(types, config, logSink, tracer, newConcurrency);
+  }
+
+  int getTaskConcurrency() {
+    return taskConcurrency;
   }
 
   public CallTracer getTracer() {
@@ -126,7 +146,8 @@ public final class Application {
             .<Class<?>>map(type -> copy.initializeClass(type.cellClass().getName()))
             .toList();
     initializedNames.forEach(copy::initializeClass);
-    return new Application(fromClasses(cellClasses).types, config, logSink, tracer);
+    return new Application(
+        fromClasses(cellClasses).types, config, logSink, tracer, taskConcurrency);
   }
 
   /**
@@ -140,6 +161,13 @@ public final class Application {
     for (CellType type : types.values()) {
       builder.addCellType(type.name(), type.cellClass(), type.states());
       addMethods(builder, type, method -> !type.isBridged(method));
+      for (TaskMethod task : type.tasks().values()) {
+        builder.addMethod(
+            type.name(),
+            task.getStoredName(),
+            task.getArgument().getType(),
+            /* triggerTarget= */ true);
+      }
     }
     builder.checkReplacedPaths();
     ApplicationSchema partial = builder.buildSchema();
@@ -189,6 +217,11 @@ public final class Application {
             method.getKind() == MethodKind.HANDLER
                 || types.values().stream()
                     .anyMatch(sender -> sender.triggerTargets().contains(target)));
+        OutcomeType outcome = method.getOutcomeType();
+        if (outcome != null) {
+          builder.addOutcome(
+              type.name(), method.getStoredName(), outcome.resultType(), outcome.gathered());
+        }
       }
     }
   }
@@ -213,6 +246,40 @@ public final class Application {
         ? Optional.ofNullable(types.get(request.getType()))
             .map(type -> type.storedMethods().get(request.getMethod()))
         : findMethod(request.getType(), request.getMethod());
+  }
+
+  boolean hasAnyTask() {
+    return types.values().stream().anyMatch(type -> !type.tasks().isEmpty());
+  }
+
+  public Optional<TaskMethod> findTask(String type, String storedName) {
+    return Optional.ofNullable(types.get(type)).map(cellType -> cellType.tasks().get(storedName));
+  }
+
+  /**
+   * Returns the tasks that {@code reference} names: one for each cell type that declares or
+   * inherits it.
+   */
+  public List<TaskMethod> resolveTasks(TaskReference<?, ?> reference) {
+    ReferencedMethod target = ReferencedMethod.ofTask(reference);
+    return types.values().stream()
+        .flatMap(type -> type.tasks().values().stream())
+        .filter(task -> task.isNamedBy(target))
+        .toList();
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} unless {@code reference} names a task of {@code type}.
+   */
+  TaskMethod resolveTask(String type, TaskReference<?, ?> reference) {
+    ReferencedMethod target = ReferencedMethod.ofTask(reference);
+    return requireNonNull(types.get(type)).tasks().values().stream()
+        .filter(task -> task.isNamedBy(target))
+        .findFirst()
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "%s::%s is not a @Task of the class of cell type '%s'"
+                    .formatted(target.cellClass().getName(), target.name(), type)));
   }
 
   /** Explains why clients cannot call {@code type.method}, and lists the valid names. */

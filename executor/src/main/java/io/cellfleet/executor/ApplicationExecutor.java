@@ -14,6 +14,7 @@ import io.cellfleet.core.spi.ClassRecorder;
 import io.cellfleet.core.spi.CommandSequence;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
+import io.cellfleet.core.spi.TaskExecutor;
 import io.cellfleet.core.spi.memory.MemoryPool;
 import io.cellfleet.core.storage.state.Transaction;
 import java.util.HashSet;
@@ -55,6 +56,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
   private final WorkerPool workers;
   private final Quarantine quarantine;
   private final BudgetQueue budgetQueue;
+  private final TaskExecutor tasks;
   private final Set<MemoryPool.Reservation> retainedResults = new HashSet<>();
   private StuckWorkers stuckWorkers = new StuckWorkers();
   private boolean tickScheduled;
@@ -80,6 +82,8 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
     this.application = application;
     this.eventLoop = eventLoop;
     this.budget = budget;
+    tasks =
+        new VirtualThreadTaskExecutor(() -> runner.getApplication(), eventLoop, this::submitTask);
     watchdog = new Watchdog(limits);
     budgetQueue = new BudgetQueue(budget, limits.queueTimeout());
     quarantine = new Quarantine(limits.quarantineDuration());
@@ -173,6 +177,11 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
       releaseAfter(response, reservation);
     }
     return reservation != null;
+  }
+
+  @Override
+  public TaskExecutor getTaskExecutor() {
+    return tasks;
   }
 
   @Override
@@ -357,6 +366,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
   public void close() {
     closed = true;
     submitTask(() -> {
+      tasks.interruptAttempts();
       watchdog.listInvocations().forEach(invocation -> abortInvocation(invocation, CLOSED));
       budgetQueue.takeAll().forEach(invocation -> completeInvocation(invocation, CLOSED));
     });

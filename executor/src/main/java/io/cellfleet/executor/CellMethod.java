@@ -1,46 +1,48 @@
 package io.cellfleet.executor;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkNotNull;
+import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
-import io.cellfleet.api.InvalidArgumentException;
+import io.cellfleet.api.CommandReply;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.Continuation;
 import io.cellfleet.core.storage.state.Transaction;
 import io.cellfleet.executor.codec.ArgumentCodec;
 import io.cellfleet.executor.codec.Handles;
-import io.cellfleet.executor.codec.Naming;
 import io.cellfleet.executor.codec.ResultFormat;
-import io.cellfleet.executor.codec.StoredMembers;
 import io.cellfleet.executor.codec.ValueCodec;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.lang.reflect.Type;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One method of a cell type, with its prebuilt codecs and method handles. Immutable and
  * thread-safe.
  */
 public final class CellMethod {
-  private static final int MAX_STORED_ARGUMENT_BYTES = 256 << 10;
 
   private final String typeName;
   private final String name;
-  private final String storedName;
+
   private final Class<?> argumentType;
   private final Class<?> resultType;
   private final MethodKind kind;
   private final ArgumentCodec argumentCodec;
-  private final ArgumentCodec storedArgumentCodec;
+  private final StoredArgument storedArgument;
+  private final @Nullable OutcomeType outcomeType;
+  private final boolean canDeferReply;
   private final ValueCodec<?> resultCodec;
 
   /** Takes a context and returns a cell instance. */
   private final MethodHandle constructor;
 
-  /** Takes a cell instance and an argument, and returns the result. */
+  /** Takes a cell instance, an argument and an outcome or null, and returns the result. */
   private final MethodHandle handle;
 
   /** Throws {@link IllegalArgumentException} if {@code method} has an invalid signature. */
@@ -48,7 +50,7 @@ public final class CellMethod {
     this.typeName = typeName;
     this.constructor = constructor;
     name = method.getName();
-    storedName = Naming.STORED.getName(method, name);
+
     List<MethodKind> kinds = MethodKind.listAnnotatedKinds(method);
     checkArgument(
         kinds.size() == 1, "expected one of @Command, @Query and @Handler, got %s", kinds);
@@ -59,7 +61,15 @@ public final class CellMethod {
     if (argumentType == Empty.class) {
       target = MethodHandles.dropArguments(target, 1, Object.class);
     }
-    resultType = method.getReturnType() == void.class ? Empty.class : method.getReturnType();
+    outcomeType =
+        method.getParameterCount() == 2
+            ? OutcomeType.fromParameter(method.getGenericParameterTypes()[1])
+            : null;
+    if (outcomeType == null) {
+      target = MethodHandles.dropArguments(target, 2, Object.class);
+    }
+    canDeferReply = method.getReturnType() == CommandReply.class;
+    resultType = findResultType(method, kind);
     if (resultType == Empty.class) {
       MethodHandle empty = MethodHandles.constant(Object.class, new Empty());
       target =
@@ -71,7 +81,7 @@ public final class CellMethod {
         kind == MethodKind.QUERY
             ? ArgumentCodec.forQueryString(argumentType)
             : ArgumentCodec.forJsonBody(argumentType);
-    storedArgumentCodec = ArgumentCodec.forStorage(argumentType);
+    storedArgument = new StoredArgument(typeName, method, argumentType);
     resultCodec = new ValueCodec<>(resultType);
   }
 
@@ -84,21 +94,38 @@ public final class CellMethod {
         Modifier.isPublic(method.getModifiers()) && !Modifier.isStatic(method.getModifiers()),
         "expected a public instance method");
     List<Class<?>> parameters = List.of(method.getParameterTypes());
+    int maxParameterCount = kind == MethodKind.HANDLER ? 2 : 1;
     checkArgument(
-        parameters.isEmpty() || (parameters.size() == 1 && parameters.getFirst().isRecord()),
-        "expected one record parameter or none, got %s",
+        parameters.isEmpty()
+            || (parameters.size() <= maxParameterCount && parameters.getFirst().isRecord()),
+        "expected one record parameter or none%s, got %s",
+        kind == MethodKind.HANDLER ? ", or a record and an outcome" : "",
         parameters);
-    Class<?> result = method.getReturnType();
     checkArgument(
-        result == void.class || kind != MethodKind.HANDLER,
-        "expected void as the return type of a @Handler, got %s",
-        result.getName());
+        method.getReturnType() != CommandReply.class || kind != MethodKind.QUERY,
+        "a @Query cannot return a CommandReply");
     checkArgument(
-        result.isRecord()
-            || (result.isInterface() && result.isSealed())
-            || (result == void.class && kind != MethodKind.QUERY),
-        "expected a record as the return type, or a sealed interface of records, got %s",
-        result.getName());
+        parameters.size() < 2
+            || method.getReturnType() == void.class
+            || method.getReturnType() == CommandReply.class,
+        "expected void or CommandReply as the return type of a @Handler that takes an outcome, got %s",
+        method.getReturnType().getName());
+  }
+
+  /** Returns the type of the result that a client or caller receives. */
+  private static Class<?> findResultType(Method method, MethodKind kind) {
+    if (method.getReturnType() == void.class && kind != MethodKind.QUERY) {
+      return Empty.class;
+    }
+    Type result =
+        OutcomeType.findTypeArgument(method.getGenericReturnType(), CommandReply.class)
+            .orElse(method.getReturnType());
+    if (result instanceof Class<?> resultClass && OutcomeType.isResultType(resultClass)) {
+      return resultClass;
+    }
+    throw new IllegalArgumentException(
+        "expected a record as the return type, or a sealed interface of records, got "
+            + result.getTypeName());
   }
 
   public String getTypeName() {
@@ -111,7 +138,7 @@ public final class CellMethod {
 
   /** Returns the name under which alarms and messages store this method. */
   String getStoredName() {
-    return storedName;
+    return storedArgument.getStoredName();
   }
 
   public MethodKind getKind() {
@@ -129,7 +156,7 @@ public final class CellMethod {
   /** Returns the request that a client would send to call this method with {@code argument}. */
   public CellRequest.Builder createRequest(String cellId, Record argument) {
     return createRequest(cellId)
-        .setArgument(argumentCodec.encodeArgument(checkArgumentType(argument)));
+        .setArgument(argumentCodec.encodeArgument(storedArgument.checkType(argument)));
   }
 
   private CellRequest.Builder createRequest(String cellId) {
@@ -144,46 +171,32 @@ public final class CellMethod {
     return createRequest(cellId).setArgument(argumentCodec.createSample(random)).build();
   }
 
-  /** Encodes the argument of an alarm or message, and validates it like that of a client. */
-  ByteString encodeStoredArgument(Record argument, StoredMembers members) {
-    ByteString json =
-        storedArgumentCodec.encodeStoredArgument(
-            checkArgumentType(argument), members.forMethod(typeName, storedName));
-    try {
-      checkArgument(
-          json.size() <= MAX_STORED_ARGUMENT_BYTES,
-          "expected at most %s bytes of JSON, got %s",
-          MAX_STORED_ARGUMENT_BYTES,
-          json.size());
-      var _ = storedArgumentCodec.decodeArgument(json);
-    } catch (IllegalArgumentException e) {
-      throw new InvalidArgumentException(
-          "Invalid argument for %s: %s".formatted(this, e.getMessage()));
-    }
-    return json;
+  StoredArgument getStoredArgument() {
+    return storedArgument;
   }
 
-  private Object decodeStoredArgument(ByteString json) {
-    try {
-      return storedArgumentCodec.decodeStoredArgument(json);
-    } catch (InvalidArgumentException e) {
-      throw new InvalidArgumentException(
-          "This version of %s cannot read the argument of an alarm or message: %s"
-              .formatted(this, e.getMessage()));
-    }
+  /** Returns the type of the second parameter, which only the handler of a future has. */
+  @Nullable OutcomeType getOutcomeType() {
+    return outcomeType;
   }
 
-  private Object checkArgumentType(Record argument) {
-    return argumentType.cast(checkNotNull(argument, "The argument for %s is null", this));
-  }
-
-  /** Returns whether the argument record has any component. */
-  boolean hasArgumentMembers() {
-    return argumentCodec.hasMembers();
+  /** Returns whether the declared return type is {@link CommandReply}. */
+  public boolean canDeferReply() {
+    return canDeferReply;
   }
 
   /** Returns whether {@code request} has the verb and the origin that this method requires. */
   boolean acceptsRequest(CellRequest request) {
+    if (request.hasContinuation() || outcomeType != null) {
+      Continuation continuation = request.getContinuation().getInput().getContinuation();
+      return request.hasContinuation()
+          && outcomeType != null
+          && outcomeType.gathered() == continuation.getGathered()
+          && (canDeferReply || !continuation.hasReply());
+    }
+    if (request.getDelivery().getCall() && canDeferReply) {
+      return false;
+    }
     return switch (kind) {
       case QUERY -> !request.getCommand();
       case COMMAND -> request.getCommand();
@@ -196,22 +209,41 @@ public final class CellMethod {
   }
 
   /**
-   * Runs the method on a new cell instance and returns its JSON result, or throws what it throws.
+   * Runs the method on a new cell instance and returns its JSON result, which is empty if the reply
+   * is deferred, or throws what it throws.
    */
   ByteString invokeMethod(
       TransactionContext context, CellRequest request, Transaction transaction, MemoryMeter meter)
       throws Throwable {
     Object argument =
         hasTrigger(request)
-            ? decodeStoredArgument(request.getArgument())
+            ? storedArgument.decodeArgument(request.getArgument())
             : argumentCodec.decodeArgument(request.getArgument());
 
+    Object outcome =
+        outcomeType == null
+            ? null
+            : outcomeType.decodeOutcomes(request.getContinuation().getInput().getOutcomesList());
     Object cell = (Object) constructor.invokeExact((Object) context);
     if (kind != MethodKind.QUERY) {
       transaction.allowWrites();
     }
+    Object result = (Object) handle.invokeExact(cell, argument, outcome);
+    if (context.checkDeferred(result)) {
+      return ByteString.EMPTY;
+    }
+    if (canDeferReply) {
+      checkState(
+          result instanceof CommandReply.Completed<?>,
+          "Expected the result of CommandReply.of or of this call's deferReply, got %s",
+          result);
+      result = ((CommandReply.Completed<?>) result).result();
+    }
+    if (request.getDelivery().getCall()) {
+      return OutcomeType.encodeResult(resultType, result);
+    }
     return resultCodec.encodeResult(
-        (Object) handle.invokeExact(cell, argument),
+        result,
         ResultFormat.fromRequest(request),
         kind == MethodKind.QUERY ? meter::countResultBytes : meter::countCommandResultBytes);
   }

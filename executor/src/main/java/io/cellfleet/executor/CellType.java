@@ -30,6 +30,7 @@ import java.util.stream.Stream;
  *
  * @param methods all methods by their Java names, in name order
  * @param storedMethods the commands and handlers by the names that alarms and messages store
+ * @param tasks the tasks by their stored names
  * @param states the state that calls from the class can open, or that {@code @State} declares
  * @param indirectStates the state that its decoded values and method references can open too
  * @param scannedStates both of those
@@ -40,6 +41,7 @@ record CellType(
     Class<?> cellClass,
     Map<String, CellMethod> methods,
     Map<String, CellMethod> storedMethods,
+    Map<String, TaskMethod> tasks,
     List<StateDeclaration> states,
     List<StateDeclaration> indirectStates,
     ScannedStates scannedStates,
@@ -68,11 +70,13 @@ record CellType(
               .stream()
               .filter(CellType::isValidState)
               .toList();
+      Map<String, CellMethod> storedMethods = indexStoredMethods(methods);
       return new CellType(
           name,
           cellClass,
           methods,
-          indexStoredMethods(methods),
+          storedMethods,
+          TaskMethod.findTasks(name, cellClass, storedMethods.keySet()),
           states,
           indirectStates,
           new ScannedStates(name, Stream.concat(states.stream(), indirectStates.stream()).toList()),

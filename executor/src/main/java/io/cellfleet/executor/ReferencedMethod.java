@@ -2,6 +2,7 @@ package io.cellfleet.executor;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.cellfleet.api.TaskReference;
 import io.cellfleet.executor.schema.ClassFiles;
 import io.cellfleet.executor.schema.ReferenceAdapters;
 import java.io.Serializable;
@@ -31,7 +32,26 @@ record ReferencedMethod(Class<?> cellClass, String name) {
         .updateAndGet(cached -> cached == null ? analyzeReference(reference) : cached);
   }
 
-  private static ReferencedMethod analyzeReference(Serializable reference) {
+  /** Returns the declaring class and the name of the static method that {@code reference} names. */
+  static ReferencedMethod ofTask(TaskReference<?, ?> reference) {
+    return CACHE
+        .get(reference.getClass())
+        .updateAndGet(cached -> cached == null ? analyzeTaskReference(reference) : cached);
+  }
+
+  private static ReferencedMethod analyzeTaskReference(Serializable reference) {
+    SerializedLambda lambda = serializeLambda(reference);
+    String className = lambda.getImplClass().replace('/', '.');
+    try {
+      return new ReferencedMethod(
+          Class.forName(className, false, reference.getClass().getClassLoader()),
+          lambda.getImplMethodName());
+    } catch (ClassNotFoundException e) {
+      throw new IllegalArgumentException("Cannot load the task's class " + className, e);
+    }
+  }
+
+  private static SerializedLambda serializeLambda(Serializable reference) {
     SerializedLambda lambda;
     try {
       Method writeReplace = reference.getClass().getDeclaredMethod("writeReplace");
@@ -41,6 +61,11 @@ record ReferencedMethod(Class<?> cellClass, String name) {
       throw new IllegalArgumentException(EXPECTED_REFERENCE, e);
     }
     checkArgument(!lambda.getImplMethodName().startsWith("lambda$"), EXPECTED_REFERENCE);
+    return lambda;
+  }
+
+  private static ReferencedMethod analyzeReference(Serializable reference) {
+    SerializedLambda lambda = serializeLambda(reference);
     // The receiver's type, because the declaring class of an inherited method is not the cell
     // class.
     MethodType type =

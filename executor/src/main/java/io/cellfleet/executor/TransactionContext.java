@@ -5,12 +5,19 @@ import static com.google.common.base.Preconditions.checkNotNull;
 
 import com.google.common.primitives.Primitives;
 import com.google.protobuf.ByteString;
+import io.cellfleet.api.CallReference;
 import io.cellfleet.api.CellContext;
+import io.cellfleet.api.CommandReply;
+import io.cellfleet.api.DurableFuture;
+import io.cellfleet.api.HandlerReference;
 import io.cellfleet.api.InvalidArgumentException;
 import io.cellfleet.api.MethodReference;
+import io.cellfleet.api.Outcome;
 import io.cellfleet.api.Principal;
+import io.cellfleet.api.ReplyReference;
 import io.cellfleet.api.StoredMap;
 import io.cellfleet.api.StoredValue;
+import io.cellfleet.api.TaskReference;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.OutboxEntry;
@@ -25,6 +32,7 @@ import io.cellfleet.executor.codec.ValueCodec;
 import io.cellfleet.executor.schema.StateDeclaration;
 import java.io.Serializable;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +51,7 @@ final class TransactionContext implements CellContext {
 
   private ExecutionResult.@Nullable Failed refusal;
   private @Nullable CallLogger logger;
+  private @Nullable DurableFutures futures;
 
   TransactionContext(
       Application application,
@@ -252,22 +261,88 @@ final class TransactionContext implements CellContext {
   }
 
   private void storeMessage(String cellId, CellMethod target, Record argument) {
+    Outbox.addMessage(transaction, buildMessage(cellId, target, argument));
+  }
+
+  private OutboxEntry.Builder buildMessage(String cellId, CellMethod target, Record argument) {
     Names.checkId("id of the receiving " + target.getTypeName() + " cell", cellId);
-    Outbox.addMessage(
-        transaction,
-        OutboxEntry.newBuilder()
-            .setType(target.getTypeName())
-            .setId(cellId)
-            .setTraceParent(request.getTraceParent())
-            .setMethod(target.getStoredName())
-            .setArgument(encodeArgument(target, argument)));
+    return OutboxEntry.newBuilder()
+        .setType(target.getTypeName())
+        .setId(cellId)
+        .setTraceParent(request.getTraceParent())
+        .setMethod(target.getStoredName())
+        .setArgument(encodeArgument(target, argument));
+  }
+
+  @Override
+  public <C, A extends Record, R> DurableFuture<Outcome<R>> callCell(
+      String cellId, CallReference<C, A, R> method, A argument) {
+    return storeCall(cellId, resolveTarget(method), argument);
+  }
+
+  @Override
+  public <C, R> DurableFuture<Outcome<R>> callCell(
+      String cellId, CallReference.WithoutArgument<C, R> method) {
+    return storeCall(cellId, resolveTarget(method), new Empty());
+  }
+
+  private <O> DurableFuture<O> storeCall(String cellId, CellMethod target, Record argument) {
+    checkArgument(
+        !target.canDeferReply(),
+        "%s returns a CommandReply, which only a client can await; send it a message instead",
+        target);
+    return getFutures().addCall(buildMessage(cellId, target, argument), target.getResultType());
+  }
+
+  @Override
+  public <A extends Record, R> DurableFuture<Outcome<R>> scheduleTask(
+      TaskReference<A, R> task, A argument) {
+    TaskMethod method = application.resolveTask(request.getType(), task);
+    return getFutures().addTask(method, encodeArgument(method.getArgument(), argument));
+  }
+
+  @Override
+  public <R> DurableFuture<List<Outcome<R>>> gatherOutcomes(
+      List<DurableFuture<Outcome<R>>> gathered) {
+    return getFutures().gatherOutcomes(gathered);
+  }
+
+  @Override
+  public <C, A extends Record, O> void setHandler(
+      DurableFuture<O> future, HandlerReference<C, A, O> handler, A argument) {
+    CellMethod target = resolveTarget(handler);
+    getFutures().setHandler(future, target, encodeArgument(target, argument));
+  }
+
+  @Override
+  public <C, A extends Record, O, R> CommandReply<R> deferReply(
+      DurableFuture<O> future, ReplyReference<C, A, O, R> handler, A argument) {
+    CellMethod target = resolveTarget(handler);
+    return getFutures().deferReply(future, target, encodeArgument(target, argument));
+  }
+
+  /** See {@link DurableFutures#checkDeferred}. */
+  boolean checkDeferred(@Nullable Object returned) {
+    return futures != null && futures.checkDeferred(returned);
+  }
+
+  private DurableFutures getFutures() {
+    transaction.checkWritable();
+    if (futures == null) {
+      futures = new DurableFutures(request, transaction);
+    }
+    return futures;
   }
 
   private ByteString encodeArgument(CellMethod target, Record argument) {
-    if (target.hasArgumentMembers()) {
+    return encodeArgument(target.getStoredArgument(), argument);
+  }
+
+  private ByteString encodeArgument(StoredArgument target, Record argument) {
+    if (target.hasMembers()) {
       recordSources.getAmbiguityCheck().checkStoredArgument();
     }
-    return target.encodeStoredArgument(argument, guard.getStoredMembers());
+    return target.encodeArgument(argument, guard.getStoredMembers());
   }
 
   private CellMethod resolveTarget(Serializable reference) {
@@ -275,7 +350,7 @@ final class TransactionContext implements CellContext {
     CellMethod target = application.resolveReference(reference);
     checkArgument(
         target.getKind() != MethodKind.QUERY,
-        "%s is a @Query; an alarm or message must call a @Handler or @Command",
+        "%s is a @Query; an alarm, message or call must name a @Handler or @Command",
         target);
     return target;
   }

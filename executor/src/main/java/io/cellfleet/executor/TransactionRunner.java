@@ -54,6 +54,10 @@ public final class TransactionRunner {
     this.exceptionListener = exceptionListener;
   }
 
+  Application getApplication() {
+    return application;
+  }
+
   /** Returns the result of {@code request} on {@code state}. Any thread may call it. */
   public ExecutionResult runTransaction(CellRequest request, StateSnapshot state) {
     return runMeteredTransaction(request, new MemoryMeter(state, UNLIMITED_BUDGET));
@@ -170,7 +174,7 @@ public final class TransactionRunner {
   }
 
   /** Returns the RFC 9457 document of a rejection. */
-  private static ByteString encodeProblem(RejectionException rejection) {
+  static ByteString encodeProblem(RejectionException rejection) {
     return Json.writeDocument(generator ->
         generator
             .writeStartObject()

@@ -7,6 +7,7 @@ import io.cellfleet.api.Cell;
 import io.cellfleet.api.CellContext;
 import io.cellfleet.api.Command;
 import io.cellfleet.api.Handler;
+import io.cellfleet.api.Outcome;
 import io.cellfleet.api.Query;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -71,7 +72,7 @@ class ApplicationTest {
   @Cell("a")
   record HandlerWithResult(CellContext context) {
     @Handler
-    public Count expireCount() {
+    public Count expireCount(Count count, Outcome<Count> outcome) {
       return new Count(0);
     }
   }
@@ -119,7 +120,7 @@ class ApplicationTest {
           NonPublic            | method resetCount: expected a public instance method
           Overloaded           | method setCount: cell methods cannot be overloaded
           NoMethod             | expected at least one @Command, @Query or @Handler
-          HandlerWithResult    | method expireCount: expected void as the return type
+          HandlerWithResult    | method expireCount: expected void or CommandReply as the return type
           TwoKinds             | method resetCount: expected one of @Command, @Query and @Handler
           NoContext            | expected a constructor
           InvalidName          | invalid name 'a/b'

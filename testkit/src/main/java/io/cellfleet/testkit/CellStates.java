@@ -7,6 +7,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
+import io.cellfleet.api.RejectionException;
 import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.core.cell.execution.FinalFailures;
 import io.cellfleet.core.cell.execution.PreconditionCheck;
@@ -21,12 +22,14 @@ import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellLimits;
 import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.core.storage.state.IdempotencyRecords;
+import io.cellfleet.core.storage.state.PendingReplies;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -70,7 +73,10 @@ final class CellStates {
     writeListeners.put(cell, listener);
   }
 
-  /** Commits the request's writes and returns its result, or throws what the cell threw. */
+  /**
+   * Commits the request's writes and returns its result, or throws what the cell threw. The result
+   * of a command whose reply is pending is empty.
+   */
   ByteString executeRequest(CellRequest request, ExecutorFactory executors) {
     CellId cell = getCellId(request.getType(), request.getId());
     CellState state =
@@ -80,6 +86,12 @@ final class CellStates {
       Optional<StoredReply> earlierReply = IdempotencyRecords.findReply(state, request);
       if (earlierReply.isPresent()) {
         return replayReply(cell, request, earlierReply.get());
+      }
+      OptionalLong pendingFingerprint =
+          PendingReplies.findFingerprint(state.data(), request.getIdempotencyKey());
+      if (pendingFingerprint.isPresent()) {
+        checkFingerprint(request, pendingFingerprint.getAsLong());
+        return ByteString.EMPTY;
       }
       rememberedKeys.checkKeyIsNew(cell, request);
     }
@@ -93,6 +105,7 @@ final class CellStates {
     }
     Throwable exception =
         thrown.isEmpty()
+                || (request.hasContinuation() && thrown.getFirst() instanceof RejectionException)
             ? createException(((ExecutionResult.Failed) result).error())
             : thrown.getFirst();
     if (hasClientKey(request)) {
@@ -127,18 +140,28 @@ final class CellStates {
     }
     states.put(cell, newState);
     writeListeners.get(cell).forEach(Runnable::run);
-    if (hasClientKey(request)) {
+    PendingReplies.findCompletedCommand(state.data(), request, result)
+        .ifPresent(command ->
+            rememberedKeys.addKey(
+                cell,
+                command.toBuilder().setDateSeconds(request.getDateSeconds()).build(),
+                /* applied= */ true));
+    if (hasClientKey(request) && !PendingReplies.defersReply(request, result)) {
       rememberedKeys.addKey(
           cell, request, /* applied= */ result instanceof ExecutionResult.Returned);
     }
     return result;
   }
 
-  private ByteString replayReply(CellId cell, CellRequest request, StoredReply reply) {
+  private static void checkFingerprint(CellRequest request, long fingerprint) {
     checkArgument(
-        reply.getFingerprint() == IdempotencyRecords.computeFingerprint(request),
+        fingerprint == IdempotencyRecords.computeFingerprint(request),
         "idempotencyKey=%s was already used with another method, argument or precondition",
         request.getIdempotencyKey());
+  }
+
+  private ByteString replayReply(CellId cell, CellRequest request, StoredReply reply) {
+    checkFingerprint(request, reply.getFingerprint());
     if (reply.getRejected()) {
       throw throwUnchecked(
           requireNonNull(exceptions.get(new RecordId(cell, request.getIdempotencyKey()))));

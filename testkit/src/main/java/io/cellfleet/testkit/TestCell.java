@@ -1,5 +1,6 @@
 package io.cellfleet.testkit;
 
+import io.cellfleet.api.CommandReply;
 import io.cellfleet.api.MethodReference;
 import io.cellfleet.api.Principal;
 import io.cellfleet.core.proto.Precondition;
@@ -30,6 +31,18 @@ public final class TestCell<C> {
     @FunctionalInterface
     interface WithoutArgument<C, R> extends Serializable {
       R invokeMethod(C cell) throws Exception;
+    }
+  }
+
+  /** Names a command that can defer its reply. */
+  @FunctionalInterface
+  public interface DeferredReference<C, A extends Record, R> extends Serializable {
+    CommandReply<R> invokeMethod(C cell, A argument) throws Exception;
+
+    /** Names a method without a parameter. */
+    @FunctionalInterface
+    interface WithoutArgument<C, R> extends Serializable {
+      CommandReply<R> invokeMethod(C cell) throws Exception;
     }
   }
 
@@ -100,6 +113,29 @@ public final class TestCell<C> {
   @SuppressWarnings("unchecked") // R is the return type of the method.
   public <R> R callMethod(ResultReference.WithoutArgument<C, R> method) {
     return (R) fleet.callMethod(cell.id(), options, method, new Empty());
+  }
+
+  /**
+   * Runs a command. If it defers its reply, also calls {@link TestFleet#runTasks}.
+   *
+   * @throws ReplyPendingException if the reply then waits for a task's next attempt
+   */
+  @SuppressWarnings("unchecked") // R is the result type of the method.
+  public <A extends Record, R> R callMethod(DeferredReference<C, A, R> method, A argument) {
+    return (R) fleet.callMethod(cell.id(), options, method, argument);
+  }
+
+  @SuppressWarnings("unchecked") // R is the result type of the method.
+  public <R> R callMethod(DeferredReference.WithoutArgument<C, R> method) {
+    return (R) fleet.callMethod(cell.id(), options, method, new Empty());
+  }
+
+  /**
+   * Runs a command, but none of its calls and tasks, so that a test can examine the states before
+   * its reply. {@code callMethod} with the same idempotency key returns that reply.
+   */
+  public <A extends Record, R> void startCommand(DeferredReference<C, A, R> method, A argument) {
+    fleet.startCommand(cell.id(), options, method, argument);
   }
 
   public <A extends Record> void callMethod(MethodReference<C, A> method, A argument) {

@@ -4,11 +4,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.api.TaskReference;
+import io.cellfleet.core.cell.execution.SystemCommands;
 import io.cellfleet.core.cell.subscription.SubscriptionErrors;
 import io.cellfleet.core.proto.Acknowledgement;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.Continuation;
 import io.cellfleet.core.proto.Delivery;
 import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.proto.Precondition;
@@ -20,8 +23,10 @@ import io.cellfleet.core.storage.schema.ClassHistory;
 import io.cellfleet.core.storage.schema.SchemaHistory;
 import io.cellfleet.core.storage.state.Alarms;
 import io.cellfleet.core.storage.state.CellId;
+import io.cellfleet.core.storage.state.Continuations;
 import io.cellfleet.core.storage.state.Inbox;
 import io.cellfleet.core.storage.state.Outbox;
+import io.cellfleet.core.storage.state.PendingWork;
 import io.cellfleet.core.storage.state.Table;
 import io.cellfleet.executor.Application;
 import io.cellfleet.executor.ApplicationConfig;
@@ -30,6 +35,7 @@ import io.cellfleet.executor.MethodKind;
 import io.cellfleet.executor.Names;
 import io.cellfleet.executor.Principals;
 import io.cellfleet.executor.SchemaGuard;
+import io.cellfleet.executor.TaskMethod;
 import io.cellfleet.executor.TransactionRunner;
 import io.cellfleet.executor.codec.ValueCodec;
 import java.io.Serializable;
@@ -47,9 +53,10 @@ import java.util.function.Consumer;
 /**
  * Cells in memory, run by the transaction, JSON, alarm and message code of a node.
  *
- * <p>Invariant: nothing happens in the background. Messages wait for {@link #deliverMessages} and
- * alarms for {@link #advanceTime}, so a test is deterministic and can examine the states in
- * between. A node's limits on time and allocation do not apply.
+ * <p>Invariant: nothing happens in the background. Messages and calls wait for {@link
+ * #deliverMessages}, tasks for {@link #runTasks} and alarms for {@link #advanceTime}, so a test is
+ * deterministic and can examine the states in between. A node's limits on time and allocation do
+ * not apply.
  *
  * <p>Not thread-safe. Cell code runs on the calling thread.
  */
@@ -61,7 +68,9 @@ public final class TestFleet {
 
   private final CellStates cells = new CellStates();
   private final RecordingLogSink logSink = new RecordingLogSink();
+  private final TestTasks tasks = new TestTasks(cells, this::executeRequest);
   private ApplicationConfig config = ApplicationConfig.EMPTY;
+  private long generatedKeyCount;
   private Application application;
   private SchemaGuard schemaGuard;
   private RecordedSchema recordedSchema;
@@ -139,14 +148,17 @@ public final class TestFleet {
   }
 
   /**
-   * Delivers all messages, including those that their handlers send.
+   * Delivers all messages and calls and runs the handlers of their outcomes, including what those
+   * send.
    *
    * @throws IllegalStateException if a handler failed, after delivering the messages of all other
    *     pairs of cells. The next call retries it.
    */
   public void deliverMessages() {
     List<IllegalStateException> failures = new ArrayList<>();
-    for (int stepCount = 0; deliverNextMessages(failures); stepCount++) {
+    for (int stepCount = 0;
+        deliverNextMessages(failures) || runReadyContinuations(failures);
+        stepCount++) {
       checkStepCount(stepCount);
       failures.clear();
     }
@@ -156,8 +168,30 @@ public final class TestFleet {
   }
 
   /**
-   * Moves the clock forwards. Each alarm fires at its own time, and messages are delivered before
-   * and after it.
+   * Runs one attempt of each due task and then its handler, and delivers messages, until nothing is
+   * due. An attempt that throws is repeated by {@link #advanceTime}, after its backoff.
+   *
+   * @throws IllegalStateException if a handler failed
+   */
+  public void runTasks() {
+    int stepCount = 0;
+    do {
+      checkStepCount(stepCount++);
+      deliverMessages();
+    } while (tasks.runDueTasks(application, currentTime.getEpochSecond()));
+  }
+
+  /** Makes each further attempt of {@code task} run {@code implementation} instead. */
+  public <A extends Record, R> void stubTask(
+      TaskReference<A, R> task, TaskReference<A, R> implementation) {
+    List<TaskMethod> methods = application.resolveTasks(task);
+    checkArgument(!methods.isEmpty(), "task is not a @Task of a deployed cell class");
+    methods.forEach(method -> tasks.addStub(method, implementation));
+  }
+
+  /**
+   * Moves the clock forwards. Each alarm and task runs at its own time, and messages are delivered
+   * before and after it.
    *
    * @throws IllegalStateException if a handler failed. The clock stops there, and the next call
    *     retries it.
@@ -168,9 +202,24 @@ public final class TestFleet {
     int stepCount = 0;
     do {
       checkStepCount(stepCount++);
-      deliverMessages();
-    } while (fireNextAlarm(endTime));
+      runTasks();
+    } while (advanceToNextStep(endTime));
     currentTime = endTime;
+  }
+
+  /**
+   * Fires the next alarm, or else moves to the date of the next task. Returns false at {@code
+   * endTime}.
+   */
+  private boolean advanceToNextStep(Instant endTime) {
+    long taskSeconds = tasks.findNextDateSeconds(currentTime.getEpochSecond());
+    if (taskSeconds > endTime.getEpochSecond()) {
+      return fireNextAlarm(endTime);
+    }
+    if (!fireNextAlarm(Instant.ofEpochSecond(taskSeconds))) {
+      currentTime = Instant.ofEpochSecond(taskSeconds);
+    }
+    return true;
   }
 
   long getVersion(CellId cell) {
@@ -179,7 +228,49 @@ public final class TestFleet {
 
   Object callMethod(String cellId, CallOptions options, Serializable reference, Record argument) {
     CellMethod method = application.resolveReference(reference);
-    return decodeResult(method, executeRequest(buildRequest(cellId, options, method, argument)));
+    CellRequest.Builder request = buildRequest(cellId, options, method, argument);
+    ByteString result = executeClientRequest(method, request);
+    if (result.isEmpty()) {
+      runTasks();
+      result = executeRequest(request);
+    }
+    if (result.isEmpty()) {
+      throw new ReplyPendingException(
+          "%s has been applied, and its reply is still pending. The latest error of a task: %s"
+              .formatted(method, tasks.getLastError()));
+    }
+    return decodeResult(method, result);
+  }
+
+  void startCommand(String cellId, CallOptions options, Serializable reference, Record argument) {
+    CellMethod method = application.resolveReference(reference);
+    executeClientRequest(method, buildRequest(cellId, options, method, argument));
+  }
+
+  /**
+   * A deferred reply is stored under its command's key, so such a command gets one, as from a node.
+   */
+  private ByteString executeClientRequest(CellMethod method, CellRequest.Builder request) {
+    if (method.canDeferReply() && request.getIdempotencyKey().isEmpty()) {
+      request.setIdempotencyKey("\0" + ++generatedKeyCount);
+    }
+    return executeRequest(request);
+  }
+
+  /** Returns whether any handler has succeeded. */
+  private boolean runReadyContinuations(List<IllegalStateException> failures) {
+    boolean succeeded = false;
+    for (CellId cell : cells.listCells()) {
+      for (Continuation ready : Continuations.streamReady(cells.getState(cell).data()).toList()) {
+        try {
+          runHandler(SystemCommands.buildContinuationRun(cell, ready));
+          succeeded = true;
+        } catch (IllegalStateException e) {
+          failures.add(e);
+        }
+      }
+    }
+    return succeeded;
   }
 
   @SuppressWarnings("unchecked") // R is the return type of the query.
@@ -252,22 +343,22 @@ public final class TestFleet {
   }
 
   private void deliverMessage(CellId sender, OutboxEntry message) {
-    runHandler(
-        createCommand(message.getType(), message.getId())
-            .setMethod(message.getMethod())
-            .setArgument(message.getArgument())
-            .setIdempotencyKey(Inbox.getMessageKey(sender, message))
-            .setDelivery(
-                Delivery.newBuilder()
-                    .setSenderOutboxBytes(Outbox.countBytes(cells.getState(sender).data()))));
+    Delivery.Builder delivery =
+        Delivery.newBuilder()
+            .setSenderOutboxBytes(PendingWork.countBytes(cells.getState(sender).data()));
+    Acknowledgement.Builder acknowledgement =
+        Acknowledgement.newBuilder().addReleasedKeys(Outbox.getKey(message));
+    SystemCommands.addDelivered(
+        acknowledgement,
+        message,
+        runHandler(SystemCommands.buildDelivery(sender, message, delivery)));
     executeRequest(
-        createCommand(message.getType(), message.getId())
+        SystemCommands.buildCommand(message.getType(), message.getId())
             .setIdempotencyKey(Inbox.getMessageKey(sender, message))
             .setReleaseReceipt(true));
     executeRequest(
-        createCommand(sender.type(), sender.id())
-            .setAcknowledgement(
-                Acknowledgement.newBuilder().addReleasedKeys(Outbox.getKey(message))));
+        SystemCommands.buildCommand(sender.type(), sender.id())
+            .setAcknowledgement(acknowledgement));
   }
 
   private boolean fireNextAlarm(Instant endTime) {
@@ -287,16 +378,16 @@ public final class TestFleet {
       currentTime = Instant.ofEpochSecond(alarm.getDateSeconds());
     }
     runHandler(
-        createCommand(cell.type(), cell.id())
+        SystemCommands.buildCommand(cell.type(), cell.id())
             .setAlarmName(alarm.getName())
             .setMethod(alarm.getMethod())
             .setArgument(alarm.getArgument()));
     return true;
   }
 
-  private void runHandler(CellRequest.Builder command) {
+  private ByteString runHandler(CellRequest.Builder command) {
     try {
-      executeRequest(command);
+      return executeRequest(command);
     } catch (RuntimeException e) {
       throw new IllegalStateException(
           "%s.%s failed on cell '%s', and a fleet would retry it: %s"
@@ -321,10 +412,6 @@ public final class TestFleet {
     return (call, data) ->
         schemaGuard.runCall(
             () -> CompletableFuture.completedFuture(runner.runTransaction(call, data)));
-  }
-
-  private static CellRequest.Builder createCommand(String type, String cellId) {
-    return CellRequest.newBuilder().setType(type).setId(cellId).setCommand(true);
   }
 
   private static void checkStepCount(int stepCount) {

@@ -14,10 +14,16 @@ import io.cellfleet.core.cell.execution.CellRunner;
 import io.cellfleet.core.cell.execution.DateCheck;
 import io.cellfleet.core.cell.execution.KeyCheck;
 import io.cellfleet.core.cell.execution.MessageGate;
+import io.cellfleet.core.cell.execution.ReplyWaiters;
 import io.cellfleet.core.cell.execution.ResponseGate;
+import io.cellfleet.core.cell.execution.WorkNotifier;
 import io.cellfleet.core.cell.routing.Router;
 import io.cellfleet.core.cell.subscription.SubscriptionGroups;
 import io.cellfleet.core.cell.subscription.SubscriptionSubsystem;
+import io.cellfleet.core.cell.wakeup.ContinuationRunner;
+import io.cellfleet.core.cell.wakeup.FailingWorkTable;
+import io.cellfleet.core.cell.wakeup.TaskDispatcher;
+import io.cellfleet.core.cell.wakeup.TaskGate;
 import io.cellfleet.core.cell.wakeup.WakeupRunner;
 import io.cellfleet.core.cell.wakeup.WakeupScanner;
 import io.cellfleet.core.cell.wakeup.WakeupScheduler;
@@ -34,6 +40,7 @@ import io.cellfleet.core.shard.ownership.OwnershipSubsystem;
 import io.cellfleet.core.shard.recovery.RecoverySubsystem;
 import io.cellfleet.core.storage.StorageSubsystem;
 import io.cellfleet.core.storage.restore.RestoreRecordStore;
+import io.cellfleet.core.storage.state.PendingWork;
 import java.time.Duration;
 
 /** The request path from the router to the response, and the delivery of alarms and messages. */
@@ -42,6 +49,7 @@ public final class CellSubsystem {
 
   public final MessageGate messageGate;
   public final Router router;
+
   public final SubscriptionGroups subscriptions;
 
   private final IncarnationContext context;
@@ -55,7 +63,8 @@ public final class CellSubsystem {
       ActivitySubsystem activity,
       LogSubsystem log,
       ShardStateSubsystem shardState,
-      RecoverySubsystem recovery) {
+      RecoverySubsystem recovery,
+      String bucketLocation) {
     this.context = context;
     membership = cluster.membership;
     TaskScope scope = context.scope();
@@ -81,6 +90,7 @@ public final class CellSubsystem {
     // refuses has already cost a forward.
     var admission = new AdmissionControl(config, shardState.backlog, memory, activity.monitor);
     messageGate = new MessageGate();
+    var workNotifier = new WorkNotifier();
     var runner =
         new CellRunner(
             scope,
@@ -97,6 +107,8 @@ public final class CellSubsystem {
             new DateCheck(scope, clock, cluster.barrier),
             new KeyCheck(scope, shardState.keyIndex, responseGate),
             membership,
+            workNotifier,
+            new ReplyWaiters(scope, config, shards, log.commitLog),
             new RestoreRecordStore(storage.bucket));
     var evictor = new CellEvictor(scope, shards, memory, horizon, runner::isBusy, counters);
     router =
@@ -114,7 +126,22 @@ public final class CellSubsystem {
         new SubscriptionSubsystem(
                 context, storage, cluster, ownership, log.barrier, responseGate, runner, router)
             .groups;
-    var wakeupRunner = new WakeupRunner(scope, clock, access, router, messageGate, counters);
+    var failures = new FailingWorkTable(shards);
+
+    var continuations = new ContinuationRunner(scope, router, failures);
+    var tasks =
+        new TaskDispatcher(
+            context, router, new TaskGate(scope, storage.settings, bucketLocation), failures);
+    var wakeupRunner =
+        new WakeupRunner(
+            context,
+            access,
+            router,
+            messageGate,
+            continuations,
+            tasks,
+            failures,
+            storage.lease::isFleetFinalized);
     var wakeups =
         new WakeupScheduler(
             scope,
@@ -125,6 +152,13 @@ public final class CellSubsystem {
             context.memoryPlan(),
             lifecycle::isReady,
             counters);
+    workNotifier.addListener(continuations::runNewlyReady);
+    workNotifier.addListener(tasks::startNewTasks);
+    workNotifier.addListener((cell, change, state) -> {
+      if (PendingWork.addsMessage(change, state)) {
+        wakeups.requestWakeup(cell);
+      }
+    });
     var wakeupScanner =
         new WakeupScanner(scope, clock, shards, storage.layers, horizon, memory, config);
 
@@ -132,10 +166,12 @@ public final class CellSubsystem {
     lifecycle.runAfterJoin(router::startTimers);
     lifecycle.runAfterJoin(wakeups::startTimers);
     lifecycle.runAfterJoin(wakeupScanner::startTimers);
+    lifecycle.runAfterJoin(tasks::startTimers);
     lifecycle.runAfterJoin(
         () -> scope.repeat(EXECUTOR_CHECK_INTERVAL, this::endIfExecutorExhausted));
     lifecycle.addRetirementCondition(() -> router.getPendingRequestCount() == 0);
     lifecycle.addRetirementCondition(() -> admission.getInvocationCount() == 0);
+    lifecycle.addRetirementCondition(() -> tasks.getAttemptCount() == 0);
 
     Registry registry = context.registry();
     registry.addAsyncPeerHandler(
@@ -146,6 +182,8 @@ public final class CellSubsystem {
                 .thenApply(response::setForward));
     registry.addStatusFields(status -> status.setWorkingSetBytes(evictor.getWorkingSetBytes()));
     registry.addGauge("working_set_bytes", evictor::getWorkingSetBytes);
+
+    registry.addGauge("running_tasks", tasks::getAttemptCount);
     registry.addGauge("pending_requests", router::getPendingRequestCount);
     registry.addGauge(
         "pending_request_age_milliseconds", () -> router.getOldestRequestAge().toMillis());

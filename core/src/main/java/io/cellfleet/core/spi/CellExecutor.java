@@ -69,6 +69,11 @@ public interface CellExecutor {
     return true;
   }
 
+  /** Returns the executor of the application's tasks. */
+  default TaskExecutor getTaskExecutor() {
+    return TaskExecutor.NONE;
+  }
+
   /** Frees all retained results, because their incarnation has ended and will not answer. */
   default void releaseResults() {}
 

@@ -46,12 +46,13 @@ public sealed interface ExecutionResult {
   /**
    * A handler rejected its alarm or message. No executor returns this.
    *
+   * @param body the outcome of a call, and otherwise empty
    * @param mutations only the writes that consume the alarm or message
    */
-  record HandlerRejected(Map<ByteString, Optional<ByteString>> mutations) implements Answered {
-    @Override
-    public ByteString body() {
-      return ByteString.EMPTY;
+  record HandlerRejected(ByteString body, Map<ByteString, Optional<ByteString>> mutations)
+      implements Answered {
+    public HandlerRejected(Map<ByteString, Optional<ByteString>> mutations) {
+      this(ByteString.EMPTY, mutations);
     }
   }
 

@@ -40,6 +40,14 @@ public final class ValueCodec<T> {
         }
       };
 
+  private static final ClassValue<TypeCodec> OUTCOME_CODECS =
+      new ClassValue<>() {
+        @Override
+        protected TypeCodec computeValue(Class<?> type) {
+          return TypeCodecs.createCodec(type, CodecScope.createRoot(Naming.STORED));
+        }
+      };
+
   private final Class<T> type;
   private final TypeCodec codec;
 
@@ -55,6 +63,14 @@ public final class ValueCodec<T> {
   private ValueCodec(Class<T> type, TypeCodec codec) {
     this.type = Primitives.wrap(type);
     this.codec = codec;
+  }
+
+  /**
+   * Creates a codec for the result of a call or task, which has stored names and is never
+   * rewritten.
+   */
+  public static <T> ValueCodec<T> forOutcome(Class<T> type) {
+    return new ValueCodec<>(type, OUTCOME_CODECS.get(type));
   }
 
   /** Creates a codec for stored state, in which each record in a list must have a key. */

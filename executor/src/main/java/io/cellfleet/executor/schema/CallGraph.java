@@ -4,8 +4,11 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
+import io.cellfleet.api.CallReference;
 import io.cellfleet.api.CellContext;
+import io.cellfleet.api.HandlerReference;
 import io.cellfleet.api.MethodReference;
+import io.cellfleet.api.ReplyReference;
 import io.cellfleet.executor.schema.InitializerEffects.FieldKey;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -38,7 +41,14 @@ import org.objectweb.asm.tree.TypeInsnNode;
  */
 final class CallGraph {
   static final String CELL_CONTEXT = Type.getInternalName(CellContext.class);
-  private static final String METHOD_REFERENCE = Type.getInternalName(MethodReference.class);
+  private static final Set<Type> REFERENCE_TYPES =
+      Set.of(
+          Type.getType(MethodReference.class),
+          Type.getType(MethodReference.WithoutArgument.class),
+          Type.getType(CallReference.class),
+          Type.getType(CallReference.WithoutArgument.class),
+          Type.getType(HandlerReference.class),
+          Type.getType(ReplyReference.class));
 
   /** Matches the types whose values can hold neither a lambda nor a class. */
   private static final Pattern PLAIN_VALUE_DESCRIPTOR =
@@ -239,7 +249,7 @@ final class CallGraph {
   }
 
   private static boolean createsMethodReference(InvokeDynamicInsnNode lambda) {
-    return Type.getReturnType(lambda.desc).getInternalName().startsWith(METHOD_REFERENCE);
+    return REFERENCE_TYPES.contains(Type.getReturnType(lambda.desc));
   }
 
   private void addInstanceMethods(String owner) {

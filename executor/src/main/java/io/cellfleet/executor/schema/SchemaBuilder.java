@@ -63,6 +63,22 @@ public final class SchemaBuilder {
         path, argumentType.getName(), StoredClasses.describeArgument(path, argumentType));
   }
 
+  /**
+   * Adds the outcome that the handler {@code storedName} takes. It evolves like a required
+   * component of the handler's argument, because pending continuations store both.
+   */
+  public void addOutcome(
+      String typeName, String storedName, Class<?> resultType, boolean gathered) {
+    String path = typeName + "." + storedName + "().@outcome";
+    addMember(
+        createMember(path, SchemaMember.Kind.RECORD_COMPONENT)
+            .addTypes(
+                (gathered ? "Outcomes<%s>" : "Outcome<%s>")
+                    .formatted(StoredTypes.formatType(resultType))));
+    StoredTypes.listMembers(path, resultType)
+        .forEach(member -> addMember(member.toBuilder().clearRequired()));
+  }
+
   /** Throws {@link IllegalArgumentException} if a member is both declared and replaced. */
   public void checkReplacedPaths() {
     for (String path : replacedPaths) {

@@ -42,7 +42,7 @@ final class CellResponses {
     FullHttpResponse response =
         Problem.fromCellError(error)
             .toResponse(json -> {
-              if (error.getKind() == ErrorKind.OUTCOME_EXPIRED) {
+              if (error.getKind() == ErrorKind.OUTCOME_EXPIRED || error.getApplied()) {
                 json.writeBooleanProperty("applied", error.getApplied());
               }
             });

@@ -128,11 +128,14 @@ final class OpenTelemetryTracer implements CallTracer {
   public ExecutionResult traceMethod(
       CellRequest request, Function<CellRequest, ExecutionResult> method) {
     Span span =
-        buildSpan((request.hasDelivery() ? "process " : "run ") + formatMethod(request), request)
+        buildSpan(getSpanPrefix(request) + formatMethod(request), request)
             .setSpanKind(request.hasDelivery() ? SpanKind.CONSUMER : SpanKind.INTERNAL)
             .startSpan();
     if (!span.isRecording()) {
       return method.apply(request);
+    }
+    if (request.hasTaskStep()) {
+      span.setAttribute("cellfleet.task.attempt", request.getTaskStep().getClaimedAttemptNumber());
     }
     try {
       ExecutionResult result = method.apply(setParent(request.toBuilder(), span).build());
@@ -191,6 +194,14 @@ final class OpenTelemetryTracer implements CallTracer {
           .startSpan()
           .end(end);
     }
+  }
+
+  private static String getSpanPrefix(CellRequest request) {
+    return switch (request.getTriggerCase()) {
+      case DELIVERY -> "process ";
+      case TASK_STEP -> "task ";
+      default -> "run ";
+    };
   }
 
   private SpanBuilder buildSpan(String name, CellRequestOrBuilder request) {

@@ -20,6 +20,7 @@ import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.Outbox;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -71,10 +72,11 @@ public final class CellAccess {
   }
 
   /**
-   * Returns a cell's state once it is committed and ownership is confirmed, or nothing if the cell
-   * cannot be read now.
+   * Returns a cell's state for a wakeup, or nothing if the cell cannot be read now. A state with an
+   * outbox entry is returned once it is committed and ownership is confirmed. Any other is returned
+   * at once, because the commands for alarms, continuations and tasks check the state themselves.
    */
-  public CompletableFuture<Optional<CellState>> readConfirmedState(
+  public CompletableFuture<Optional<CellState>> readWakeupState(
       CellId cellId, long generation, long deadlineDateSeconds) {
     ForwardRequest attempt =
         ForwardRequest.newBuilder()
@@ -93,8 +95,12 @@ public final class CellAccess {
             (shard, cell) -> {
               shard.getCache().getWakeups().setWakeup(cell);
               observed.complete(Optional.of(cell.getAppliedState()));
-              gate.releaseObservation(
-                  invocation, cell.getAppliedSequence(), CellResponse.getDefaultInstance());
+              if (Outbox.countBytes(cell.getAppliedState().data()) == 0) {
+                invocation.response().complete(ForwardResponse.getDefaultInstance());
+              } else {
+                gate.releaseObservation(
+                    invocation, cell.getAppliedSequence(), CellResponse.getDefaultInstance());
+              }
               return completedFuture(null);
             }));
     return invocation.response().thenApply(_ -> observed.getNow(Optional.empty()));

@@ -13,7 +13,7 @@ public final class CellErrors {
   /** Cell code has not run, because an earlier call exceeded a limit. */
   public static final String QUARANTINED_CODE = "cell_quarantined";
 
-  static final String MESSAGE_OUT_OF_ORDER_CODE = "message_out_of_order";
+  public static final String MESSAGE_OUT_OF_ORDER_CODE = "message_out_of_order";
 
   /** Replaces a query's result that does not fit the node's memory for results. */
   public static final CellResponse QUERY_RESULT_DISCARDED =

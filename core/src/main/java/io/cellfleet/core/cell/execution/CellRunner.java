@@ -1,7 +1,5 @@
 package io.cellfleet.core.cell.execution;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.base.time.ExpiryHorizon;
@@ -30,6 +28,7 @@ public final class CellRunner {
   private final QueryRunner queries;
   private final CommandRunner commands;
   private final StaleLockRemover staleLocks;
+  private final ReplyWaiters replyWaiters;
 
   public CellRunner(
       TaskScope scope,
@@ -46,13 +45,17 @@ public final class CellRunner {
       DateCheck dateCheck,
       KeyCheck keyCheck,
       Membership membership,
+      WorkNotifier workNotifier,
+      ReplyWaiters replyWaiters,
       RestoreRecordStore restoreRecords) {
     this.scope = scope;
     this.admission = admission;
+    this.replyWaiters = replyWaiters;
     queries = new QueryRunner(scope, config.nodeId(), executor, access, gate, commitLog, dateCheck);
     var evaluators = new EvaluatorFactory(config, horizon, membership, keyCheck);
     var appender =
-        new ChangeAppender(config, admission, access, gate, commitLog, rollUps, messageGate);
+        new ChangeAppender(
+            config, admission, access, gate, commitLog, rollUps, messageGate, workNotifier);
     var applier =
         new OutcomeApplier(
             scope,
@@ -74,7 +77,7 @@ public final class CellRunner {
         .thenCompose(response ->
             StaleLockRemover.isRefusedByLock(response)
                 ? staleLocks.repeatAttempt(attempt)
-                : completedFuture(response));
+                : replyWaiters.handleAnswer(attempt, response));
   }
 
   private CompletableFuture<ForwardResponse> runAttempt(ForwardRequest attempt, long waitedNanos) {

@@ -28,6 +28,7 @@ final class ChangeAppender {
   private final CommitLog commitLog;
   private final RollUpWriter rollUps;
   private final MessageGate messageGate;
+  private final WorkNotifier workNotifier;
 
   ChangeAppender(
       NodeConfig config,
@@ -36,7 +37,8 @@ final class ChangeAppender {
       ResponseGate gate,
       CommitLog commitLog,
       RollUpWriter rollUps,
-      MessageGate messageGate) {
+      MessageGate messageGate,
+      WorkNotifier workNotifier) {
     this.config = config;
     this.admission = admission;
     this.access = access;
@@ -44,6 +46,7 @@ final class ChangeAppender {
     this.commitLog = commitLog;
     this.rollUps = rollUps;
     this.messageGate = messageGate;
+    this.workNotifier = workNotifier;
   }
 
   /**
@@ -102,6 +105,7 @@ final class ChangeAppender {
     shard.applyChange(cell, write.newState(), write.change(), sequence);
 
     gate.releaseWrite(invocation, sequence, cell, answer);
+    workNotifier.announceChange(cell.getId(), write.change(), write.newState());
     return completedFuture(null);
   }
 

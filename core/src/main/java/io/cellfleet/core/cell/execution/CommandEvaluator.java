@@ -5,13 +5,17 @@ import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.state.CellLimits;
 import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.core.storage.state.IdempotencyRecords;
 import io.cellfleet.core.storage.state.IdempotencyRecords.IdempotencyRecord;
+import io.cellfleet.core.storage.state.PendingReplies;
+import io.cellfleet.core.storage.state.PendingWork;
 import io.cellfleet.core.storage.state.RestoreSteps;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * The pure steps of a command before and after its cell code: the idempotency lookup, the change,
@@ -37,6 +41,14 @@ record CommandEvaluator(
       new CommandOutcome.Refusal(
           CellErrors.buildOverloadResponse("idempotency records for this cell"));
 
+  private static final ExecutionResult FEATURE_UNAVAILABLE =
+      new ExecutionResult.Failed(
+          CellErrors.buildResponse(
+                  ErrorKind.UNAVAILABLE,
+                  "feature_unavailable",
+                  "Outcome handlers and tasks need a finalized cluster version; see `cellfleet status`")
+              .getError());
+
   /** Returns the outcome of a command that must not run on {@code appliedState}. */
   Optional<CommandOutcome> findEarlyOutcome(Invocation invocation, CellState appliedState) {
     CellState state = appliedState.expireReplies(horizonDateSeconds);
@@ -49,6 +61,16 @@ record CommandEvaluator(
             record.get().reply().getBody().size() > config.tuning().largeRecordBytes()
                 ? new CommandOutcome.Repeat(record.get())
                 : evaluateRepeat(invocation, state, record.get()));
+      }
+      OptionalLong pendingFingerprint =
+          PendingReplies.findFingerprint(state.data(), invocation.request().getIdempotencyKey());
+      if (pendingFingerprint.isPresent()) {
+        return Optional.of(
+            new CommandOutcome.LateRepeat(
+                pendingFingerprint.getAsLong()
+                        == IdempotencyRecords.computeFingerprint(invocation.request())
+                    ? ReplyWaiters.REPLY_PENDING
+                    : CellErrors.KEY_REUSED));
       }
     }
     Optional<CommandOutcome> keyOutcome = keys.findOutcome(invocation);
@@ -110,11 +132,15 @@ record CommandEvaluator(
     }
     CellState state = appliedState.expireReplies(horizonDateSeconds);
     CellChange change =
-        keys.addEntry(
-            state.createChange(invocation.cellId(), invocation.request(), result, stampSeconds),
-            invocation,
-            /* applied= */ result instanceof ExecutionResult.Returned);
+        state.createChange(invocation.cellId(), invocation.request(), result, stampSeconds);
+    boolean defersReply = PendingReplies.defersReply(invocation.request(), result);
+    if (!defersReply) {
+      change = addKeyEntry(change, invocation, state, result);
+    }
     CellState newState = state.applyChange(change);
+    if (!usesFormat2 && PendingWork.hasContinuationsOrTasks(newState.data())) {
+      return evaluateResult(invocation, appliedState, FEATURE_UNAVAILABLE);
+    }
     Optional<CellError> violation =
         CellLimits.findViolation(
             config.tuning(), invocation.request(), state.data(), newState.data());
@@ -123,8 +149,20 @@ record CommandEvaluator(
     }
     var _ = change.getSerializedSize(); // Memoized for the event loop.
     CellResponse response =
-        invocation.buildRecordedResponse(config.nodeId(), result, newState.version());
+        defersReply
+            ? ReplyWaiters.REPLY_PENDING
+            : invocation.buildRecordedResponse(config.nodeId(), result, newState.version());
     return new CommandOutcome.Write(result, response, change, newState, stampSeconds);
+  }
+
+  private CellChange addKeyEntry(
+      CellChange change, Invocation invocation, CellState state, ExecutionResult result) {
+    Optional<CellRequest> deferred =
+        PendingReplies.findCompletedCommand(state.data(), invocation.request(), result);
+    return deferred.isPresent()
+        ? keys.addDeferredEntry(change, deferred.get())
+        : keys.addEntry(
+            change, invocation, /* applied= */ result instanceof ExecutionResult.Returned);
   }
 
   private boolean needsRecord(Invocation invocation, ExecutionResult result) {

@@ -28,7 +28,7 @@ sealed interface CommandOutcome {
     CellState newState();
   }
 
-  /** The command's key has no idempotency record any more, but has a key entry. */
+  /** The command's key has no idempotency record, but has a key entry or a pending reply. */
   record LateRepeat(CellResponse response) implements CommandOutcome {}
 
   /** The command has not run. */

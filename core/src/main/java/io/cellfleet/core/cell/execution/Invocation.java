@@ -98,6 +98,7 @@ record Invocation(
                         .setReplayed(true)));
     return ForwardResponse.newBuilder()
         .setResponse(replay)
+        .setDeferred(reply.getDeferred())
         .setOriginalAttemptId(reply.getAttemptId());
   }
 

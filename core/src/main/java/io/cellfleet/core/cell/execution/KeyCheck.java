@@ -6,6 +6,7 @@ import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.trace.Stage;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellError;
+import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.shard.keys.KeyIndex;
@@ -16,6 +17,7 @@ import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.keyfile.KeyEntries;
 import io.cellfleet.core.storage.keyfile.KeyEntry;
 import io.cellfleet.core.storage.keyfile.SortKey;
+import io.cellfleet.core.storage.state.CellId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -88,6 +90,17 @@ public final class KeyCheck {
           ? change.toBuilder()
               .setKeyEntries(KeyEntries.encode(List.of(createEntry(invocation, applied))))
               .build()
+          : change;
+    }
+
+    /**
+     * Like {@link #addEntry}, for the {@code change} that completes the deferred {@code command}.
+     */
+    CellChange addDeferredEntry(CellChange change, CellRequest command) {
+      KeyEntry entry =
+          KeyEntry.create(CellId.of(change), command, stampSeconds, /* applied= */ true);
+      return createsEntries
+          ? change.toBuilder().setKeyEntries(KeyEntries.encode(List.of(entry))).build()
           : change;
     }
 

@@ -35,6 +35,9 @@ public final class MessageGate {
   }
 
   private static boolean isMessageStep(CellRequestOrBuilder command) {
-    return command.hasDelivery() || command.hasAcknowledgement() || command.hasReleaseReceipt();
+    return command.hasDelivery()
+        || command.hasAcknowledgement()
+        || command.hasReleaseReceipt()
+        || command.hasReceiptRelease();
   }
 }

@@ -6,23 +6,35 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.Acknowledgement;
 import io.cellfleet.core.proto.Alarm;
+import io.cellfleet.core.proto.CallOutcome;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.Continuation;
+import io.cellfleet.core.proto.ContinuationRun;
+import io.cellfleet.core.proto.Delivery;
 import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.proto.OutboxEntry;
+import io.cellfleet.core.proto.StoredTask;
+import io.cellfleet.core.proto.TaskStep;
 import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.state.Alarms;
+import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.core.storage.state.EquivalentVersions;
 import io.cellfleet.core.storage.state.Inbox;
 import io.cellfleet.core.storage.state.Outbox;
+import io.cellfleet.core.storage.state.PendingWork;
+import io.cellfleet.core.storage.state.Tasks;
 import io.cellfleet.core.storage.state.Transaction;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Executes the commands that the runtime issues for alarms and messages.
+ * Executes the commands that the runtime issues for alarms, messages, continuations and tasks.
  *
  * <p>Invariant: the check that an alarm or message is still outstanding, the write that consumes it
  * and the writes of its handler are one transaction. Such a command can therefore be sent any
@@ -35,6 +47,52 @@ public final class SystemCommands {
 
   public static boolean isSystemCommand(CellRequest request) {
     return request.getTriggerCase() != CellRequest.TriggerCase.TRIGGER_NOT_SET;
+  }
+
+  public static CellRequest.Builder buildCommand(String type, String id) {
+    return CellRequest.newBuilder().setType(type).setId(id).setCommand(true);
+  }
+
+  /** Returns the command that delivers {@code entry} of {@code sender}. */
+  public static CellRequest.Builder buildDelivery(
+      CellId sender, OutboxEntry entry, Delivery.Builder delivery) {
+    return buildCommand(entry.getType(), entry.getId())
+        .setIdempotencyKey(Inbox.getMessageKey(sender, entry))
+        .setMethod(entry.getMethod())
+        .setArgument(entry.getArgument())
+        .setTraceParent(entry.getTraceParent())
+        .setDelivery(delivery.setCall(entry.hasTarget()).setDiscarded(entry.getDiscarded()));
+  }
+
+  /** Notes in {@code acknowledgement} that the delivery of {@code entry} has {@code replyBody}. */
+  public static void addDelivered(
+      Acknowledgement.Builder acknowledgement, OutboxEntry entry, ByteString replyBody) {
+    acknowledgement.addDeliveredKeys(Outbox.getKey(entry));
+    if (entry.hasTarget()) {
+      acknowledgement.addOutcomes(
+          CallOutcome.newBuilder()
+              .setTarget(entry.getTarget())
+              .setOutcome(Inbox.parseOutcome(replyBody)));
+    }
+  }
+
+  public static CellRequest.Builder buildContinuationRun(CellId cell, Continuation continuation) {
+    return buildCommand(cell.type(), cell.id())
+        .setMethod(continuation.getMethod())
+        .setContinuation(
+            ContinuationRun.newBuilder()
+                .setSequence(continuation.getSequence())
+                .setReplyKey(continuation.getReply().getIdempotencyKey()));
+  }
+
+  /** Returns the step that claims the next attempt of {@code task}. {@code claimId} is not 0. */
+  public static TaskStep buildClaim(StoredTask task, long claimId) {
+    return TaskStep.newBuilder()
+        .setSequence(task.getSequence())
+        .setIdempotencyKey(task.getIdempotencyKey())
+        .setClaimId(claimId)
+        .setClaimedAttemptNumber(task.getAttemptNumber() + 1)
+        .build();
   }
 
   public static CompletableFuture<ExecutionResult> execute(
@@ -63,17 +121,40 @@ public final class SystemCommands {
                             "The sender's previous message has not been received")
                         .getError()));
           }
+          if (request.getDelivery().getCall() || request.getDelivery().getDiscarded()) {
+            return OutcomeCommands.runCallee(request, state, executor);
+          }
           Inbox.addReceipt(transaction, key);
           return runHandler(request, state, toResult(transaction), executor);
         }
+        return completedFuture(
+            new ExecutionResult.Returned(Inbox.readReceipt(state, key), Map.of()));
       }
       case RELEASE_RECEIPT -> {
         Inbox.releaseReceipt(transaction, key);
-        return finishBookkeeping(transaction, state);
+        return finishBookkeeping(transaction, state, ByteString.EMPTY);
+      }
+      case RECEIPT_RELEASE -> {
+        for (String messageKey : request.getReceiptRelease().getMessageKeysList()) {
+          Inbox.releaseReceipt(transaction, messageKey);
+        }
+        return finishBookkeeping(transaction, state, ByteString.EMPTY);
       }
       case ACKNOWLEDGEMENT -> {
         Outbox.applyAcknowledgement(transaction, request.getAcknowledgement());
-        return finishBookkeeping(transaction, state);
+        return finishBookkeeping(transaction, state, ByteString.EMPTY);
+      }
+      case CONTINUATION -> {
+        return OutcomeCommands.runContinuation(request, state, executor);
+      }
+      case TASK_STEP -> {
+        return finishBookkeeping(
+            transaction, state, Tasks.applyStep(transaction, state.data(), request));
+      }
+      case DISCARDED_SEQUENCE -> {
+        boolean pending =
+            PendingWork.discardWork(transaction, state.data(), request.getDiscardedSequence());
+        return finishBookkeeping(transaction, state, ByteString.copyFromUtf8(pending ? "{}" : ""));
       }
       case RESTORE_STEP, TRIGGER_NOT_SET ->
           throw new IllegalArgumentException("Unexpected trigger=" + request.getTriggerCase());
@@ -82,10 +163,10 @@ public final class SystemCommands {
   }
 
   private static CompletableFuture<ExecutionResult> finishBookkeeping(
-      Transaction transaction, CellState state) {
+      Transaction transaction, CellState state, ByteString body) {
     return completedFuture(
         new ExecutionResult.Returned(
-            ByteString.EMPTY, EquivalentVersions.extendRange(state, transaction.takeMutations())));
+            body, EquivalentVersions.extendRange(state, transaction.takeMutations())));
   }
 
   /** The alarm may have been rescheduled or replaced since {@code request} was made from it. */
@@ -124,7 +205,7 @@ public final class SystemCommands {
   }
 
   /** Returns a view, because a copy would occupy the event loop for each of the handler's keys. */
-  private static ExecutionResult combineResults(ExecutionResult older, ExecutionResult newer) {
+  static ExecutionResult combineResults(ExecutionResult older, ExecutionResult newer) {
     return new ExecutionResult.Returned(
         ByteString.EMPTY,
         Maps.asMap(
@@ -132,7 +213,7 @@ public final class SystemCommands {
             key -> requireNonNullElse(newer.mutations().get(key), older.mutations().get(key))));
   }
 
-  private static ExecutionResult toResult(Transaction transaction) {
+  static ExecutionResult toResult(Transaction transaction) {
     return new ExecutionResult.Returned(ByteString.EMPTY, transaction.takeMutations());
   }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.PendingList;
 import io.cellfleet.core.base.trace.RoutingTimer;
 import io.cellfleet.core.cell.execution.CellErrors;
+import io.cellfleet.core.cell.execution.ReplyWaiters;
 import io.cellfleet.core.cell.execution.SystemCommands;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
@@ -63,6 +64,9 @@ final class PendingRequest {
   private long uncertainGeneration;
 
   private boolean metHandoff;
+
+  /** Whether an owner has answered that the command is applied and its reply is deferred. */
+  private boolean replyPending;
 
   /** Adds the request to {@code pendingRequests}, until it has a response. */
   PendingRequest(
@@ -141,6 +145,11 @@ final class PendingRequest {
     return uncertainGeneration != 0;
   }
 
+  void recordPendingReply() {
+    endAttempt(false);
+    replyPending = true;
+  }
+
   void recordRedirect(ForwardResponse redirect) {
     endAttempt(false);
     metHandoff |= redirect.getMetHandoff();
@@ -159,6 +168,7 @@ final class PendingRequest {
             && answer.getResponse().getError().getKind() != ErrorKind.DATA_CORRUPT)) {
       uncertainGeneration = 0;
     }
+    replyPending &= !answer.getRecorded();
     completeWithStages(restoreOriginalReply(answer), timer.finishAnswered(answer.getStages()));
   }
 
@@ -172,11 +182,14 @@ final class PendingRequest {
       if (sent.attemptId() == answer.getOriginalAttemptId()) {
         CellResponse.Builder original = answer.getResponse().toBuilder();
         if (original.hasReply()) {
-          original
-              .getReplyBuilder()
-              .setReplayed(false)
-              .setGeneration(sent.generation())
-              .setOwnerNodeId(sent.ownerNodeId());
+          original.getReplyBuilder().setReplayed(false);
+          // A deferred reply has the version of its handler, which a later owner may have run.
+          if (!answer.getDeferred()) {
+            original
+                .getReplyBuilder()
+                .setGeneration(sent.generation())
+                .setOwnerNodeId(sent.ownerNodeId());
+          }
         } else {
           original.getErrorBuilder().setReplayed(false);
         }
@@ -202,6 +215,8 @@ final class PendingRequest {
                 ErrorKind.OUTCOME_UNKNOWN,
                 "outcome_unknown",
                 "The command may have been applied; retry it with the same Idempotency-Key");
-    response.complete(new ClientResponse(outcome, metHandoff, stages));
+    response.complete(
+        new ClientResponse(
+            replyPending ? ReplyWaiters.REPLY_PENDING : outcome, metHandoff, stages));
   }
 }

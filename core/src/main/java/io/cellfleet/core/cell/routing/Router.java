@@ -7,6 +7,7 @@ import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.base.trace.RoutingTimer;
 import io.cellfleet.core.cell.execution.CellErrors;
 import io.cellfleet.core.cell.execution.CellRunner;
+import io.cellfleet.core.cell.execution.ReplyWaiters;
 import io.cellfleet.core.cell.execution.RequestDeadline;
 import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.Membership;
@@ -213,6 +214,14 @@ public final class Router {
       PendingRequest pending, int attemptNumber, Route route, ForwardResponse answer) {
     if (pending.response.isDone()
         || (pending.getAttemptCount() != attemptNumber && !answer.getRecorded())) {
+      return;
+    }
+    if (ReplyWaiters.isReplyPending(answer)) {
+      // The owner has held this answer, or has needed a store round trip for it.
+      if (pending.getAttemptCount() == attemptNumber) {
+        pending.recordPendingReply();
+        startAttempt(pending);
+      }
       return;
     }
     if (!answer.hasRedirect()) {

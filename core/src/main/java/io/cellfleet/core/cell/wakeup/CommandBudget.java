@@ -21,21 +21,22 @@ import java.util.function.Supplier;
 final class CommandBudget {
   private static final int COMMAND_OVERHEAD_BYTES = 4 << 10;
 
-  /**
-   * The ratio of the node's capacity to {@code maxPageBytes}, which also limits the bytes in
-   * flight.
-   */
+  /** The ratio of the node's capacity to {@code maxPageBytes}. */
   private static final int PAGES_PER_NODE = 8;
 
   private static final int PAGES_PER_CELL = 2;
+  private static final int PAGES_IN_FLIGHT = 2;
+
+  /** What a further key adds to the command that releases receipts. */
+  private static final int RELEASED_KEY_BYTES = 512;
 
   /**
-   * One receiver may have {@code maxPageBytes / RECEIVERS_PER_PAGE} in flight, so fewer slow
-   * receivers than this cannot fill {@code nodeLimiter}.
+   * One receiver may have {@code maxPageBytes / RECEIVERS_PER_PAGE} in flight, so three slow
+   * receivers cannot fill {@code nodeLimiter}.
    */
-  private static final int RECEIVERS_PER_PAGE = 4;
+  private static final int RECEIVERS_PER_PAGE = 2;
 
-  private static final int MAX_IN_FLIGHT_COMMANDS_PER_CELL = 128;
+  private static final int MAX_IN_FLIGHT_COMMANDS_PER_CELL = 1_024;
 
   /** Limits one selection. Its commands must be submitted before the next page is opened. */
   static final class Page {
@@ -52,10 +53,19 @@ final class CommandBudget {
 
     /** Counts a command unless the page is full. The last one may exceed it, so any size fits. */
     boolean tryAddCommand(ByteString argument) {
+      return tryAddBytes(measureCommand(argument));
+    }
+
+    /** Like {@link #tryAddCommand}, for a further key of a release that has been counted. */
+    boolean tryAddReleasedKey() {
+      return tryAddBytes(RELEASED_KEY_BYTES);
+    }
+
+    private boolean tryAddBytes(long bytes) {
       if (remainingBytes <= 0) {
         return false;
       }
-      remainingBytes -= measureCommand(argument);
+      remainingBytes -= bytes;
       return true;
     }
   }
@@ -95,7 +105,7 @@ final class CommandBudget {
 
   CommandBudget(long capacityBytes) {
     this.maxPageBytes = capacityBytes / PAGES_PER_NODE;
-    this.nodeLimiter = new WeightedSemaphore(maxPageBytes);
+    this.nodeLimiter = new WeightedSemaphore(maxPageBytes * PAGES_IN_FLIGHT);
     this.nodePool = new MemoryPool(capacityBytes);
   }
 

@@ -5,14 +5,18 @@ import io.cellfleet.core.cell.execution.CellErrors;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequestOrBuilder;
+import io.cellfleet.core.proto.Continuation;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.storage.state.Alarms;
 import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.Continuations;
 import io.cellfleet.core.storage.state.Outbox;
+import io.cellfleet.core.storage.state.Tasks;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +34,8 @@ import java.util.concurrent.CompletableFuture;
 final class WakeupRound {
   /** After this many failed alarms or receivers, the others wait for the next round. */
   private static final int MAX_FAILURES = 1_024;
+
+  private static final int MAX_SELECTED_CONTINUATIONS = 256;
 
   /** Receivers whose commands have outlived their wakeup. */
   private record SlowReceivers(Set<Long> hashes, CompletableFuture<List<CellError>> errors) {
@@ -55,6 +61,15 @@ final class WakeupRound {
   private final Set<Alarm> defectiveAlarms = new HashSet<>();
 
   private final Set<Long> failedReceiverHashes = new HashSet<>();
+
+  /** The sequence numbers of the continuations that have failed in this round. */
+  private final Set<Long> failedContinuations = new HashSet<>();
+
+  /** Whether the latest wakeup has left a due task or a ready continuation that could not start. */
+  private boolean postponedWork;
+
+  /** Whether one command may release all of a receiver's receipts, which 60a4fa4 cannot do. */
+  private boolean combinesReleases;
 
   /** Where the next round starts, so that alarms that keep failing do not hide later ones. */
   private Alarm nextFirstAlarm;
@@ -111,9 +126,12 @@ final class WakeupRound {
     return truncated;
   }
 
-  /** Returns the number of failed alarms and receivers that this round keeps in memory. */
+  /**
+   * Returns the number of failed alarms, receivers and continuations that this round keeps in
+   * memory.
+   */
   int countFailures() {
-    return failedAlarms.size() + failedReceiverHashes.size();
+    return failedAlarms.size() + failedReceiverHashes.size() + failedContinuations.size();
   }
 
   /** Returns whether the cell may have work that the latest wakeup did not see. */
@@ -125,12 +143,43 @@ final class WakeupRound {
             && slowReceivers.stream().anyMatch(SlowReceivers::hasSucceeded));
   }
 
-  void recordRead(CellState state, long dateSeconds) {
+  void recordRead(CellState state, long dateSeconds, boolean finalized) {
     truncated = false;
+    postponedWork = false;
+    combinesReleases = finalized;
     readVersion = state.version();
     Alarm firstFuture = Alarm.newBuilder().setDateSeconds(dateSeconds + 1).build();
     List<Alarm> future = Alarms.listDueAlarms(state.data(), Long.MAX_VALUE, firstFuture, 1);
-    nextAlarmDateSeconds = future.isEmpty() ? Long.MAX_VALUE : future.getFirst().getDateSeconds();
+    nextAlarmDateSeconds =
+        Math.min(
+            future.isEmpty() ? Long.MAX_VALUE : future.getFirst().getDateSeconds(),
+            Tasks.findNextDateSeconds(state.data(), dateSeconds));
+  }
+
+  boolean combinesReleases() {
+    return combinesReleases;
+  }
+
+  void recordPostponedWork() {
+    postponedWork = true;
+  }
+
+  boolean hasPostponedWork() {
+    return postponedWork;
+  }
+
+  void recordFailedContinuation(long sequence) {
+    failedContinuations.add(sequence);
+  }
+
+  List<Continuation> selectContinuations(CellState state) {
+    List<Continuation> selected =
+        Continuations.streamReady(state.data())
+            .filter(ready -> !failedContinuations.contains(ready.getSequence()))
+            .limit(MAX_SELECTED_CONTINUATIONS)
+            .toList();
+    truncated |= selected.size() == MAX_SELECTED_CONTINUATIONS;
+    return selected;
   }
 
   /** Postpones all of the cell's work to the next round. */
@@ -239,13 +288,27 @@ final class WakeupRound {
     long hash = Outbox.findReceiverHash(state.data(), startHash);
     while (hash < endHash && page.getRemainingCount() > 0) {
       if (isSelectable(hash)) {
-        queues.add(
-            Outbox.streamQueue(state.data(), hash)
-                .takeWhile(entry -> page.tryAddCommand(entry.getArgument()))
-                .toList());
+        queues.add(selectPrefix(Outbox.streamQueue(state.data(), hash).iterator(), page));
       }
       hash = Outbox.findReceiverHash(state.data(), hash + 1);
     }
+  }
+
+  private List<OutboxEntry> selectPrefix(Iterator<OutboxEntry> queue, CommandBudget.Page page) {
+    List<OutboxEntry> prefix = new ArrayList<>();
+    while (queue.hasNext()) {
+      OutboxEntry entry = queue.next();
+      boolean extendsRelease =
+          combinesReleases
+              && entry.getDelivered()
+              && !prefix.isEmpty()
+              && prefix.getLast().getDelivered();
+      if (!(extendsRelease ? page.tryAddReleasedKey() : page.tryAddCommand(entry.getArgument()))) {
+        break;
+      }
+      prefix.add(entry);
+    }
+    return prefix;
   }
 
   private boolean isSelectable(long receiverHash) {

@@ -1,37 +1,49 @@
 package io.cellfleet.core.cell.wakeup;
 
+import static io.cellfleet.core.cell.execution.SystemCommands.buildCommand;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.cellfleet.core.base.async.Counters;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.lifecycle.IncarnationContext;
 import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.cell.execution.CellAccess;
 import io.cellfleet.core.cell.execution.CellErrors;
 import io.cellfleet.core.cell.execution.MessageGate;
+import io.cellfleet.core.cell.execution.SystemCommands;
 import io.cellfleet.core.cell.routing.Router;
 import io.cellfleet.core.proto.Acknowledgement;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellError;
+import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.Continuation;
 import io.cellfleet.core.proto.Delivery;
 import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.proto.FailingWork;
 import io.cellfleet.core.proto.OutboxEntry;
+import io.cellfleet.core.proto.ReceiptRelease;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.core.storage.state.Inbox;
 import io.cellfleet.core.storage.state.Outbox;
+import io.cellfleet.core.storage.state.PendingWork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
- * One wakeup of a cell: reads its confirmed state, and routes a command for each due alarm and each
- * outbox entry that its {@link WakeupRound} selects, as a client would. Its progress is in the
- * cell's state, so any later owner simply starts over.
+ * One wakeup of a cell: reads its state, and routes a command for each due alarm, task,
+ * continuation and outbox entry that its {@link WakeupRound} selects, as a client would. Its
+ * progress is in the cell's state, so any later owner simply starts over.
  */
 public final class WakeupRunner {
   /** How long a receiver may delay its sender's later alarms and messages to other receivers. */
@@ -39,6 +51,9 @@ public final class WakeupRunner {
 
   /** Beyond this number, wakeups wait for their slow receivers. */
   private static final int MAX_BACKGROUND_COMMITS = 256;
+
+  /** Bounds the event loop task in which a receiver releases receipts. */
+  private static final int MAX_RELEASED_KEYS = 256;
 
   private static final CellError UNREADABLE =
       CellErrors.buildResponse(
@@ -74,22 +89,32 @@ public final class WakeupRunner {
   private final Router router;
   private final MessageGate messageGate;
   private final Counters counters;
+  private final ContinuationRunner continuations;
+  private final TaskDispatcher tasks;
+  private final FailingWorkTable failures;
+  private final BooleanSupplier fleetFinalized;
 
   private int backgroundCommitCount;
 
   public WakeupRunner(
-      TaskScope scope,
-      StoreClock clock,
+      IncarnationContext context,
       CellAccess access,
       Router router,
       MessageGate messageGate,
-      Counters counters) {
-    this.scope = scope;
-    this.clock = clock;
+      ContinuationRunner continuations,
+      TaskDispatcher tasks,
+      FailingWorkTable failures,
+      BooleanSupplier fleetFinalized) {
+    this.scope = context.scope();
+    this.clock = context.clock();
     this.access = access;
     this.router = router;
     this.messageGate = messageGate;
-    this.counters = counters;
+    this.counters = context.counters();
+    this.continuations = continuations;
+    this.tasks = tasks;
+    this.failures = failures;
+    this.fleetFinalized = fleetFinalized;
   }
 
   /** Returns the errors that require a backoff. */
@@ -103,7 +128,7 @@ public final class WakeupRunner {
                 .awaitAdmission(command)
                 .thenCompose(_ -> submitCommand(command.build(), deadline, round));
     return access
-        .readConfirmedState(cell, generation, deadline)
+        .readWakeupState(cell, generation, deadline)
         .thenCompose(state -> {
           if (state.isEmpty()) {
             round.recordFailedRead();
@@ -135,13 +160,46 @@ public final class WakeupRunner {
   private CompletableFuture<List<CellError>> sendDueCommands(
       CellId cell, CellState state, WakeupRound round, CommandSender sender) {
     long dateSeconds = clock.getEarliestSeconds();
-    round.recordRead(state, dateSeconds);
+    round.recordRead(state, dateSeconds, fleetFinalized.getAsBoolean());
     CompletableFuture<List<CellResponse>> alarms =
         Futures.mapAll(
             round.selectAlarms(state, dateSeconds), alarm -> fireAlarm(cell, alarm, round, sender));
     return Futures.flatMapAll(
-            List.of(alarms, advanceOutbox(cell, state, round, sender)), part -> part)
-        .thenApply(WakeupRunner::listErrors);
+            List.of(
+                alarms,
+                runContinuations(cell, state, round),
+                advanceOutbox(cell, state, round, sender)),
+            part -> part)
+        .thenCombine(
+            tasks.startDueTasks(cell, state, dateSeconds),
+            (responses, allStarted) -> {
+              if (!allStarted) {
+                round.recordPostponedWork();
+              }
+              return listErrors(responses);
+            });
+  }
+
+  private CompletableFuture<List<CellResponse>> runContinuations(
+      CellId cell, CellState state, WakeupRound round) {
+    List<CompletableFuture<CellResponse>> runs = new ArrayList<>();
+    for (Continuation continuation : round.selectContinuations(state)) {
+      if (!continuations.hasCapacity()) {
+        round.recordPostponedWork();
+        break;
+      }
+      long sequence = continuation.getSequence();
+      runs.add(
+          continuations
+              .runContinuation(cell, continuation)
+              .thenApply(response -> {
+                if (response.hasError()) {
+                  round.recordFailedContinuation(sequence);
+                }
+                return response;
+              }));
+    }
+    return Futures.mapAll(runs, run -> run);
   }
 
   private static List<CellError> listErrors(List<CellResponse> responses) {
@@ -173,14 +231,15 @@ public final class WakeupRunner {
   private CompletableFuture<List<CellResponse>> advanceOutbox(
       CellId cell, CellState state, WakeupRound round, CommandSender sender) {
     List<QueueStep> steps = new ArrayList<>();
-    long outboxBytes = Outbox.countBytes(state.data());
+    long outboxBytes = PendingWork.countBytes(state.data());
+    int releaseBatchSize = round.combinesReleases() ? MAX_RELEASED_KEYS : 1;
     for (List<OutboxEntry> queue : round.selectQueues(state)) {
       Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder();
       steps.add(
           new QueueStep(
               Outbox.getReceiverHash(queue.getFirst()),
               acknowledgement,
-              advanceQueue(cell, outboxBytes, queue, sender, acknowledgement)));
+              advanceQueue(cell, outboxBytes, releaseBatchSize, queue, sender, acknowledgement)));
     }
     if (steps.isEmpty()) {
       return completedFuture(List.of());
@@ -230,45 +289,66 @@ public final class WakeupRunner {
   }
 
   /**
-   * Sends a command per entry of one receiver, and adds each success to {@code acknowledgement}.
+   * Delivers or releases each entry for one receiver, and adds each success to {@code
+   * acknowledgement}.
    */
   private CompletableFuture<List<CellResponse>> advanceQueue(
       CellId cell,
       long outboxBytes,
+      int releaseBatchSize,
       List<OutboxEntry> queue,
       CommandSender sender,
       Acknowledgement.Builder acknowledgement) {
     List<CompletableFuture<CellResponse>> steps = new ArrayList<>();
+    List<OutboxEntry> delivered = queue.stream().filter(OutboxEntry::getDelivered).toList();
+    for (List<OutboxEntry> entries : Lists.partition(delivered, releaseBatchSize)) {
+      steps.add(
+          runOnSuccess(
+              sender.sendCommand(buildRelease(cell, entries)),
+              _ ->
+                  entries.forEach(entry -> acknowledgement.addReleasedKeys(Outbox.getKey(entry)))));
+    }
     String previousKey = "";
-    for (OutboxEntry entry : queue) {
+    for (OutboxEntry entry : Iterables.filter(queue, candidate -> !candidate.getDelivered())) {
       CellRequest.Builder command =
-          buildCommand(entry.getType(), entry.getId())
-              .setIdempotencyKey(Inbox.getMessageKey(cell, entry));
-      if (entry.getDelivered()) {
-        steps.add(
-            runOnSuccess(
-                sender.sendCommand(command.setReleaseReceipt(true)),
-                () -> acknowledgement.addReleasedKeys(Outbox.getKey(entry))));
-      } else {
-        command
-            .setMethod(entry.getMethod())
-            .setArgument(entry.getArgument())
-            .setTraceParent(entry.getTraceParent())
-            .setDelivery(
-                Delivery.newBuilder()
-                    .setPreviousKey(previousKey)
-                    .setSenderOutboxBytes(outboxBytes));
-        steps.add(
-            runOnSuccess(
-                sender.sendCommand(command),
-                () -> {
-                  acknowledgement.addDeliveredKeys(Outbox.getKey(entry));
-                  counters.increment(Counters.Event.MESSAGES_DELIVERED);
-                }));
-        previousKey = command.getIdempotencyKey();
-      }
+          SystemCommands.buildDelivery(
+              cell,
+              entry,
+              Delivery.newBuilder().setPreviousKey(previousKey).setSenderOutboxBytes(outboxBytes));
+      steps.add(
+          runOnSuccess(
+              sender
+                  .sendCommand(command)
+                  .thenApply(response -> recordDelivery(cell, entry, response)),
+              reply -> {
+                SystemCommands.addDelivered(acknowledgement, entry, reply.getBody());
+                counters.increment(Counters.Event.MESSAGES_DELIVERED);
+              }));
+      previousKey = command.getIdempotencyKey();
     }
     return Futures.mapAll(steps, step -> step);
+  }
+
+  private static CellRequest.Builder buildRelease(CellId cell, List<OutboxEntry> entries) {
+    List<String> messageKeys = Lists.transform(entries, entry -> Inbox.getMessageKey(cell, entry));
+    CellRequest.Builder command =
+        buildCommand(entries.getFirst().getType(), entries.getFirst().getId())
+            .setIdempotencyKey(messageKeys.getFirst());
+    return entries.size() == 1
+        ? command.setReleaseReceipt(true)
+        : command.setReceiptRelease(ReceiptRelease.newBuilder().addAllMessageKeys(messageKeys));
+  }
+
+  private CellResponse recordDelivery(CellId cell, OutboxEntry entry, CellResponse response) {
+    failures.recordResponse(
+        new WorkId(cell, entry.getSequence()),
+        response,
+        () ->
+            FailingWork.newBuilder()
+                .setKind(FailingWork.Kind.MESSAGE)
+                .setMethod(entry.getType() + "." + entry.getMethod())
+                .setReceiverId(entry.getId()));
+    return response;
   }
 
   private CompletableFuture<CellResponse> commitAcknowledgement(
@@ -278,15 +358,11 @@ public final class WakeupRunner {
     return messageGate.awaitAdmission(command).thenCompose(_ -> router.routeRequest(command));
   }
 
-  private static CellRequest.Builder buildCommand(String type, String id) {
-    return CellRequest.newBuilder().setType(type).setId(id).setCommand(true);
-  }
-
   private static CompletableFuture<CellResponse> runOnSuccess(
-      CompletableFuture<CellResponse> command, Runnable action) {
+      CompletableFuture<CellResponse> command, Consumer<CellReply> action) {
     return command.thenApply(response -> {
       if (response.hasReply()) {
-        action.run();
+        action.accept(response.getReply());
       }
       return response;
     });

@@ -3,6 +3,7 @@ package io.cellfleet.core.cell.wakeup;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.cellfleet.core.base.async.CoalescingTask;
 import io.cellfleet.core.base.async.Counters;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.config.MessageLimits;
@@ -41,10 +42,16 @@ public final class WakeupScheduler {
   private static final Logger logger = LoggerFactory.getLogger(WakeupScheduler.class);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
 
-  /**
-   * Applies separately to retries, so cells whose handlers keep failing cannot starve the others.
-   */
-  private static final int MAX_CONCURRENT_WAKEUPS = 256;
+  /** The shortest time between two checks, while due cells wait for a finishing wakeup. */
+  private static final Duration REFILL_INTERVAL = Duration.ofMillis(5);
+
+  private static final int MAX_CONCURRENT_WAKEUPS = 1_024;
+
+  /** A separate limit, so that cells whose handlers keep failing cannot starve the others. */
+  private static final int MAX_CONCURRENT_RETRIES = 256;
+
+  /** The delay before a cell's due tasks and continuations try again to start. */
+  private static final Duration POSTPONEMENT = Duration.ofMillis(250);
 
   private static final int MAX_EXAMINED_CELLS_PER_CHECK = 8_192;
   private static final long MAX_BACKOFF_TABLE_BYTES = 8 << 20;
@@ -84,6 +91,14 @@ public final class WakeupScheduler {
   /** The active cells whose wakeup is not running. */
   private final Map<CellId, Backoff> backoffs = new LinkedHashMap<>();
 
+  /** The active cells that have sent a message since their wakeup began. */
+  private final Set<CellId> requestedCells = new HashSet<>();
+
+  private final CoalescingTask refillTask;
+
+  /** Whether the latest check has left due cells because of {@code MAX_CONCURRENT_WAKEUPS}. */
+  private boolean saturated;
+
   private long backoffTableBytes;
   private int firstWakeupCount;
   private int retryCount;
@@ -106,10 +121,24 @@ public final class WakeupScheduler {
     this.messageBudget = CommandBudget.create(memoryPlan, "messages", limits.wakeupBytes());
     this.enabled = enabled;
     this.counters = counters;
+    this.refillTask = new CoalescingTask(scope, REFILL_INTERVAL, this::startDueWakeups);
   }
 
   public void startTimers() {
     scope.repeat(CHECK_INTERVAL, this::startDueWakeups);
+  }
+
+  /**
+   * Wakes {@code cell} without waiting for the next check. That is possible only while half of the
+   * wakeups are free, so that cells which keep sending cannot starve those in the index.
+   */
+  public void requestWakeup(CellId cell) {
+    if (activeCells.contains(cell)) {
+      requestedCells.add(cell);
+    } else if (firstWakeupCount < MAX_CONCURRENT_WAKEUPS / 2) {
+      activeCells.add(cell);
+      startFirstWakeup(cell);
+    }
   }
 
   private void startDueWakeups() {
@@ -137,6 +166,7 @@ public final class WakeupScheduler {
         }
       }
     }
+    saturated = firstWakeupCount >= MAX_CONCURRENT_WAKEUPS;
   }
 
   private void startFirstWakeup(CellId cell) {
@@ -148,11 +178,18 @@ public final class WakeupScheduler {
             messageBudget.createShare(),
             scope.getRandom().nextLong(1L << CellId.HASH_BITS));
     firstWakeupCount++;
-    scope.spawn(startRound(cell, round, 0).thenRun(() -> firstWakeupCount--));
+    scope.spawn(
+        startRound(cell, round, 0)
+            .thenRun(() -> {
+              firstWakeupCount--;
+              if (saturated) {
+                refillTask.requestRun();
+              }
+            }));
   }
 
   private void checkBackoff(CellId cell, long dateSeconds) {
-    if (retryCount >= MAX_CONCURRENT_WAKEUPS) {
+    if (retryCount >= MAX_CONCURRENT_RETRIES) {
       return;
     }
     Backoff backoff = requireNonNull(backoffs.get(cell));
@@ -175,7 +212,12 @@ public final class WakeupScheduler {
    */
   private CompletableFuture<Void> addBackoff(CellId cell, Backoff backoff) {
     if (backoffTableBytes + backoff.estimateHeapBytes() > MAX_BACKOFF_TABLE_BYTES) {
-      return scope.sleep(MIN_BACKOFF).thenRun(() -> activeCells.remove(cell));
+      return scope
+          .sleep(MIN_BACKOFF)
+          .thenRun(() -> {
+            activeCells.remove(cell);
+            requestedCells.remove(cell);
+          });
     }
     backoffTableBytes += backoff.estimateHeapBytes();
     backoffs.put(cell, backoff);
@@ -209,7 +251,7 @@ public final class WakeupScheduler {
                 .addKeyValue("cell_id", cell.id())
                 .addKeyValue("reason", errors.getFirst().getCode())
                 .log(
-                    "Retrying an alarm or message of a cell of type {}: {}",
+                    "Retrying an alarm, message or outcome handler of a cell of type {}: {}",
                     cell.type(),
                     errors.getFirst().getDetail());
           }
@@ -244,14 +286,22 @@ public final class WakeupScheduler {
       return addBackoff(cell, new Backoff(round, failureCount, retryNanos));
     }
     if (round.isTruncated()) {
+      refillTask.requestRun();
       return addBackoff(cell, new Backoff(round, 0, scope.readNanos()));
     }
+    if (round.hasPostponedWork()) {
+      return addBackoff(cell, new Backoff(round, 0, scope.readNanos() + POSTPONEMENT.toNanos()));
+    }
     activeCells.remove(cell);
+    if (requestedCells.remove(cell)) {
+      requestWakeup(cell);
+    }
     return completedFuture(null);
   }
 
   private CompletableFuture<List<CellError>> wakeCell(CellId cell, WakeupRound round) {
     backoffs.remove(cell);
+    requestedCells.remove(cell);
     Shard shard = shards.findShard(cell.hash());
     return shard == null
         ? completedFuture(List.of())

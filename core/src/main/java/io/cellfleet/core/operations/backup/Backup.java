@@ -16,6 +16,7 @@ import io.cellfleet.core.storage.bucket.CasResult;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
@@ -164,14 +165,17 @@ public record Backup(
                 : createExclusively(SchemaStore.KEY, found.get().value(), RecordedSchema.parser()));
   }
 
+  /** Pauses the tasks of the copy, because the original fleet runs them too. */
   private CompletableFuture<Void> copySettings() {
     return source
         .find(SettingsStore.KEY, FleetSettings.parser(), Priority.OWNERSHIP)
         .thenCompose(found ->
-            found.isEmpty()
-                ? completedFuture(null)
-                : createExclusively(
-                    SettingsStore.KEY, found.get().value(), FleetSettings.parser()));
+            createExclusively(
+                SettingsStore.KEY,
+                found.map(Versioned::value).orElse(FleetSettings.getDefaultInstance()).toBuilder()
+                    .setTasksPaused(true)
+                    .build(),
+                FleetSettings.parser()));
   }
 
   /**

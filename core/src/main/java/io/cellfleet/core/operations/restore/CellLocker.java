@@ -40,6 +40,8 @@ final class CellLocker {
    */
   private boolean needsRound = true;
 
+  private long taskCount;
+
   CellLocker(RestorePlan plan, RestoreTarget target, CellSource fleet, long number) {
     this.plan = plan;
     this.target = target;
@@ -57,6 +59,11 @@ final class CellLocker {
     return outboxEntries;
   }
 
+  /** Returns the number of tasks in all locked cells. */
+  long getTaskCount() {
+    return taskCount;
+  }
+
   CompletableFuture<Void> lockSelectedCells() {
     return lockCells(plan.getBackupCells())
         .thenCompose(
@@ -72,6 +79,7 @@ final class CellLocker {
         (cell, body) -> {
           RestoreReply reply = RestoreRun.parseReply(body);
           needsRound |= reply.getHasFinishedMessages();
+          taskCount += reply.getTaskCount();
           reply
               .getOutboxEntriesList()
               .forEach(entry -> outboxEntries.add(new PendingMessage(cell, entry)));

@@ -9,7 +9,8 @@ import java.util.function.Predicate;
  * @param filter matches the cells to restore
  * @param filterText the arguments that define {@code filter}, in a canonical form
  * @param deleteNewer whether the matching cells that the backup lacks are selected too, and deleted
- * @param allowExternalEffects whether messages may cross the boundary of the selection
+ * @param allowExternalEffects whether messages may cross the boundary of the selection, and
+ *     selected cells may have tasks
  */
 public record RestoreOptions(
     String backupName,

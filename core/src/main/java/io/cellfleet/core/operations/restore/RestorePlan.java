@@ -3,16 +3,24 @@ package io.cellfleet.core.operations.restore;
 import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.ContinuationWithOutcomes;
+import io.cellfleet.core.proto.OutboxEntry;
+import io.cellfleet.core.proto.RestoredWork;
+import io.cellfleet.core.proto.StoredOutcome;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.Continuations;
 import io.cellfleet.core.storage.state.Inbox;
 import io.cellfleet.core.storage.state.Outbox;
+import io.cellfleet.core.storage.state.Tasks;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -25,7 +33,9 @@ public final class RestorePlan {
   private final RestoreOptions options;
   private final Set<CellId> backupCells = new LinkedHashSet<>();
   private final List<PendingMessage> pendingMessages = new ArrayList<>();
-  private final Set<ByteString> receiptKeys = new HashSet<>();
+  private final Map<ByteString, ByteString> receipts = new HashMap<>();
+  private long continuationCount;
+  private long taskCount;
 
   /**
    * {@code backup} must also have the cells that do not match the filter, unless {@code options}
@@ -36,11 +46,17 @@ public final class RestorePlan {
     backup.scanCells((cell, state) -> {
       if (options.filter().test(cell)) {
         backupCells.add(cell);
+        continuationCount += Continuations.streamContinuations(state.data()).count();
+        taskCount += Tasks.streamTasks(state.data()).count();
       }
-      // Copy each key, because the original shares the array of its layer block and would keep that
+      // Copy each receipt, because the original shares the array of its layer block and would keep
+      // that
       // whole block in memory.
-      Inbox.streamReceiptKeys(state.data())
-          .forEach(key -> receiptKeys.add(ByteString.copyFrom(key.toByteArray())));
+      Inbox.streamReceipts(state.data())
+          .forEach(receipt ->
+              receipts.put(
+                  ByteString.copyFrom(receipt.getKey().toByteArray()),
+                  ByteString.copyFrom(receipt.getValue().toByteArray())));
       Outbox.streamEntries(state.data())
           .forEach(entry ->
               pendingMessages.add(
@@ -65,10 +81,20 @@ public final class RestorePlan {
   }
 
   /**
-   * Throws {@link RestoreException} if a message crosses the boundary of the selection at the cut.
+   * Throws {@link RestoreException} if a message crosses the boundary of the selection at the cut,
+   * or a selected cell has a task.
    */
   public void checkBoundary() {
     checkBoundary(pendingMessages, "were pending at the backup");
+    checkTasks(taskCount, "were pending at the backup, and would run again under their keys");
+  }
+
+  void checkTasks(long pendingCount, String description) {
+    if (pendingCount > 0 && !options.allowExternalEffects()) {
+      throw new RestoreException(
+          "%d tasks of the selected cells %s. Pass --allow-external-effects to accept that"
+              .formatted(pendingCount, description));
+    }
   }
 
   void checkBoundary(List<PendingMessage> messages, String timeDescription) {
@@ -85,6 +111,12 @@ public final class RestorePlan {
 
   /** Throws {@link RestoreException} if the restore would have to send a message again. */
   public void checkNoResends() {
+    if (continuationCount + taskCount > 0) {
+      throw new RestoreException(
+          ("%d handlers and %d tasks of the selected cells were pending at the backup, and can be"
+                  + " restored only after the fleet's upgrade is finalized")
+              .formatted(continuationCount, taskCount));
+    }
     List<PendingMessage> internal =
         pendingMessages.stream().filter(message -> !crossesBoundary(message)).toList();
     if (!internal.isEmpty()) {
@@ -108,6 +140,41 @@ public final class RestorePlan {
         .toList();
   }
 
+  /**
+   * Returns the continuations and tasks that {@code sender}, whose state in the backup is given,
+   * gets back. A call that is not sent again has the outcome in its receipt, or else a failure.
+   */
+  RestoredWork buildRestoredWork(CellId sender, CellState backupState) {
+    Map<Long, ContinuationWithOutcomes.Builder> continuations = new LinkedHashMap<>();
+    Continuations.streamContinuations(backupState.data())
+        .filter(stored -> !stored.getContinuation().getDiscarded())
+        .forEach(stored ->
+            continuations.put(stored.getContinuation().getSequence(), stored.toBuilder()));
+    for (OutboxEntry entry : Outbox.streamEntries(backupState.data()).toList()) {
+      var continuation = continuations.get(entry.getTarget().getContinuationSequence());
+      if (continuation != null && !entry.getDelivered()) {
+        continuation.setOutcomes(
+            entry.getTarget().getIndex(), getRestoredOutcome(new PendingMessage(sender, entry)));
+      }
+    }
+    RestoredWork.Builder work = RestoredWork.newBuilder();
+    continuations.values().forEach(work::addContinuations);
+    Tasks.streamTasks(backupState.data()).forEach(work::addTasks);
+    return work.build();
+  }
+
+  /** Returns the default instance for a call that is sent again. */
+  private StoredOutcome getRestoredOutcome(PendingMessage call) {
+    ByteString receipt = receipts.get(Inbox.getReceiptKey(call.getMessageKey()));
+    if (receipt != null) {
+      return Inbox.parseOutcome(receipt);
+    }
+    return isSelected(call.getReceiver())
+        ? StoredOutcome.getDefaultInstance()
+        : Continuations.createFailure(
+            "restored", "The caller has been restored from a backup, and the callee has not");
+  }
+
   /** Returns equal values for two plans that select the same cells. */
   long computeSelectionHash() {
     return options.deleteNewer()
@@ -126,7 +193,7 @@ public final class RestorePlan {
   /** A receipt is released only after its sender has marked the entry as delivered. */
   private boolean hasTakenEffect(PendingMessage message) {
     return message.entry().getDelivered()
-        || receiptKeys.contains(Inbox.getReceiptKey(message.getMessageKey()));
+        || receipts.containsKey(Inbox.getReceiptKey(message.getMessageKey()));
   }
 
   private boolean crossesBoundary(PendingMessage message) {

@@ -78,6 +78,8 @@ public record RestoreRun(
             .filter(message -> !message.entry().getDelivered())
             .toList(),
         "are pending now");
+    plan.checkTasks(
+        locker.getTaskCount(), "are pending now, and would be dropped without an outcome");
     listener.onLocked(locker.getLockedCells().size());
   }
 
@@ -107,6 +109,7 @@ public record RestoreRun(
                           .addAllCancelledOutboxKeys(outboxKeys.get(cell))
                           .addAllCancelledMessageKeys(messageKeys.get(cell))
                           .addAllResentMessages(plan.listResentMessages(cell, state))
+                          .setWork(plan.buildRestoredWork(cell, state))
                           .build();
                   sender.accept(
                       buildRequest(cell, step)

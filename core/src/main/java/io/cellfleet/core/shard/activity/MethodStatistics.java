@@ -87,7 +87,10 @@ public final class MethodStatistics {
         || request.getRestore()
         || request.hasRestoreStep()
         || request.hasAcknowledgement()
-        || request.hasReleaseReceipt()) {
+        || request.hasReleaseReceipt()
+        || request.hasReceiptRelease()
+        || request.hasTaskStep()
+        || request.hasDiscardedSequence()) {
       return;
     }
     long nowNanos = nanoClock.getAsLong();
@@ -213,6 +216,8 @@ public final class MethodStatistics {
       case CELL_FAILED -> Outcome.FAILURE;
       case INVALID_ARGUMENT -> Outcome.INVALID_ARGUMENT;
       case TOO_LARGE -> Outcome.REJECTION;
+      // A command that defers its reply has succeeded.
+      case OUTCOME_UNKNOWN -> response.getError().getApplied() ? Outcome.SUCCESS : null;
       case OVERLOADED -> Outcome.OVERLOAD;
       case UNAVAILABLE ->
           METHOD_FAILURE_CODES.contains(response.getError().getCode()) ? Outcome.FAILURE : null;

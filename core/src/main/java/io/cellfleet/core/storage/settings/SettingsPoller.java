@@ -6,6 +6,7 @@ import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,9 +37,19 @@ public final class SettingsPoller {
     return settings;
   }
 
-  private CompletableFuture<Void> pollSettings() {
+  /** Reads the settings now. */
+  public CompletableFuture<Void> pollSettings() {
+    return adoptSettings(store.readSettings());
+  }
+
+  /** Applies {@code update} to the stored settings, and adopts the result. */
+  public CompletableFuture<Void> updateSettings(Consumer<FleetSettings.Builder> update) {
+    return adoptSettings(store.updateSettings(update));
+  }
+
+  private CompletableFuture<Void> adoptSettings(CompletableFuture<FleetSettings> stored) {
     return CorruptObjectException.handleWith(
-        store.readSettings().thenAccept(current -> settings = Optional.of(current)),
+        stored.thenAccept(current -> settings = Optional.of(current)),
         corruption ->
             logger.error(
                 "Cannot read the fleet's settings: {}. Delete the object, and repeat `cellfleet"

@@ -36,6 +36,19 @@ public record SettingsStore(TaskScope scope, Bucket bucket) {
         : DEFAULT_KEY_RETENTION;
   }
 
+  /** Returns why the nodes of {@code bucketLocation} start no task, if they do not. */
+  public static Optional<String> findTaskPauseReason(
+      FleetSettings settings, String bucketLocation) {
+    if (settings.getTasksPaused()) {
+      return Optional.of("Tasks are paused until `cellfleet tasks resume`, as in every backup");
+    }
+    return settings.getTaskBucket().isEmpty() || settings.getTaskBucket().equals(bucketLocation)
+        ? Optional.empty()
+        : Optional.of(
+            "This bucket is a copy of %s, so its tasks are paused until `cellfleet tasks resume`"
+                .formatted(settings.getTaskBucket()));
+  }
+
   public CompletableFuture<FleetSettings> readSettings() {
     return findSettings().thenApply(SettingsStore::getValue);
   }

@@ -32,7 +32,7 @@ public final class CellLimits {
 
   private record Usage(long stateBytes, long outboxBytes, long receiptBytes) {
     static Usage of(Table data) {
-      long outboxBytes = Outbox.countBytes(data);
+      long outboxBytes = PendingWork.countBytes(data);
       long receiptBytes =
           data.countBytes(SystemKeys.RECEIPT_PREFIX, SystemKeys.EQUIVALENT_VERSIONS);
       // Exclude all of runtimeBytes from stateBytes. Its fixed-size keys count towards no limit,
@@ -52,8 +52,11 @@ public final class CellLimits {
     MessageLimits limits = tuning.messageLimits();
     long lowestLimitBytes =
         Math.min(tuning.maxCellBytes(), Math.min(limits.outboxBytes(), limits.receiptBytes()));
-    // An acknowledgement can grow an entry by its delivered flag, and is needed to delete it.
-    if (newData.getEncodedBytes() <= lowestLimitBytes || command.hasAcknowledgement()) {
+    // These three commands can grow an entry by a few bytes, and are needed to delete it.
+    if (newData.getEncodedBytes() + Continuations.countReservedBytes(newData) <= lowestLimitBytes
+        || command.hasAcknowledgement()
+        || command.hasTaskStep()
+        || command.hasDiscardedSequence()) {
       return Optional.empty();
     }
     Usage before = Usage.of(oldData);
@@ -82,12 +85,12 @@ public final class CellLimits {
 
   private static Optional<CellError> findOutboxViolation(
       MessageLimits limits, CellRequest command, long oldBytes, long newBytes) {
-    boolean handler = command.hasDelivery() || command.hasAlarmName();
+    boolean handler = command.hasDelivery() || command.hasAlarmName() || command.hasContinuation();
     // An alarm counts as a message from a cell with an empty outbox.
     long senderBytes = command.getDelivery().getSenderOutboxBytes();
     long highestLimitBytes = handler ? limits.handlerOutboxBytes() : limits.outboxBytes();
     long limitBytes =
-        oldBytes <= senderBytes + limits.outboxBytes() / WINDOW_DIVISOR
+        command.hasContinuation() || oldBytes <= senderBytes + limits.outboxBytes() / WINDOW_DIVISOR
             ? highestLimitBytes
             : limits.outboxBytes();
     if (newBytes <= Math.max(oldBytes, limitBytes)) {
@@ -97,11 +100,11 @@ public final class CellLimits {
       return buildError(
           ErrorKind.TOO_LARGE,
           "messages_too_large",
-          "The command sends %d bytes of messages, above the limit of %d"
+          "The command adds %d bytes of messages, calls and tasks, above the limit of %d"
               .formatted(newBytes - oldBytes, highestLimitBytes));
     }
     String detail =
-        "The command would grow the cell's pending messages to %d bytes, above the limit of %d"
+        "The command would grow the cell's pending messages, calls and tasks to %d bytes, above the limit of %d"
             .formatted(newBytes, limitBytes);
     return command.hasDelivery() && limitBytes == limits.handlerOutboxBytes()
         ? buildError(

@@ -16,10 +16,13 @@ import java.util.Map;
  * @param version the number of commands that have written to the cell
  * @param data the keys of the cell's code, and the {@link SystemKeys}
  * @param replies the key space of {@link IdempotencyRecords}
- * @param wakeupDateSeconds when an alarm or the outbox next needs the owner to act, or 0
+ * @param wakeupDateSeconds when an alarm or {@link PendingWork} next needs the owner to act, or 0
  */
 public record CellState(long version, Table data, Table replies, long wakeupDateSeconds) {
-  /** The {@link #wakeupDateSeconds} of a cell whose outbox has an entry. */
+  /**
+   * The {@link #wakeupDateSeconds} of a cell with an outbox entry, a ready continuation or a new
+   * task.
+   */
   public static final long IMMEDIATE_WAKEUP = 1;
 
   public static final CellState EMPTY = new CellState(0, Table.EMPTY, Table.EMPTY, 0);
@@ -60,7 +63,8 @@ public record CellState(long version, Table data, Table replies, long wakeupDate
       CellId cellId, CellRequest command, ExecutionResult result, long dateSeconds) {
     long newVersion = result.mutations().isEmpty() ? version : version + 1;
     ByteString mutations = UnsafeByteOperations.unsafeWrap(SortedRun.encode(result.mutations()));
-    ByteString records = IdempotencyRecords.encodeRecord(command, newVersion, result, dateSeconds);
+    ByteString records =
+        IdempotencyRecords.encodeRecords(data, command, newVersion, result, dateSeconds);
     if (result.mutations().containsKey(SystemKeys.RANGE_TOMBSTONE)) {
       // The purge must wait for every record, even one that was stamped with a date in the future.
       records = IdempotencyRecords.addFutureRecords(records, replies, dateSeconds);
@@ -119,10 +123,7 @@ public record CellState(long version, Table data, Table replies, long wakeupDate
     if (!Iterables.any(result.mutations().keySet(), SystemKeys::isSystemKey)) {
       return wakeupDateSeconds;
     }
-    Table newData = data.applyResult(result);
-    return Outbox.countBytes(newData) == 0
-        ? Alarms.getEarliestDateSeconds(newData)
-        : IMMEDIATE_WAKEUP;
+    return PendingWork.computeWakeupDate(data.applyResult(result));
   }
 
   private static CellChange.Builder newChangeBuilder(CellId cellId) {

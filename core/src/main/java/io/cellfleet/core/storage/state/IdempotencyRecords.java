@@ -71,6 +71,9 @@ public final class IdempotencyRecords {
 
   /** Returns the hash that tells a repeat of {@code command} from another use of its key. */
   public static long computeFingerprint(CellRequest command) {
+    if (command.hasDeferredFingerprint()) {
+      return command.getDeferredFingerprint();
+    }
     Hasher hasher =
         Hashing.murmur3_128()
             .newHasher()
@@ -92,25 +95,58 @@ public final class IdempotencyRecords {
             CellError.newBuilder()
                 .setKind(reply.getErrorKind())
                 .setCode(reply.getErrorCode())
+                .setApplied(reply.getDeferred())
                 .setDetail(reply.getBody().toStringUtf8())
                 .build());
   }
 
-  static ByteString encodeRecord(
-      CellRequest command, long version, ExecutionResult result, long dateSeconds) {
-    // A restore step's record stores no result: repeats of a step are never answered from it, and
-    // the reply to a lock step can be as large as the outbox.
+  /**
+   * Returns the run of the records that {@code command} writes if it has {@code result} on {@code
+   * data}.
+   */
+  static ByteString encodeRecords(
+      Table data, CellRequest command, long version, ExecutionResult result, long dateSeconds) {
+    if (PendingReplies.defersReply(command, result)) {
+      return ByteString.EMPTY;
+    }
+    CellRequest recorded =
+        PendingReplies.findCompletedCommand(data, command, result).orElse(command);
     StoredReply reply =
-        (command.hasRestoreStep() ? StoredReply.newBuilder() : encodeResult(result))
-            .setFingerprint(computeFingerprint(command))
+        encodeReply(recorded, result)
+            .setFingerprint(computeFingerprint(recorded))
             .setVersion(version)
-            .setAttemptId(command.getAttemptId())
+            .setAttemptId(recorded.getAttemptId())
             .build();
-    ByteString key =
-        encodeKey((int) (dateSeconds / EPOCH_SECONDS), hashKey(command.getIdempotencyKey()))
-            .concat(reply.getRejected() ? REJECTION_SUFFIX : ByteString.EMPTY);
-    return UnsafeByteOperations.unsafeWrap(
-        SortedRun.encode(Map.of(key, Optional.of(reply.toByteString()))));
+    Optional<ByteString> value = Optional.of(reply.toByteString());
+    Map<ByteString, Optional<ByteString>> records;
+    if (command.hasReceiptRelease()) {
+      records = new HashMap<>();
+      for (String messageKey : command.getReceiptRelease().getMessageKeysList()) {
+        records.put(encodeRecordKey(messageKey, reply, dateSeconds), value);
+      }
+    } else {
+      records = Map.of(encodeRecordKey(recorded.getIdempotencyKey(), reply, dateSeconds), value);
+    }
+    return UnsafeByteOperations.unsafeWrap(SortedRun.encode(records));
+  }
+
+  private static ByteString encodeRecordKey(
+      String idempotencyKey, StoredReply reply, long dateSeconds) {
+    return encodeKey((int) (dateSeconds / EPOCH_SECONDS), hashKey(idempotencyKey))
+        .concat(reply.getRejected() ? REJECTION_SUFFIX : ByteString.EMPTY);
+  }
+
+  private static StoredReply.Builder encodeReply(CellRequest command, ExecutionResult result) {
+    if (command.hasDeferredFingerprint()) {
+      return encodeResult(
+              command.hasRefusal() ? new ExecutionResult.Failed(command.getRefusal()) : result)
+          .setDeferred(true);
+    }
+    // A system command's record stores no result: its repeats are never answered from the record,
+    // and the reply to a restore's lock step can be as large as the outbox.
+    return command.getTriggerCase() == CellRequest.TriggerCase.TRIGGER_NOT_SET
+        ? encodeResult(result)
+        : StoredReply.newBuilder();
   }
 
   private static StoredReply.Builder encodeResult(ExecutionResult result) {

@@ -3,7 +3,9 @@ package io.cellfleet.core.storage.state;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.OutboxEntry;
+import io.cellfleet.core.proto.StoredOutcome;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -43,7 +45,28 @@ public final class Inbox {
     transaction.writeKey(getReceiptKey(messageKey), ByteString.EMPTY);
   }
 
-  /** The command that calls this must have {@code messageKey} as its idempotency key. */
+  /** Adds the receipt of a call, from which each repeat of its delivery gets {@code outcome}. */
+  public static void addCallReceipt(
+      Transaction transaction, String messageKey, StoredOutcome outcome) {
+    transaction.writeKey(getReceiptKey(messageKey), outcome.toByteString());
+  }
+
+  /** Returns the value of a receipt. It is empty for a message, and after the release. */
+  public static ByteString readReceipt(CellState state, String messageKey) {
+    return Objects.requireNonNullElse(
+        state.data().get(getReceiptKey(messageKey)), ByteString.EMPTY);
+  }
+
+  /** Decodes the value of a call's receipt. One that a restore or 60a4fa4 has written is empty. */
+  public static StoredOutcome parseOutcome(ByteString receipt) {
+    return receipt.isEmpty()
+        ? Continuations.createFailure(
+            "outcome_unavailable",
+            "The callee has received the call, but has not stored its outcome")
+        : SystemKeys.parseValue(receipt, StoredOutcome.parser());
+  }
+
+  /** The command that calls this must write an idempotency record for {@code messageKey}. */
   public static void releaseReceipt(Transaction transaction, String messageKey) {
     ByteString key = getReceiptKey(messageKey);
     if (transaction.readKey(key) != null) {
@@ -51,10 +74,9 @@ public final class Inbox {
     }
   }
 
-  /** Returns the results of {@link #getReceiptKey} for the receipts that {@code data} holds. */
-  public static Stream<ByteString> streamReceiptKeys(Table data) {
-    return SystemKeys.streamPrefix(data, SystemKeys.RECEIPT_PREFIX, SystemKeys.RECEIPT_PREFIX)
-        .map(Map.Entry::getKey);
+  /** Returns the receipts that {@code data} holds, under the results of {@link #getReceiptKey}. */
+  public static Stream<Map.Entry<ByteString, ByteString>> streamReceipts(Table data) {
+    return SystemKeys.streamPrefix(data, SystemKeys.RECEIPT_PREFIX, SystemKeys.RECEIPT_PREFIX);
   }
 
   public static ByteString getReceiptKey(String messageKey) {

@@ -3,9 +3,11 @@ package io.cellfleet.core.storage.state;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.Acknowledgement;
+import io.cellfleet.core.proto.CallOutcome;
 import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.spi.StateSnapshot;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -21,15 +23,35 @@ public final class Outbox {
 
   private Outbox() {}
 
-  /** Gives {@code message} the cell's next sequence number and stores it. */
+  /** Sets the cell's next sequence number in {@code message}, and stores it. */
   public static void addMessage(Transaction transaction, OutboxEntry.Builder message) {
-    ByteString lastSequence = transaction.readKey(SystemKeys.OUTBOX_SEQUENCE);
-    OutboxEntry entry =
-        message
-            .setSequence(lastSequence == null ? 1 : SystemKeys.decodeLong(lastSequence) + 1)
-            .build();
-    transaction.writeKey(SystemKeys.OUTBOX_SEQUENCE, SystemKeys.encodeLong(entry.getSequence()));
+    writeEntry(transaction, message.setSequence(takeSequence(transaction)).build());
+  }
+
+  /** Stores {@code entry}, in place of any with the same receiver and sequence number. */
+  public static void writeEntry(Transaction transaction, OutboxEntry entry) {
     transaction.writeKey(getKey(entry), entry.toByteString());
+  }
+
+  /** Returns a number that the cell has given to no earlier message, continuation or task. */
+  static long takeSequence(Transaction transaction) {
+    ByteString lastSequence = transaction.readKey(SystemKeys.OUTBOX_SEQUENCE);
+    long sequence = lastSequence == null ? 1 : SystemKeys.decodeLong(lastSequence) + 1;
+    transaction.writeKey(SystemKeys.OUTBOX_SEQUENCE, SystemKeys.encodeLong(sequence));
+    return sequence;
+  }
+
+  /** Reads the whole outbox, because its keys start with the receiver. */
+  static Optional<OutboxEntry> findUndelivered(Table data, long sequence) {
+    return streamEntries(data)
+        .filter(entry -> entry.getSequence() == sequence && !entry.getDelivered())
+        .findFirst();
+  }
+
+  public static boolean isUndelivered(Table data, long receiverHash, long sequence) {
+    ByteString value =
+        data.get(getQueuePrefix(receiverHash).concat(SystemKeys.encodeLong(sequence)));
+    return value != null && !SystemKeys.parseValue(value, OutboxEntry.parser()).getDelivered();
   }
 
   public static ByteString getKey(OutboxEntry entry) {
@@ -66,6 +88,9 @@ public final class Outbox {
     }
     Iterables.limit(acknowledgement.getReleasedKeysList(), MAX_ACKNOWLEDGED_KEYS)
         .forEach(transaction::deleteKey);
+    for (CallOutcome call : acknowledgement.getOutcomesList()) {
+      Continuations.storeOutcome(transaction, call.getTarget(), call.getOutcome());
+    }
   }
 
   /** Ends the deliveries of the entry with {@code key}, if it exists. */
@@ -82,7 +107,10 @@ public final class Outbox {
     }
   }
 
-  /** Returns whether the cell has sent a message whose entry has since been deleted. */
+  /**
+   * Returns false only if the cell has sent no message whose entry has since been deleted.
+   * Continuations and tasks also take sequence numbers, and so count as such messages.
+   */
   public static boolean hasFinishedMessages(StateSnapshot state) {
     ByteString lastSequence = state.get(SystemKeys.OUTBOX_SEQUENCE);
     return lastSequence != null

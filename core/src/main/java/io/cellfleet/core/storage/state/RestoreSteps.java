@@ -11,6 +11,8 @@ import io.cellfleet.core.proto.RestoreProgress;
 import io.cellfleet.core.proto.RestoreReply;
 import io.cellfleet.core.proto.RestoreStep;
 import io.cellfleet.core.spi.ExecutionResult;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -78,7 +80,9 @@ public final class RestoreSteps {
       return refuseStep(step, progress);
     }
     RestoreReply.Builder reply =
-        RestoreReply.newBuilder().setHasFinishedMessages(Outbox.hasFinishedMessages(data));
+        RestoreReply.newBuilder()
+            .setHasFinishedMessages(Outbox.hasFinishedMessages(data))
+            .setTaskCount((int) Tasks.streamTasks(data).count());
     Outbox.streamEntries(data)
         .forEach(entry -> reply.addOutboxEntries(entry.toBuilder().clearArgument()));
     return new ExecutionResult.Returned(reply.build().toByteString(), transaction.takeMutations());
@@ -107,9 +111,11 @@ public final class RestoreSteps {
         Inbox.addReceipt(transaction, messageKey);
       }
     }
+    List<OutboxEntry> resentMessages = new ArrayList<>();
     for (ByteString message : step.getResentMessagesList()) {
-      Outbox.addMessage(transaction, OutboxEntry.newBuilder().mergeFrom(message));
+      resentMessages.add(OutboxEntry.parseFrom(message));
     }
+    PendingWork.restoreWork(transaction, state.data(), step.getWork(), resentMessages);
     // The transaction's keys are sorted, and all precede those of the application state.
     return new ExecutionResult.Returned(
         encodeReply(changedKeyCount),

@@ -5,8 +5,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.spi.StateSnapshot;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -21,7 +23,13 @@ final class SystemKeys {
   static final ByteString RECEIPT_PREFIX = createKey(0x03);
   static final ByteString EQUIVALENT_VERSIONS = createKey(0x04);
 
+  static final ByteString CONTINUATION_PREFIX = createKey(0x05);
+  static final ByteString PENDING_REPLY_PREFIX = createKey(0x06);
+  static final ByteString TASK_PREFIX = createKey(0x07);
   static final ByteString RESTORE_PROGRESS = createKey(0x08);
+  static final ByteString TASK_DATE_PREFIX = createKey(0x09);
+  static final ByteString AWAITED_PREFIX = createKey(0x0A);
+  static final ByteString READY_PREFIX = createKey(0x0B);
 
   /**
    * A run that has this key deletes every older entry above it: the alarms and the state of the
@@ -63,6 +71,26 @@ final class SystemKeys {
       StateSnapshot state, ByteString prefix, ByteString fromKey) {
     return Streams.stream(state.scanFrom(fromKey))
         .takeWhile(entry -> entry.getKey().startsWith(prefix));
+  }
+
+  static boolean containsPrefix(Table data, ByteString prefix) {
+    Map.Entry<ByteString, ByteString> first = data.findCeiling(prefix);
+    return first != null && first.getKey().startsWith(prefix);
+  }
+
+  /** Returns the keys with {@code prefix} that {@code change} writes. */
+  static List<ByteString> listWrittenKeys(CellChange change, ByteString prefix) {
+    List<ByteString> keys = new ArrayList<>();
+    SortedRun.Cursor cursor = SortedRun.openCursor(change.getData());
+    var _ = cursor.advanceTo(SortedRun.encodeBound(prefix));
+    for (;
+        cursor.hasEntry() && cursor.getMutation().getKey().startsWith(prefix);
+        cursor.advance()) {
+      if (cursor.getMutation().getValue().isPresent()) {
+        keys.add(cursor.getMutation().getKey());
+      }
+    }
+    return keys;
   }
 
   /** The byte fields of the result share the memory of {@code value}, so none is copied. */

@@ -152,6 +152,7 @@ class BlockedAlarmTest {
     sender.transport =
         (address, request) ->
             address.incarnation().equals(receiverIncarnation)
+                    || request.getRelay().getTarget().equals(receiverIncarnation)
                 ? new CompletableFuture<>()
                 : fleet.deliverCall(address, request);
     for (int index = 0; index < 300; index++) {
