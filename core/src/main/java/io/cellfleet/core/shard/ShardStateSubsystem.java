@@ -8,6 +8,7 @@ import io.cellfleet.core.base.lifecycle.Lifecycle;
 import io.cellfleet.core.base.lifecycle.Registry;
 import io.cellfleet.core.base.time.ExpiryHorizon;
 import io.cellfleet.core.cluster.ClusterSubsystem;
+import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.log.LogSubsystem;
 import io.cellfleet.core.shard.checkpoint.CheckpointScheduler;
 import io.cellfleet.core.shard.checkpoint.Checkpointer;
@@ -55,7 +56,15 @@ public final class ShardStateSubsystem {
             config.memoryLimitBytes(),
             context.memoryPlan().getOperationBufferBytes(),
             shards);
-    loader = new CellLoader(scope, layers, shards, horizon, memory, counters);
+    loader =
+        new CellLoader(
+            scope,
+            layers,
+            shards,
+            horizon,
+            memory,
+            () -> 1 + cluster.membership.listMembers(Member::isAcceptingShards).size(),
+            counters);
     var keys = new KeySubsystem(context, storage, cluster.membership, shards, horizon, memory);
     keyIndex = keys.index;
     checkpointer =

@@ -28,6 +28,10 @@ public final class WeightedSemaphore {
     return enqueueTask(weight, task, waiters::addFirst);
   }
 
+  public boolean hasWaiters() {
+    return !waiters.isEmpty();
+  }
+
   public boolean isIdle() {
     return runningWeight == 0 && waiters.isEmpty();
   }

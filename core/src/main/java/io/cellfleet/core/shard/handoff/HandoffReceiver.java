@@ -1,7 +1,10 @@
 package io.cellfleet.core.shard.handoff;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
+import com.google.common.collect.Streams;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.time.StoreClock;
@@ -14,6 +17,7 @@ import io.cellfleet.core.shard.keys.KeyIndex;
 import io.cellfleet.core.shard.memory.MemoryBudget;
 import io.cellfleet.core.shard.ownership.CellCache;
 import io.cellfleet.core.shard.ownership.OwnedShards;
+import io.cellfleet.core.shard.ownership.ResidentCell;
 import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.spi.memory.MemoryPool;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
@@ -44,6 +48,7 @@ public final class HandoffReceiver {
     final ShardId shard;
     final MemoryPool.Reservation memory;
     final Map<CellId, CellState> states = new LinkedHashMap<>();
+    final Map<CellId, Long> accessNanos = new LinkedHashMap<>();
     long activityNanos;
 
     Reservation(ShardId shard, MemoryPool.Reservation memory, long activityNanos) {
@@ -113,11 +118,12 @@ public final class HandoffReceiver {
         || !meetsTerms(offer)) {
       return OptionalLong.empty();
     }
-    long bytes = Math.clamp(memory.getFreeBytes(), 0, offer.getResidentBytes());
+    long bytes =
+        memory.computeHandoffBytes(offer.getResidentBytes(), offer.getUsedBytesByClassList());
     reservations.put(
         offer.getHandoffId(),
         new Reservation(
-            new ShardId(offer.getShard()), memory.reserveIncomingState(bytes), scope.readNanos()));
+            new ShardId(offer.getShard()), memory.displaceState(bytes), scope.readNanos()));
     return OptionalLong.of(bytes);
   }
 
@@ -130,6 +136,13 @@ public final class HandoffReceiver {
           if (reservation != null) {
             reservation.states.putAll(states);
             reservation.activityNanos = scope.readNanos();
+            // A source of 60a4fa4 sends no idle times.
+            Streams.forEachPair(
+                states.keySet().stream(),
+                chunk.getIdleSecondsList().stream(),
+                (cell, seconds) ->
+                    reservation.accessNanos.put(
+                        cell, reservation.activityNanos - SECONDS.toNanos(seconds)));
           }
           return reservation != null;
         });
@@ -170,7 +183,13 @@ public final class HandoffReceiver {
             Lists.transform(
                 completion.getUnloadedList(),
                 interval -> Range.closedOpen(interval.getStart(), interval.getEnd())));
-    reservation.states.forEach(cache::addCell);
+    reservation.states.forEach((id, state) -> {
+      ResidentCell cell = cache.addCell(id, state);
+      Long accessNanos = reservation.accessNanos.get(id);
+      if (accessNanos != null) {
+        cell.recordAccess(accessNanos);
+      }
+    });
     shards.activateShard(record, cache);
   }
 

@@ -119,18 +119,17 @@ public final class HandoffSender {
    */
   public CompletableFuture<Outcome> moveShard(
       Shard shard, Member target, HandoffTerms terms, long stateDeadlineNanos) {
-    HandoffOffer offer =
+    HandoffOffer.Builder description =
         terms
             .toOffer()
             .setHandoffId(scope.getRandom().nextLong())
             .setShard(shard.getId().bits())
-            .setKeyFilterBytes(preloader.getFilterBytes(shard))
-            .setResidentBytes(
-                scope.readNanos() < stateDeadlineNanos
-                        && shard.getFailedTransferCount() < MAX_FAILED_TRANSFERS
-                    ? shard.getHeapBytes()
-                    : 0)
-            .build();
+            .setKeyFilterBytes(preloader.getFilterBytes(shard));
+    if (scope.readNanos() < stateDeadlineNanos
+        && shard.getFailedTransferCount() < MAX_FAILED_TRANSFERS) {
+      ShardSnapshot.describeCells(shard, scope.readNanos(), description);
+    }
+    HandoffOffer offer = description.build();
     return shard.runExclusively(() ->
         checkpointIfLarge(shard)
             .thenCompose(
@@ -182,7 +181,7 @@ public final class HandoffSender {
         reservedBytes > 0 && reservedBytes == offer.getResidentBytes()
             ? Long.MAX_VALUE
             : reservedBytes;
-    var snapshot = ShardSnapshot.capture(shard.getCache(), budgetBytes);
+    var snapshot = ShardSnapshot.capture(shard.getCache(), budgetBytes, scope.readNanos());
     return new StateStream(scope, memory, peers, target, offer.getHandoffId(), stateDeadlineNanos)
         .sendSnapshot(snapshot)
         .thenCombine(

@@ -51,13 +51,14 @@ final class StateStream {
     return scope
         .compute(() ->
             Batches.partitionByBytes(
-                snapshot.toChanges(), CellChange::getSerializedSize, CHUNK_BYTES))
-        .thenCompose(batches ->
+                    snapshot.toChanges(), CellChange::getSerializedSize, CHUNK_BYTES)
+                .stream()
+                .map(cells -> snapshot.buildChunk(handoffId, cells))
+                .toList())
+        .thenCompose(chunks ->
             Futures.runAll(
-                batches,
-                cells -> {
-                  HandoffChunk chunk =
-                      HandoffChunk.newBuilder().setHandoffId(handoffId).addAllCells(cells).build();
+                chunks,
+                chunk -> {
                   int bytes = chunk.getSerializedSize();
                   return limiter.submit(
                       bytes, () -> memory.runBufferedFirst(bytes, () -> sendChunk(chunk)));

@@ -10,7 +10,6 @@ import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.storage.state.CellId;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +28,8 @@ public final class CellEvictor {
   private static final Duration SWEEP_INTERVAL = Duration.ofMillis(500);
   private static final Duration WORKING_SET_AGE = Duration.ofSeconds(5);
 
-  /** Enough to include several of the rare large cells that hold most of the bytes. */
-  private static final int MIN_SAMPLE_COUNT = 2_000;
+  /** Each round evicts at most a quarter of a sample, so that it reaches no cell in use. */
+  private static final int MAX_ROUND_COUNT = 3;
 
   /** Above this size, the cost of loading a cell again grows as fast as the memory it frees. */
   private static final long MAX_SCORED_BYTES = 128 << 10;
@@ -89,14 +88,16 @@ public final class CellEvictor {
   }
 
   private void evictCells() {
-    long excessBytes = memory.getExcessBytes();
-    if (excessBytes <= 0) {
-      return;
+    for (int round = 0; round < MAX_ROUND_COUNT && memory.getExcessBytes() > 0; round++) {
+      evictFromSample(memory.getExcessBytes());
     }
+  }
+
+  private void evictFromSample(long excessBytes) {
     var candidates =
         new PriorityQueue<>(
             sampleCandidates(excessBytes < MAX_EXCESS_BYTES ? MIN_IDLE_TIME : Duration.ZERO));
-    int retainedCount = candidates.size() / 2;
+    int retainedCount = candidates.size() * 3 / 4;
     while (excessBytes > 0 && candidates.size() > retainedCount) {
       Candidate candidate = candidates.remove();
       candidate.cache().evictCell(candidate.cell());
@@ -105,16 +106,14 @@ public final class CellEvictor {
     }
   }
 
-  /** Returns the evictable cells of randomly chosen shards. */
+  /** Returns the evictable cells of a random sample. */
   private List<Candidate> sampleCandidates(Duration minIdleTime) {
-    List<Shard> owned = new ArrayList<>(shards.listShards());
-    Collections.shuffle(owned, scope.getRandom());
     long nowNanos = scope.readNanos();
     List<Candidate> candidates = new ArrayList<>();
-    for (int index = 0; index < owned.size() && candidates.size() < MIN_SAMPLE_COUNT; index++) {
-      CellCache cache = owned.get(index).getCache();
-      for (ResidentCell cell : cache.getCells()) {
-        long idleNanos = nowNanos - cell.getAccessNanos();
+    for (CellSample sample : CellSample.sampleShards(shards, scope.getRandom())) {
+      CellCache cache = sample.shard().getCache();
+      for (ResidentCell cell : sample.cells()) {
+        long idleNanos = cell.getIdleNanos(nowNanos);
         if (idleNanos >= minIdleTime.toNanos()
             && cache.isEvictable(cell)
             && !isBusy.test(cell.getId())) {
@@ -132,11 +131,11 @@ public final class CellEvictor {
     if (!owned.isEmpty()) {
       Shard shard = owned.get(Math.floorMod(sweepCount++, owned.size()));
       shard.getCache().expireReplies(horizon.getDateSeconds());
-      long cutoffNanos = scope.readNanos() - WORKING_SET_AGE.toNanos();
+      long nowNanos = scope.readNanos();
       workingSetBytes.put(
           shard,
           shard.getCache().getCells().stream()
-              .filter(cell -> cell.getAccessNanos() > cutoffNanos)
+              .filter(cell -> cell.getIdleNanos(nowNanos) < WORKING_SET_AGE.toNanos())
               .mapToLong(ResidentCell::getHeapBytes)
               .sum());
     }

@@ -2,16 +2,19 @@ package io.cellfleet.core.shard.memory;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import io.cellfleet.core.base.async.Counters;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.time.ExpiryHorizon;
 import io.cellfleet.core.shard.ownership.OwnedShards;
+import io.cellfleet.core.shard.ownership.ResidentCell;
 import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.spi.memory.MemoryPool;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.layer.LayerStore;
+import io.cellfleet.core.storage.layer.Layers;
 import io.cellfleet.core.storage.layer.ShardContent;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellState;
@@ -21,19 +24,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Loads cells from a shard's layers.
  *
- * <p>A miss loads the widest hash range around the cell that fits a byte budget: normally the whole
- * shard, with one GET per layer, but only the cell's own blocks when it is large or memory is
- * short. Requests for a range that is being loaded share that load, so restore traffic is bounded
- * by the shard's size and not by the request rate.
+ * <p>If the fleet's cells fit in its memory, a miss loads the widest hash range around the cell
+ * that fits a byte budget: normally the whole shard, with one GET per layer. Other ranges are
+ * prefetched. Requests for a range that is being loaded share that load, so restore traffic is
+ * bounded by the shard's size and not by the request rate.
+ *
+ * <p>Otherwise most stored cells are unused, so a miss loads only its own cell, and only {@link
+ * ShardWarmer} reads ranges.
  */
 public final class CellLoader {
   private static final long RANGE_BYTES = 6 << 20;
 
   private static final Duration PREFETCH_INTERVAL = Duration.ofMillis(100);
+
+  /** Layers hold overwritten values too, so they can exceed the cells' heap size by this factor. */
+  private static final double SPACE_AMPLIFICATION = 1.5;
 
   /** The requests for a damaged cell share one failed load for this long. */
   private static final Duration FAILURE_RETENTION = Duration.ofSeconds(5);
@@ -57,6 +70,9 @@ public final class CellLoader {
   private final MemoryBudget memory;
   private final Counters counters;
 
+  private final IntSupplier nodeCount;
+  private final ShardWarmer warmer;
+
   private int pendingLoadCount;
 
   public CellLoader(
@@ -65,6 +81,7 @@ public final class CellLoader {
       OwnedShards shards,
       ExpiryHorizon horizon,
       MemoryBudget memory,
+      IntSupplier nodeCount,
       Counters counters) {
     this.scope = scope;
     this.layers = layers;
@@ -72,6 +89,8 @@ public final class CellLoader {
     this.horizon = horizon;
     this.memory = memory;
     this.counters = counters;
+    this.nodeCount = nodeCount;
+    this.warmer = new ShardWarmer(scope, shards, horizon, memory, this);
   }
 
   public void startTimers() {
@@ -93,7 +112,11 @@ public final class CellLoader {
         return load.getValue();
       }
     }
-    return startLoad(shard, chooseRange(shard, hash), Priority.RESTORE);
+    if (!layers.mayContain(shard.getLayers(), hash)) {
+      return startLoad(shard, findRange(shard, hash, _ -> false), Priority.RESTORE, _ -> {});
+    }
+    warmer.countMiss(shard);
+    return startLoad(shard, chooseRange(shard, hash), Priority.RESTORE, _ -> {});
   }
 
   /**
@@ -121,7 +144,37 @@ public final class CellLoader {
         && shard.getCache().getLoads().isEmpty()
         && !shard.isDamaged()
         && !shard.isBusy()
-        && memory.getSpareBytes() > countBytes(shard, shard.getId());
+        && memory.getSpareBytes() > countBytes(shard, shard.getId())
+        && fitsAllCells();
+  }
+
+  /**
+   * Returns whether the fleet has memory for all of its cells, if its other shards resemble this
+   * node's. The spare memory of a node that has just started does not show that.
+   */
+  private boolean fitsAllCells() {
+    double fleetBytes =
+        shards.sumOverShards(shard -> Layers.sumBytes(shard.getLayers())) / shards.getShare();
+    return fleetBytes / nodeCount.getAsInt() <= SPACE_AMPLIFICATION * memory.getLimitBytes();
+  }
+
+  /** Returns the widest range around {@code hash} that one load may read. */
+  ShardId findWidestRange(Shard shard, long hash) {
+    return findRange(shard, hash, range -> countBytes(shard, range) <= RANGE_BYTES);
+  }
+
+  /**
+   * Loads {@code range}, unless it is being loaded, and passes on each cell that was not resident.
+   */
+  CompletableFuture<Void> loadInBackground(
+      Shard shard, ShardId range, Consumer<ResidentCell> addedCells) {
+    return shard.getCache().getLoads().containsKey(range)
+        ? completedFuture(null)
+        : ignoreDamage(startLoad(shard, range, Priority.RECOVERY, addedCells));
+  }
+
+  private static CompletableFuture<Void> ignoreDamage(CompletableFuture<Boolean> load) {
+    return CorruptObjectException.handleWith(Futures.discardResult(load), _ -> {});
   }
 
   /**
@@ -140,13 +193,11 @@ public final class CellLoader {
       hash = shard.getCache().findFirstUnloadedHash(range.getEndHash());
     }
     return Futures.runAll(
-        ranges,
-        range ->
-            CorruptObjectException.handleWith(
-                Futures.discardResult(startLoad(shard, range, priority)), _ -> {}));
+        ranges, range -> ignoreDamage(startLoad(shard, range, priority, _ -> {})));
   }
 
-  private CompletableFuture<Boolean> startLoad(Shard shard, ShardId range, Priority priority) {
+  private CompletableFuture<Boolean> startLoad(
+      Shard shard, ShardId range, Priority priority, Consumer<ResidentCell> addedCells) {
     Map<ShardId, CompletableFuture<Boolean>> loads = shard.getCache().getLoads();
     long bytes = countBytes(shard, range);
     long queuedNanos = scope.readNanos();
@@ -154,16 +205,16 @@ public final class CellLoader {
     loads.put(range, loaded);
     pendingLoadCount++;
     MemoryPool.Reservation reservation = memory.reserveIncomingState(bytes);
+    Supplier<CompletableFuture<Boolean>> load =
+        () ->
+            awaitMemory(queuedNanos)
+                .thenCompose(admitted ->
+                    admitted
+                        ? loadRange(shard, range, priority, addedCells).thenApply(_ -> true)
+                        : completedFuture(false));
+    // A new cell needs no read, so it does not wait behind loads that do.
     var _ =
-        memory
-            .runBuffered(
-                bytes,
-                () ->
-                    awaitMemory(queuedNanos)
-                        .thenCompose(admitted ->
-                            admitted
-                                ? loadRange(shard, range, priority).thenApply(_ -> true)
-                                : completedFuture(false)))
+        (bytes == 0 ? load.get() : memory.runBuffered(bytes, load))
             .whenComplete((started, failure) -> {
               pendingLoadCount--;
               reservation.close();
@@ -194,10 +245,21 @@ public final class CellLoader {
   }
 
   private ShardId chooseRange(Shard shard, long hash) {
-    long budgetBytes = shard.isDamaged() ? 0 : Math.clamp(memory.getSpareBytes(), 0, RANGE_BYTES);
+    long spareBytes = shard.isDamaged() ? 0 : memory.getSpareBytes();
+    long budgetBytes = spareBytes > 0 && fitsAllCells() ? Math.min(spareBytes, RANGE_BYTES) : 0;
+    return findRange(
+        shard,
+        hash,
+        range ->
+            budgetBytes > 0
+                && countBytes(shard, range) <= budgetBytes
+                && !containsLoad(shard, range));
+  }
+
+  /** Returns the widest range around {@code hash} that is {@code accepted}, or only that hash. */
+  private static ShardId findRange(Shard shard, long hash, Predicate<ShardId> accepted) {
     ShardId range = shard.getId();
-    while (range.isSplittable()
-        && (countBytes(shard, range) > budgetBytes || containsLoad(shard, range))) {
+    while (range.isSplittable() && !accepted.test(range)) {
       range = range.getChildContaining(hash);
     }
     return range;
@@ -208,12 +270,19 @@ public final class CellLoader {
         .anyMatch(load -> range.containsHash(load.getStartHash()));
   }
 
-  private static long countBytes(Shard shard, ShardId range) {
-    return LayerStore.countBytes(shard.getLayers(), range.getHashRange());
+  private long countBytes(Shard shard, ShardId range) {
+    return range.isSplittable() || layers.mayContain(shard.getLayers(), range.getStartHash())
+        ? LayerStore.countBytes(
+            Lists.transform(shard.getLayers(), layers::findOpened), range.getHashRange())
+        : 0;
   }
 
-  private CompletableFuture<Void> loadRange(Shard shard, ShardId range, Priority priority) {
-    if (!shards.contains(shard)) {
+  private CompletableFuture<Void> loadRange(
+      Shard shard, ShardId range, Priority priority, Consumer<ResidentCell> addedCells) {
+    // A background load may have covered the range while this one was queued.
+    if (!shards.contains(shard)
+        || shard.getCache().findFirstUnloadedHash(range.getStartHash()).orElse(Long.MAX_VALUE)
+            >= range.getEndHash()) {
       return completedFuture(null);
     }
     var content =
@@ -223,7 +292,7 @@ public final class CellLoader {
             .readMerged(scope, layers, range.getHashRange(), horizon, priority)
             .thenCompose(changes -> scope.compute(() -> CellState.buildStates(changes)))
             .thenAccept(states -> {
-              shard.getCache().addLoadedRange(range.getHashRange(), states);
+              shard.getCache().addLoadedRange(range.getHashRange(), states).forEach(addedCells);
               counters.increment(Counters.Event.RANGES_LOADED);
             });
     return CorruptObjectException.handleWith(

@@ -7,6 +7,7 @@ import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.spi.memory.MemoryPool;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -52,10 +53,10 @@ public final class MemoryBudget {
    */
   private final WeightedSemaphore largeMerges;
 
-  /** The state that is being loaded or received. */
+  /** The state that is being loaded. */
   private final MemoryPool incomingState;
 
-  /** The resident state that running operations displace. */
+  /** The resident state that running operations and incoming shards displace. */
   private final MemoryPool displacedState;
 
   private long keyFilterBytes;
@@ -102,6 +103,39 @@ public final class MemoryBudget {
   /** Returns the available bytes below the high watermark, which may be negative. */
   public long getFreeBytes() {
     return -getExcessBytes() - incomingState.getReservedBytes();
+  }
+
+  /**
+   * Returns how many bytes of a shard's resident cells a handoff may bring: all {@code
+   * residentBytes} if they fit, and otherwise at least those of the shard's {@link UsageProfile}
+   * for which cells with a longer idle time can be evicted.
+   */
+  public long computeHandoffBytes(long residentBytes, List<Long> usedBytesByClass) {
+    long freeBytes = getFreeBytes();
+    if (residentBytes <= freeBytes) {
+      return residentBytes;
+    }
+    long admittedBytes =
+        UsageProfile.estimateFrom(
+                CellSample.sampleShards(shards, scope.getRandom()), scope.readNanos())
+            .computeAdmittedBytes(usedBytesByClass, freeBytes);
+    return Math.clamp(Math.max(freeBytes, admittedBytes), 0, residentBytes);
+  }
+
+  /**
+   * Evicts cells for {@code bytes} of state that is not yet resident, until the result is closed.
+   */
+  public MemoryPool.Reservation displaceState(long bytes) {
+    return displacedState.forceReserve(bytes);
+  }
+
+  long getLimitBytes() {
+    return limitBytes;
+  }
+
+  /** Returns whether eviction has caught up, and a large load would start at once. */
+  boolean hasRoomForOptionalLoad() {
+    return getExcessBytes() <= HEADROOM_BYTES && !largeOperations.hasWaiters();
   }
 
   /** Counts {@code bytes} of state that is not yet resident, until the result is closed. */
@@ -151,7 +185,7 @@ public final class MemoryBudget {
     if (requiredBytes <= 0) {
       return operation.get();
     }
-    MemoryPool.Reservation displacement = displacedState.forceReserve(requiredBytes);
+    MemoryPool.Reservation displacement = displaceState(requiredBytes);
     long startNanos = scope.readNanos();
     return scope
         .waitUntil(() ->

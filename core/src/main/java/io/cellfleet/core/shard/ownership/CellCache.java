@@ -1,5 +1,6 @@
 package io.cellfleet.core.shard.ownership;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -7,6 +8,7 @@ import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -38,7 +40,7 @@ public final class CellCache {
 
   private final RangeSet<Long> unloadedHashes;
 
-  /** Loads in progress, by disjoint hash range. */
+  /** Loads in progress, by hash range. A background load may overlap others. */
   private final Map<ShardId, CompletableFuture<Boolean>> loads = new LinkedHashMap<>();
 
   private final WakeupIndex wakeups;
@@ -59,6 +61,26 @@ public final class CellCache {
 
   public Collection<ResidentCell> getCells() {
     return cells.values();
+  }
+
+  public boolean isResident(CellId id) {
+    return cellsById.containsKey(id);
+  }
+
+  /** Returns whether every cell of the shard is resident. */
+  public boolean isComplete() {
+    return unloadedHashes.isEmpty();
+  }
+
+  /** Returns up to {@code count} cells from {@code hash} on, continuing at the lowest hash. */
+  public List<ResidentCell> listCellsFrom(long hash, int count) {
+    var bound = new CellId(hash, "", "");
+    List<ResidentCell> listed = new ArrayList<>();
+    Iterables.addAll(
+        listed,
+        Iterables.limit(
+            Iterables.concat(cells.tailMap(bound).values(), cells.headMap(bound).values()), count));
+    return listed;
   }
 
   /** Returns the number of resident cells, without those that were only read. */
@@ -91,15 +113,18 @@ public final class CellCache {
 
   /**
    * Adds those cells of a fully read range that are not resident. The resident ones may be newer.
+   * Returns the added cells.
    */
-  public void addLoadedRange(Range<Long> hashes, Map<CellId, CellState> states) {
+  public List<ResidentCell> addLoadedRange(Range<Long> hashes, Map<CellId, CellState> states) {
+    List<ResidentCell> added = new ArrayList<>();
     states.forEach((id, state) -> {
       if (!cells.containsKey(id)) {
-        addCell(id, state);
+        added.add(addCell(id, state));
       }
     });
     unloadedHashes.remove(hashes);
     wakeups.markLoaded(hashes);
+    return added;
   }
 
   /**

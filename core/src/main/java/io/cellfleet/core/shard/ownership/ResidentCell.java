@@ -2,6 +2,7 @@ package io.cellfleet.core.shard.ownership;
 
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.UnaryOperator;
@@ -17,6 +18,11 @@ public final class ResidentCell {
    */
   private static final int OVERHEAD_BYTES = 320;
 
+  private static final long NEVER_ACCESSED = Long.MIN_VALUE;
+
+  /** The idle time of a cell without a request, which is therefore evicted first. */
+  private static final long MAX_IDLE_NANOS = Duration.ofDays(30).toNanos();
+
   private record UncommittedState(long sequence, CellState state) {}
 
   private final CellId id;
@@ -25,7 +31,7 @@ public final class ResidentCell {
   /** Oldest first. Null rather than empty, since most cells are idle. */
   private @Nullable Deque<UncommittedState> uncommittedStates;
 
-  private long accessNanos;
+  private long accessNanos = NEVER_ACCESSED;
 
   ResidentCell(CellId id, CellState committedState) {
     this.id = id;
@@ -60,8 +66,11 @@ public final class ResidentCell {
     return committedState;
   }
 
-  public long getAccessNanos() {
-    return accessNanos;
+  /** Returns the time since the last request, which is negative while the cell is retained. */
+  public long getIdleNanos(long nowNanos) {
+    return accessNanos == NEVER_ACCESSED
+        ? MAX_IDLE_NANOS
+        : Math.min(nowNanos - accessNanos, MAX_IDLE_NANOS);
   }
 
   /** A cell is not evicted before {@code nanos}, which may be in the future. */

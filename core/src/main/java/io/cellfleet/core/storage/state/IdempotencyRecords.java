@@ -185,6 +185,13 @@ public final class IdempotencyRecords {
         - state.replies().countBytes(ByteString.EMPTY, getLowestKey(dateSeconds));
   }
 
+  /** Returns the start of the epoch of the latest record of {@code state}, or 0. */
+  public static long findLatestEpochStartSeconds(CellState state) {
+    var records =
+        state.replies().scanBefore(encodeKey(Integer.MAX_VALUE, new byte[KEY_HASH_BYTES]));
+    return records.hasNext() ? (long) decodeEpoch(records.next().getKey()) * EPOCH_SECONDS : 0;
+  }
+
   /** Returns the start of the epoch of each record of {@code change}. */
   public static LongStream streamDatesSeconds(CellChange change) {
     return Streams.stream(Table.EMPTY.applyRun(change.getReplies()).scanFrom(ByteString.EMPTY))

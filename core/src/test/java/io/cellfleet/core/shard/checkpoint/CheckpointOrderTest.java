@@ -29,11 +29,11 @@ class CheckpointOrderTest {
     List<String> ids =
         IntStream.range(0, SHARD_COUNT).mapToObj(CheckpointOrderTest::findCellOfShard).toList();
 
-    for (int round = 0; round < 40; round++) {
+    for (int round = 0; round < 70; round++) {
       for (String id : ids.subList(1, SHARD_COUNT)) {
         assertThat(node.sendRequest(TestFleet.buildWrite(id, 2_000)).hasReply()).isTrue();
       }
-      if (round == 0) {
+      if (round == 15) {
         assertThat(node.sendRequest(TestFleet.buildWrite(ids.getFirst(), 1)).hasReply()).isTrue();
       }
       fleet.runSeconds(3);
