@@ -67,11 +67,12 @@ public final class ClusterSubsystem {
     peers =
         new PeerClient(
             scope, context.environment().transport(), membership, challenger, address.secret());
-    authorizer = new PeerAuthorizer(scope, membership);
-    discovery = new FleetDiscovery(scope, membership, peers);
+
     statuses =
         new StatusExchange(
             scope, membership, peers, lease, context.registry()::buildStatus, routeListener);
+    discovery = new FleetDiscovery(scope, membership, peers, statuses);
+    authorizer = new PeerAuthorizer(scope, membership, discovery);
     recoveryFailures = new RecoveryFailures(membership, statuses);
     isolation =
         new IsolationDetector(
@@ -105,9 +106,10 @@ public final class ClusterSubsystem {
             response.setStatus(statuses.handleStatus(request.getSender(), request.getStatus())));
     registry.addPeerHandler(BodyCase.ENDED_LEASE, this::handleEndedLease);
     registry.addPeerHandler(BodyCase.HEARTBEAT, this::handleHeartbeat);
-    registry.addPeerHandler(
+    registry.addAsyncPeerHandler(
         BodyCase.LEASE_QUERY,
-        (request, response) -> response.setLeases(discovery.findLeases(request.getLeaseQuery())));
+        (request, response, _) ->
+            discovery.answerQuery(request.getLeaseQuery()).thenApply(response::setLeases));
     registry.addAsyncPeerHandler(
         BodyCase.OBSERVE_INCARNATION,
         (request, response, _) ->

@@ -2,6 +2,7 @@ package io.cellfleet.simulator.scale;
 
 import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.spi.Scheduler;
+import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.TimerHeap;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,11 @@ final class Actor implements Clock {
   @Override
   public long readNanos() {
     return nowNanos;
+  }
+
+  @Override
+  public long readWallMillis() {
+    return ThrottledStore.START_DATE_SECONDS * 1_000 + nowNanos / Nanos.MILLISECOND;
   }
 
   Scheduler.Timer scheduleTask(long delayNanos, Runnable task) {

@@ -17,6 +17,7 @@ final class Measurements {
   final Totals clientErrors = new Totals();
   final Histogram writeMillis = new Histogram(3);
   final LongSummaryStatistics contactedPeers = new LongSummaryStatistics();
+  Timeline timeline = new Timeline(0);
   long peerBytes;
   long falseFenceCount;
 
@@ -43,6 +44,7 @@ final class Measurements {
         Locale.ROOT,
         """
           duration            %.1f s%s; action complete after %.1f s, last move after %.1f s
+          timeline            %s
           ownership           %d nodes, %d shards, shares %.2f to %.2f of the mean
           moves per cell      %.3f, minimum %.3f
           store writes/s      %.0f: %s
@@ -59,6 +61,7 @@ final class Measurements {
         timedOut ? " (TIMED OUT)" : "",
         actionSeconds,
         lastMoveSeconds,
+        timeline.formatQuantiles(),
         nodeCount,
         shardCount,
         relativeShares.getMin(),

@@ -1,9 +1,12 @@
 package io.cellfleet.simulator.scale;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.storage.bucket.Frames;
+import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.ownership.ShardOwner;
@@ -12,7 +15,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -22,6 +27,7 @@ final class OwnershipObserver {
   private final Clock clock;
   private final Supplier<Measurements> measurements;
   private final Map<ShardId, String> owners = new LinkedHashMap<>();
+  private final Set<String> endedIncarnations = new HashSet<>();
   private long lastChangeNanos;
 
   OwnershipObserver(Clock clock, Supplier<Measurements> measurements) {
@@ -30,6 +36,9 @@ final class OwnershipObserver {
   }
 
   void observeWrite(String key, ByteString body) {
+    if (LeaseStore.isLeaseKey(key)) {
+      observeLease(Frames.decode(key, body, Lease.parser()));
+    }
     if (!OwnershipStore.isRecordKey(key)) {
       return;
     }
@@ -44,8 +53,25 @@ final class OwnershipObserver {
       lastChangeNanos = clock.readNanos();
       if (previousOwner != null && ShardOwner.of(record) instanceof ShardOwner.Assigned) {
         measurements.get().movesPerCell += shard.getShare();
+        recordEvent(
+            previousOwner.isEmpty() || endedIncarnations.contains(previousOwner)
+                ? "claimed"
+                : "handed_off");
       }
     }
+  }
+
+  private void observeLease(Lease lease) {
+    if (lease.getState() != LeaseState.LIVE) {
+      endedIncarnations.add(lease.getIncarnation());
+      recordEvent(lease.getState().name().toLowerCase(Locale.ROOT));
+    } else if (lease.getRenewalCount() == 1) {
+      recordEvent("started");
+    }
+  }
+
+  private void recordEvent(String name) {
+    measurements.get().timeline.recordEvent(name, clock.readNanos());
   }
 
   /** Returns when a shard last moved or split. */

@@ -38,6 +38,18 @@ final class ScaleOptions {
       description = "Start with the retired leases and seals of this many daily deploys.")
   int historyDays;
 
+  @Option(
+      names = "--shard-depth",
+      description = "Start with 2^DEPTH released shards, which saves the time of their splits.",
+      paramLabel = "DEPTH")
+  int shardDepth;
+
+  @Option(
+      names = "--quiet-seconds",
+      description =
+          "A phase ends after this long without a move. The default is longer than the balancer waits after a drain.")
+  int quietSeconds = 20;
+
   @Option(names = "--seed", description = "Determines every event of the run.")
   long seed;
 

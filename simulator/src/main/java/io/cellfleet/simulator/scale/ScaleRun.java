@@ -10,11 +10,9 @@ import java.util.function.Consumer;
  * Takes one fleet through a sequence of phases. Traffic starts after the first one.
  *
  * <p>A phase lasts until its action is complete, every shard has a running owner, and no shard has
- * moved for {@link #QUIET_NANOS}. The calling thread is the controller.
+ * moved for {@link ScaleOptions#quietSeconds}. The calling thread is the controller.
  */
 final class ScaleRun {
-  /** Longer than the balancer waits after a drain. */
-  private static final long QUIET_NANOS = 20 * Nanos.SECOND;
 
   enum Phase {
     FORM,
@@ -43,6 +41,7 @@ final class ScaleRun {
     ownership = new OwnershipObserver(controller, () -> measurements);
     var store = new ThrottledStore(controller, random.split(), () -> measurements, ownership);
     store.addRetiredIncarnations(options.historyDays * options.nodeCount);
+    store.addReleasedShards(options.shardDepth);
     fleet = new MeteredFleet(options, system, random.split(), store, () -> measurements);
     load = new CounterLoad(options, controller, random.split(), fleet, () -> measurements);
   }
@@ -60,6 +59,7 @@ final class ScaleRun {
   Measurements runPhase(Phase phase) {
     measurements = new Measurements();
     phaseStartNanos = controller.readNanos();
+    measurements.timeline = new Timeline(phaseStartNanos);
     int nodeCount = fleet.getProcesses().size();
     measurements.minimumMovesPerCell =
         switch (phase) {
@@ -92,7 +92,9 @@ final class ScaleRun {
     measurements.timedOut =
         !complete
             || !system.runUntil(
-                () -> controller.readNanos() - ownership.getLastChangeNanos() >= QUIET_NANOS,
+                () ->
+                    controller.readNanos() - ownership.getLastChangeNanos()
+                        >= options.quietSeconds * Nanos.SECOND,
                 timeout);
     load.startTraffic();
     return collectMeasurements();

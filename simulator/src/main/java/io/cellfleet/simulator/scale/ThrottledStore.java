@@ -1,17 +1,21 @@
 package io.cellfleet.simulator.scale;
 
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.Segment;
+import io.cellfleet.core.proto.SplitState;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.storage.bucket.Frames;
+import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.simulator.environment.Bucket;
 import io.cellfleet.simulator.environment.Nanos;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -22,7 +26,7 @@ import java.util.random.RandomGenerator;
  * write. The controller owns it.
  */
 final class ThrottledStore {
-  private static final long START_DATE_SECONDS = 1_800_000_000L;
+  static final long START_DATE_SECONDS = 1_800_000_000L;
   private static final int PAGE_SIZE = 1_000;
 
   private final Actor controller;
@@ -61,6 +65,24 @@ final class ThrottledStore {
       Segment seal = Segment.newBuilder().setSeal(true).build();
       bucket.applyRequest(new StoreRequest.Create(leaseKey, Frames.encode(leaseKey, lease)));
       bucket.applyRequest(new StoreRequest.Create(sealKey, Frames.encode(sealKey, seal)));
+    }
+  }
+
+  /** Replaces the root by a tree whose leaves at {@code depth} are empty and have no owner. */
+  void addReleasedShards(int depth) {
+    for (long bits = ShardId.ROOT.bits(); depth > 0 && bits < 2L << depth; bits++) {
+      var shard = new ShardId(bits);
+      OwnershipRecord record =
+          OwnershipRecord.newBuilder()
+              .setShard(bits)
+              .setGeneration(1)
+              .setSplitState(shard.getDepth() < depth ? SplitState.SPLIT_COMPLETE : SplitState.LEAF)
+              .build();
+      String key = OwnershipStore.getKey(shard);
+      ByteString body = Frames.encode(key, record);
+      bucket.applyRequest(new StoreRequest.Delete(List.of(key)));
+      bucket.applyRequest(new StoreRequest.Create(key, body));
+      ownership.observeWrite(key, body);
     }
   }
 

@@ -2,10 +2,10 @@ package io.cellfleet.core.base.time;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SequencedMap;
+import java.util.TreeMap;
 
 /**
  * The time that the majority of the members' wall clocks shows, this node's included.
@@ -29,8 +29,12 @@ final class WallClockVote {
   /** {@code dateDisputed} is the result of the peer's own vote. */
   private record Sample(TimeInterval offset, boolean dateDisputed) {}
 
-  /** By incarnation, oldest first. */
-  private final SequencedMap<String, Sample> samples = new LinkedHashMap<>();
+  /**
+   * The peers with the lowest incarnation ids. Ids are random, so these are a random sample, which
+   * the peers that answered last are not: those may all have started together, or share a slow
+   * network.
+   */
+  private final NavigableMap<String, Sample> samples = new TreeMap<>();
 
   /** The latest median with which more than half of all members agreed. */
   private Optional<TimeInterval> majorityOffset = Optional.empty();
@@ -48,9 +52,9 @@ final class WallClockVote {
             (wallMillis + 1) * 1_000 - requestReading.monotonicMicros());
     // A round trip that includes a pause of this node would agree with any date within that pause.
     if (offset.maxMicros() - offset.minMicros() <= StoreClock.TOLERANCE_SECONDS * 1_000_000) {
-      samples.putLast(peer, new Sample(offset, dateDisputed));
+      samples.put(peer, new Sample(offset, dateDisputed));
       if (samples.size() > MAX_PEER_COUNT) {
-        samples.pollFirstEntry();
+        samples.pollLastEntry();
       }
     }
   }

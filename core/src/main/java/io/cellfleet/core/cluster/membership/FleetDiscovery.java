@@ -2,49 +2,97 @@ package io.cellfleet.core.cluster.membership;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.cellfleet.core.base.async.CoalescingTask;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.proto.LeaseList;
 import io.cellfleet.core.proto.LeaseQuery;
 import io.cellfleet.core.proto.PeerRequest;
-import io.cellfleet.core.proto.PeerResponse;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Learns the leases of a fleet that this node joins. It reads a few from the bucket and asks a peer
- * for the rest, so that joins do not cost the bucket the square of the fleet's size.
+ * Learns the leases of a fleet that this node joins, and those of the nodes that join later.
+ *
+ * <p>In a large fleet, the proven peer with the lowest incarnation id is the directory: it reads a
+ * lease once, passes it on to every node that asks, and vouches for the nodes that have proved
+ * themselves to it. So however many nodes start together, the bucket's reads grow with their number
+ * and not with its square. No agreement on the directory is needed, and a node reads a lease itself
+ * if the directory does not supply it.
+ *
+ * <p>Not thread-safe. The node's event loop owns the instance.
  */
 public final class FleetDiscovery {
+  /** A fleet of up to this many peers needs no directory. */
   private static final int FIRST_READ_COUNT = 8;
 
-  /** A peer that is slower than this delays the join more than further reads would. */
-  private static final Duration QUERY_WAIT = Duration.ofMillis(300);
+  /** The directory answers with the leases that it has read by then. */
+  private static final Duration READ_TIMEOUT = Duration.ofMillis(500);
+
+  /** After the first candidate for the directory has answered, lower ones get this much longer. */
+  private static final Duration CANDIDATE_TIMEOUT = Duration.ofMillis(300);
+
+  private static final Duration LOOKUP_INTERVAL = Duration.ofMillis(50);
 
   private final TaskScope scope;
   private final Membership membership;
   private final PeerClient peers;
+  private final StatusExchange statuses;
+  private final CoalescingTask lookupTask;
 
-  public FleetDiscovery(TaskScope scope, Membership membership, PeerClient peers) {
+  /** The unknown callers for the next query of the directory, whose end completes the future. */
+  private Set<String> pendingCallers = new LinkedHashSet<>();
+
+  private CompletableFuture<Void> nextLookup = new CompletableFuture<>();
+
+  public FleetDiscovery(
+      TaskScope scope, Membership membership, PeerClient peers, StatusExchange statuses) {
     this.scope = scope;
     this.membership = membership;
     this.peers = peers;
+    this.statuses = statuses;
+    this.lookupTask = new CoalescingTask(scope, LOOKUP_INTERVAL, this::lookUpCallers);
   }
 
+  /** Learns the leases of all {@code incarnations} that have a readable one. */
   public CompletableFuture<Void> discoverIncarnations(List<String> incarnations) {
-    List<String> shuffled = new ArrayList<>(incarnations);
-    Collections.shuffle(shuffled, scope.getRandom());
-    return runRound(selectUnknown(shuffled), FIRST_READ_COUNT);
+    return runRound(selectUnknown(incarnations.stream().sorted().toList()), FIRST_READ_COUNT);
+  }
+
+  /** Learns the lease of a node that has called this one, if that lease is in the bucket. */
+  CompletableFuture<Void> discoverCaller(String incarnation) {
+    if (membership.isKnown(incarnation)
+        || membership.getMembers().size() <= FIRST_READ_COUNT
+        || findLowerDirectory().isEmpty()) {
+      return membership.discoverIncarnation(incarnation);
+    }
+    pendingCallers.add(incarnation);
+    lookupTask.requestRun();
+    return nextLookup.thenCompose(_ -> membership.discoverIncarnation(incarnation));
+  }
+
+  public CompletableFuture<LeaseList> answerQuery(LeaseQuery query) {
+    List<String> unknown =
+        query.getReadUnknown() ? selectUnknown(query.getIncarnationsList()) : List.of();
+    return unknown.isEmpty()
+        ? completedFuture(findLeases(query))
+        : scope
+            .limitWait(
+                Futures.runAll(unknown, membership::discoverIncarnation).thenApply(_ -> true),
+                READ_TIMEOUT,
+                false)
+            .thenApply(_ -> findLeases(query));
   }
 
   /**
-   * Returns the known leases of the incarnations in a joining peer's {@code query}. Roll-ups are
-   * omitted, because a recovery reads them from the lease in the bucket.
+   * Returns the known leases of the incarnations in {@code query}. Roll-ups are omitted, because a
+   * recovery reads them from the lease in the bucket.
    */
-  public LeaseList findLeases(LeaseQuery query) {
+  private LeaseList findLeases(LeaseQuery query) {
     LeaseList.Builder found = LeaseList.newBuilder();
     for (String incarnation : query.getIncarnationsList()) {
       Member member = membership.findMember(incarnation);
@@ -67,35 +115,92 @@ public final class FleetDiscovery {
     if (unknown.size() <= readCount) {
       return Futures.runAll(unknown, membership::discoverIncarnation);
     }
+    List<String> first = unknown.subList(0, readCount);
     List<String> remaining = unknown.subList(readCount, unknown.size());
-    return Futures.runAll(unknown.subList(0, readCount), membership::discoverIncarnation)
-        .thenCompose(_ -> queryWhileLearning(remaining))
+    return Futures.runAll(first, membership::discoverIncarnation)
+        .thenCompose(_ -> contactCandidates(first))
+        .thenCompose(_ -> queryWhileLearning(selectUnknown(remaining)))
         .thenCompose(_ -> runRound(selectUnknown(remaining), 2 * readCount));
   }
 
-  /** Nodes that start together each know a few leases, which then spread by gossip. */
+  /**
+   * Proves this node to the members among the sorted {@code incarnations}. Completes when the
+   * lowest one that runs has answered, or soon after any has, since a lost machine stays silent.
+   */
+  private CompletableFuture<Void> contactCandidates(List<String> incarnations) {
+    var contacted = new CompletableFuture<Void>();
+    CompletableFuture<Void> lowerExchanges = completedFuture(null);
+    for (String incarnation : incarnations) {
+      Member member = membership.findMember(incarnation);
+      if (member != null) {
+        CompletableFuture<Void> exchange = statuses.exchangeWith(member);
+        scope.spawn(
+            exchange.thenRun(() -> {
+              if (isCandidate(member)) {
+                scope.schedule(CANDIDATE_TIMEOUT, () -> contacted.complete(null));
+              }
+            }));
+        lowerExchanges =
+            CompletableFuture.allOf(lowerExchanges, exchange)
+                .thenRun(() -> {
+                  if (isCandidate(member)) {
+                    contacted.complete(null);
+                  }
+                });
+      }
+    }
+    scope.spawn(lowerExchanges.thenRun(() -> contacted.complete(null)));
+    return contacted;
+  }
+
   private CompletableFuture<Void> queryWhileLearning(List<String> incarnations) {
-    return queryRandomPeer(incarnations)
+    Optional<Member> directory = findDirectory();
+    if (directory.isEmpty() || incarnations.isEmpty()) {
+      return completedFuture(null);
+    }
+    return queryDirectory(directory.get(), incarnations)
         .thenCompose(_ -> {
           List<String> unknown = selectUnknown(incarnations);
-          return unknown.isEmpty() || unknown.size() == incarnations.size()
+          return unknown.size() == incarnations.size()
               ? completedFuture(null)
               : queryWhileLearning(unknown);
         });
   }
 
-  private CompletableFuture<Void> queryRandomPeer(List<String> incarnations) {
-    List<Member> candidates = membership.listMembers(Member::isReachable);
-    if (candidates.isEmpty()) {
-      return completedFuture(null);
-    }
-    CompletableFuture<PeerResponse> query =
-        peers.sendControl(
-            candidates.get(scope.getRandom().nextInt(candidates.size())),
-            PeerRequest.newBuilder()
-                .setLeaseQuery(LeaseQuery.newBuilder().addAllIncarnations(incarnations)));
-    return scope
-        .limitWait(query, QUERY_WAIT, PeerResponse.getDefaultInstance())
+  private void lookUpCallers() {
+    List<String> callers = List.copyOf(pendingCallers);
+    CompletableFuture<Void> lookup = nextLookup;
+    pendingCallers = new LinkedHashSet<>();
+    nextLookup = new CompletableFuture<>();
+    scope.spawn(
+        findLowerDirectory()
+            .map(directory -> queryDirectory(directory, callers))
+            .orElse(completedFuture(null))
+            .thenRun(() -> lookup.complete(null)));
+  }
+
+  private static boolean isCandidate(Member member) {
+    return member.proven && member.isResponsive();
+  }
+
+  private Optional<Member> findDirectory() {
+    return membership.streamByIncarnation().filter(FleetDiscovery::isCandidate).findFirst();
+  }
+
+  /**
+   * The directory may itself have to look up this node. It asks only a lower id in turn, so no two
+   * lookups wait for each other.
+   */
+  private Optional<Member> findLowerDirectory() {
+    return findDirectory()
+        .filter(member -> member.getIncarnation().compareTo(membership.getOwnIncarnation()) < 0);
+  }
+
+  private CompletableFuture<Void> queryDirectory(Member directory, List<String> incarnations) {
+    LeaseQuery.Builder query =
+        LeaseQuery.newBuilder().addAllIncarnations(incarnations).setReadUnknown(true);
+    return peers
+        .sendControl(directory, PeerRequest.newBuilder().setLeaseQuery(query))
         .thenAccept(response -> addLeases(response.getLeases()));
   }
 
@@ -106,7 +211,8 @@ public final class FleetDiscovery {
           Member member = membership.findMember(incarnation);
           if (member != null && !member.foreign) {
             member.proven = true;
-            member.introductionKey = introductionKey;
+            member.introductionKey =
+                introductionKey == 0 ? member.introductionKey : introductionKey;
           }
         });
   }

@@ -122,7 +122,7 @@ final class LinkMonitor {
     monitoredMembers = new ArrayList<>();
     for (Member member : members) {
       member.monitored = false;
-      if (!isMember(member)) {
+      if (!membership.isCurrent(member)) {
         repairs.remove(member);
         continue;
       }
@@ -142,12 +142,8 @@ final class LinkMonitor {
     }
   }
 
-  private boolean isMember(Member member) {
-    return member.equals(membership.findMember(member.getIncarnation()));
-  }
-
   private void sendHeartbeatIfDue(Member member) {
-    if (member.link.isHeartbeatDue() && member.isReachable() && isMember(member)) {
+    if (member.link.isHeartbeatDue() && member.isReachable() && membership.isCurrent(member)) {
       scope.spawn(sender.sendHeartbeat(member, member.link.getRelay()));
     }
   }
@@ -216,7 +212,7 @@ final class LinkMonitor {
   }
 
   private void switchPath(Member member, @Nullable Member relay) {
-    if (!isMember(member)) {
+    if (!membership.isCurrent(member)) {
       return;
     }
     logger.info("Calling {} {}", member, relay == null ? "directly again" : "through " + relay);

@@ -59,7 +59,7 @@ public final class Membership {
   private final Map<String, CompletableFuture<Void>> discoveries = new HashMap<>();
   private final List<Consumer<String>> listeners = new ArrayList<>();
   private final List<Consumer<Lease>> departureListeners = new ArrayList<>();
-  private final List<Consumer<NodeStatus>> statusListeners = new ArrayList<>();
+  private final List<Consumer<Member>> statusListeners = new ArrayList<>();
   private final List<Consumer<Member>> fenceListeners = new ArrayList<>();
   private final List<Consumer<Lease>> arrivalListeners = new ArrayList<>();
   private final List<Consumer<String>> exclusionListeners = new ArrayList<>();
@@ -86,6 +86,10 @@ public final class Membership {
 
   /** Calls {@code listener} with each new status of a member. */
   public void addStatusListener(Consumer<NodeStatus> listener) {
+    addMemberStatusListener(member -> listener.accept(member.getStatus()));
+  }
+
+  void addMemberStatusListener(Consumer<Member> listener) {
     statusListeners.add(listener);
   }
 
@@ -154,6 +158,10 @@ public final class Membership {
             ring.tailMap(ownIncarnation).values(), ring.headMap(ownIncarnation).values()));
   }
 
+  Stream<Member> streamByIncarnation() {
+    return ring.values().stream();
+  }
+
   public List<Member> listMembers(Predicate<Member> filter) {
     return members.values().stream().filter(filter).toList();
   }
@@ -207,7 +215,7 @@ public final class Membership {
         incarnation,
         _ ->
             CorruptObjectException.handleWith(
-                    Futures.discardResult(refreshLease(incarnation, Priority.OWNERSHIP)), _ -> {})
+                    Futures.discardResult(refreshLease(incarnation, Priority.DISCOVERY)), _ -> {})
                 .thenRun(() -> discoveries.keySet().remove(incarnation)));
   }
 
@@ -283,16 +291,27 @@ public final class Membership {
 
   /** Returns the smaller of the rank and {@code limit}. A low limit makes this much cheaper. */
   public int computeRank(long key, Predicate<Member> filter, int limit) {
+    return listOutranking(key, filter, limit).size();
+  }
+
+  /** Returns up to {@code limit} of the peers that pass {@code filter} and precede this node. */
+  public List<Member> listOutranking(long key, Predicate<Member> filter, int limit) {
     long ownScore = computeScore(key, ownIncarnation);
-    int rank = 0;
+    List<Member> outranking = new ArrayList<>();
     for (Member member : members.values()) {
-      if (filter.test(member)
-          && computeScore(key, member.getIncarnation()) > ownScore
-          && ++rank == limit) {
-        break;
+      if (filter.test(member) && computeScore(key, member.getIncarnation()) > ownScore) {
+        outranking.add(member);
+        if (outranking.size() == limit) {
+          break;
+        }
       }
     }
-    return rank;
+    return outranking;
+  }
+
+  /** Returns whether the lease of {@code member} is still live, as far as this node knows. */
+  public boolean isCurrent(Member member) {
+    return member.equals(members.get(member.getIncarnation()));
   }
 
   /**
@@ -318,7 +337,7 @@ public final class Membership {
       }
       member.status = status;
       member.introductionKey = status.getIntroductionKey();
-      statusListeners.forEach(listener -> listener.accept(status));
+      statusListeners.forEach(listener -> listener.accept(member));
       member.stalled = scope.hasElapsed(member.renewalSeenNanos, LeaseKeeper.OVERDUE_AGE);
       if (member.stalled) {
         notifyListeners(member.getIncarnation());

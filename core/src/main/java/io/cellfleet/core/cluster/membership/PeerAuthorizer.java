@@ -28,9 +28,11 @@ public final class PeerAuthorizer {
 
   private final TaskScope scope;
   private final Membership membership;
+  private final FleetDiscovery discovery;
   private long warningNanos;
 
-  public PeerAuthorizer(TaskScope scope, Membership membership) {
+  public PeerAuthorizer(TaskScope scope, Membership membership, FleetDiscovery discovery) {
+    this.discovery = discovery;
     this.scope = scope;
     this.membership = membership;
   }
@@ -41,8 +43,8 @@ public final class PeerAuthorizer {
       membership.addUnknownLease(request.getSenderLease());
     }
     String sender = request.getSender();
-    return membership
-        .discoverIncarnation(sender)
+    return discovery
+        .discoverCaller(sender)
         .thenApply(_ -> recordProof(sender, isProofRequest(request)));
   }
 

@@ -4,6 +4,7 @@ import io.cellfleet.core.proto.RecoveryFailure;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -21,7 +22,12 @@ public final class RecoveryFailures {
   private final StatusExchange statuses;
   private final Map<String, RecoveryFailure> ownFailures = new LinkedHashMap<>();
 
+  /** The failures in the latest status of each peer that has any. */
+  private final Map<String, List<RecoveryFailure>> peerFailures = new LinkedHashMap<>();
+
   public RecoveryFailures(Membership membership, StatusExchange statuses) {
+    membership.addMemberStatusListener(this::recordPeerFailures);
+    membership.addDepartureListener(lease -> peerFailures.remove(lease.getIncarnation()));
     this.membership = membership;
     this.statuses = statuses;
   }
@@ -39,10 +45,11 @@ public final class RecoveryFailures {
   }
 
   public Optional<CorruptObjectException> findFailure(String incarnation) {
+    if (ownFailures.isEmpty() && peerFailures.isEmpty()) {
+      return Optional.empty();
+    }
     return Stream.concat(
-            ownFailures.values().stream(),
-            membership.getMembers().stream()
-                .flatMap(member -> member.getStatus().getRecoveryFailuresList().stream()))
+            ownFailures.values().stream(), peerFailures.values().stream().flatMap(List::stream))
         .filter(failure -> failure.getIncarnation().equals(incarnation))
         .findFirst()
         .map(failure ->
@@ -66,5 +73,13 @@ public final class RecoveryFailures {
 
   public void clearFailure(String incarnation) {
     ownFailures.remove(incarnation);
+  }
+
+  private void recordPeerFailures(Member member) {
+    if (member.getStatus().getRecoveryFailuresCount() > 0 && membership.isCurrent(member)) {
+      peerFailures.put(member.getIncarnation(), member.getStatus().getRecoveryFailuresList());
+    } else {
+      peerFailures.remove(member.getIncarnation());
+    }
   }
 }

@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Spreads each node's status, which carries its load and its routes, and doubles as the heartbeat.
  *
- * <p>A node tells all peers when its shards or its phase change. Otherwise it calls a fixed number
- * of peers per second in turn, whatever the size of the fleet, which repairs any lost message.
+ * <p>A node sends all peers its status when its phase changes, and only the routes when its shards
+ * change. Otherwise it calls a fixed number of peers per second in turn, whatever the size of the
+ * fleet, which repairs any lost message.
  */
 public final class StatusExchange {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
@@ -37,7 +38,8 @@ public final class StatusExchange {
 
   private static final Duration BROADCAST_INTERVAL_PER_PEER = Duration.ofMillis(2);
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(200);
-  private static final Duration CLAIM_BROADCAST_INTERVAL = Duration.ofMillis(10);
+  private static final Duration MIN_ROUTE_INTERVAL = Duration.ofMillis(10);
+  private static final Duration ROUTE_INTERVAL_PER_PEER = Duration.ofNanos(400_000);
 
   /**
    * A node that has just started would miss its timeouts if it opened all its connections at once.
@@ -50,8 +52,8 @@ public final class StatusExchange {
   private final Supplier<NodeStatus.Builder> ownStatus;
   private final Consumer<Route> routeListener;
   private final CoalescingTask broadcastTask;
-  private final CoalescingTask claimTask;
-  private final RouteList.Builder claimedRoutes = RouteList.newBuilder();
+  private final CoalescingTask routeTask;
+  private final RouteList.Builder changedRoutes = RouteList.newBuilder();
   private final List<Member> heartbeatTargets = new ArrayList<>();
   private final WeightedSemaphore broadcastCalls = new WeightedSemaphore(MAX_BROADCAST_CALLS);
   private final Set<Member> refreshingMembers = new HashSet<>();
@@ -76,10 +78,15 @@ public final class StatusExchange {
     this.ownStatus = ownStatus;
     this.routeListener = routeListener;
     this.broadcastTask =
-        new CoalescingTask(scope, this::getBroadcastInterval, () -> scope.spawn(exchangeWithAll()));
-    this.claimTask =
         new CoalescingTask(
-            scope, () -> membership.scaleInterval(CLAIM_BROADCAST_INTERVAL), this::broadcastClaims);
+            scope,
+            () -> computeInterval(MIN_BROADCAST_INTERVAL, BROADCAST_INTERVAL_PER_PEER),
+            () -> scope.spawn(exchangeWithAll()));
+    this.routeTask =
+        new CoalescingTask(
+            scope,
+            () -> computeInterval(MIN_ROUTE_INTERVAL, ROUTE_INTERVAL_PER_PEER),
+            this::broadcastRoutes);
   }
 
   /** Completes after the first exchange with every peer. */
@@ -98,11 +105,12 @@ public final class StatusExchange {
     return slowness.isSlow();
   }
 
-  /** Tells all peers of a claim at once, because their requests are waiting for it. */
+  /**
+   * Tells all peers of a shard's new owner at once, because their requests may be waiting for it.
+   */
   public void announceClaim(Route route) {
-    claimedRoutes.addRoutes(route);
-    claimTask.requestRun();
-    announceChange();
+    changedRoutes.addRoutes(route);
+    routeTask.requestRun();
   }
 
   public void announceChange() {
@@ -189,15 +197,26 @@ public final class StatusExchange {
     }
   }
 
-  private void broadcastClaims() {
-    scope.spawn(peers.broadcastRequest(PeerRequest.newBuilder().setClaimedRoutes(claimedRoutes)));
-    claimedRoutes.clear();
+  /** A status lists the routes too, so it repairs a lost message. */
+  private void broadcastRoutes() {
+    PeerRequest.Builder request = PeerRequest.newBuilder().setClaimedRoutes(changedRoutes);
+    changedRoutes.clear();
+    for (Member member : membership.listMembers(Member::isReachable)) {
+      scope.spawn(
+          peers
+              .sendControl(member, request)
+              .thenAccept(response -> {
+                if (!response.getConfirmed()) {
+                  refreshStatus(member.getIncarnation());
+                }
+              }));
+    }
   }
 
-  private Duration getBroadcastInterval() {
+  /** Returns an interval between broadcasts that bounds this node's calls per second. */
+  private Duration computeInterval(Duration minInterval, Duration intervalPerPeer) {
     return Comparators.max(
-        MIN_BROADCAST_INTERVAL,
-        BROADCAST_INTERVAL_PER_PEER.multipliedBy(membership.getMembers().size()));
+        minInterval, intervalPerPeer.multipliedBy(membership.getMembers().size()));
   }
 
   private static NodeStatus addressStatus(NodeStatus status, @Nullable Member receiver) {

@@ -1,6 +1,7 @@
 package io.cellfleet.core.shard.ownership;
 
 import io.cellfleet.core.base.lifecycle.IncarnationContext;
+import io.cellfleet.core.base.lifecycle.Lifecycle;
 import io.cellfleet.core.base.lifecycle.Registry;
 import io.cellfleet.core.cluster.ClusterSubsystem;
 import io.cellfleet.core.cluster.membership.StatusExchange;
@@ -17,6 +18,7 @@ public final class OwnershipSubsystem {
 
   private final String incarnation;
   private final StatusExchange statuses;
+  private final Lifecycle lifecycle;
 
   public OwnershipSubsystem(
       IncarnationContext context,
@@ -26,6 +28,7 @@ public final class OwnershipSubsystem {
     this.routes = routes;
     incarnation = context.incarnation();
     statuses = cluster.statuses;
+    lifecycle = context.lifecycle();
     shards =
         new OwnedShards(incarnation, storage.ownershipRecords, context.lifecycle()::endIncarnation);
     shards.addListener(routes::updateRoute);
@@ -47,12 +50,18 @@ public final class OwnershipSubsystem {
   }
 
   /**
-   * Sends this node's status, which lists {@code route}, when a shard has left. The target has
-   * often just started, and may be too busy to announce the route itself.
+   * Tells all peers when a shard has left. The target has often just started, and may be too busy
+   * to announce the route itself. A draining node sends its status, which lists {@code route},
+   * because the responses show it the load of its targets.
    */
   private void announceDeparture(Route route) {
-    if (!route.getOwner().equals(incarnation)) {
+    if (route.getOwner().equals(incarnation)) {
+      return;
+    }
+    if (lifecycle.isDraining()) {
       statuses.announceChange();
+    } else {
+      statuses.announceClaim(route);
     }
   }
 

@@ -76,6 +76,12 @@ public final class FailureDetector {
    */
   private static final int MAX_POLL_FACTOR = 100;
 
+  /** With more suspects than this, requests reveal them to every node, so none is alerted. */
+  private static final int MAX_ALERTING_WATCHES = 4;
+
+  /** A poll of a peer that is gone starts a recovery, so further ones would only waste reads. */
+  private static final int MAX_CONCURRENT_GONE_POLLS = 8;
+
   /** What this node has seen of one suspect's lease. */
   private static final class Watch {
     final String incarnation;
@@ -109,6 +115,7 @@ public final class FailureDetector {
   private final LogRecovery recovery;
   private final RecoveryFailures failures;
   private final Map<String, Watch> watches = new LinkedHashMap<>();
+  private int gonePollCount;
 
   FailureDetector(
       TaskScope scope,
@@ -142,6 +149,15 @@ public final class FailureDetector {
     return watches.keySet().stream()
         .filter(incarnation -> needsWatch(incarnation) && !failures.hasOwnFailure(incarnation))
         .toList();
+  }
+
+  /** Returns the number of suspects that are gone or fenced, and whose recovery can succeed. */
+  long countPendingRecoveries() {
+    return watches.keySet().stream()
+        .filter(incarnation -> needsWatch(incarnation) && !failures.hasFailure(incarnation))
+        .map(membership::findMember)
+        .filter(member -> member == null || member.isGone())
+        .count();
   }
 
   /** Fences an earlier incarnation of this process, which needs no further evidence. */
@@ -188,7 +204,8 @@ public final class FailureDetector {
    * node may be the only one that has called the suspect and noticed the failure.
    */
   private void alertFirstRank(Watch watch) {
-    if (membership.findMember(watch.incarnation) != null) {
+    if (membership.findMember(watch.incarnation) != null
+        && watches.size() <= MAX_ALERTING_WATCHES) {
       membership.listMembers(this::isHealthy).stream()
           .max(
               Comparator.comparingLong(member ->
@@ -198,11 +215,14 @@ public final class FailureDetector {
   }
 
   private int getRankFactor(Watch watch) {
-    return Math.min(getOneBasedRank(watch), MAX_RANK_FACTOR);
+    return getOneBasedRank(watch, MAX_RANK_FACTOR);
   }
 
-  private int getOneBasedRank(Watch watch) {
-    return 1 + membership.computeRank(watch.incarnation.hashCode(), this::isHealthy);
+  /**
+   * Returns at most {@code limit}, which must be at least 2. A low limit makes this much cheaper.
+   */
+  private int getOneBasedRank(Watch watch, int limit) {
+    return 1 + membership.computeRank(watch.incarnation.hashCode(), this::isHealthy, limit - 1);
   }
 
   private void pollIfDue(Watch watch) {
@@ -218,16 +238,24 @@ public final class FailureDetector {
         && ownLease.isRenewedWithin(LeaseKeeper.OVERDUE_AGE)) {
       statuses.refreshStatus(watch.incarnation);
     }
-    int rank = watch.knownDead ? 1 : getOneBasedRank(watch);
-    long pollFactor =
+    Duration intervalPerRank =
+        POLL_INTERVAL.multipliedBy(Math.max(1L, watches.size() / MAX_FULL_RATE_WATCHES));
+    long dueRank = (scope.readNanos() - watch.pollNanos) / intervalPerRank.toNanos();
+    int rank =
+        watch.knownDead
+            ? 1
+            : getOneBasedRank(watch, Math.clamp(dueRank + 1, MAX_RANK_FACTOR + 1, MAX_POLL_FACTOR));
+    boolean due =
         rank <= 2
-            ? (rank - 1L) * (watches.size() / MAX_SECOND_RANK_WATCHES)
-            : Math.min(MAX_POLL_FACTOR, rank)
-                * Math.max(1L, watches.size() / MAX_FULL_RATE_WATCHES);
+            ? scope.hasElapsed(
+                watch.pollNanos,
+                POLL_INTERVAL.multipliedBy(
+                    (rank - 1L) * (watches.size() / MAX_SECOND_RANK_WATCHES)))
+            : rank <= dueRank;
     CompletableFuture<Void> poll =
-        scope.hasElapsed(watch.pollNanos, POLL_INTERVAL.multipliedBy(pollFactor))
-            ? pollLease(watch)
-            : completedFuture(null);
+        !due
+            ? completedFuture(null)
+            : suspect != null && suspect.isGone() ? pollGonePeer(watch) : pollLease(watch);
     scope.spawn(
         poll.thenRun(() ->
             scope.schedule(
@@ -236,6 +264,14 @@ public final class FailureDetector {
                         ? POLL_INTERVAL
                         : membership.scaleInterval(POLL_INTERVAL)),
                 () -> pollIfDue(watch))));
+  }
+
+  private CompletableFuture<Void> pollGonePeer(Watch watch) {
+    if (gonePollCount >= MAX_CONCURRENT_GONE_POLLS || recovery.isSaturated()) {
+      return completedFuture(null);
+    }
+    gonePollCount++;
+    return pollLease(watch).whenComplete((_, _) -> gonePollCount--);
   }
 
   private CompletableFuture<Void> pollLease(Watch watch) {
@@ -305,7 +341,8 @@ public final class FailureDetector {
                           ? THROTTLED_RECOVERY_DELAY_PER_RANK
                           : RECOVERY_DELAY_PER_RANK)
                       .multipliedBy(
-                          getOneBasedRank(watch) - (hasFencerEnded(lease.value()) ? 1L : 0L)))
+                          getOneBasedRank(watch, Integer.MAX_VALUE)
+                              - (hasFencerEnded(lease.value()) ? 1L : 0L)))
               ? recovery.recoverIncarnation(lease)
               : completedFuture(null);
       case RECOVERED, RETIRED, UNRECOGNIZED -> completedFuture(null);

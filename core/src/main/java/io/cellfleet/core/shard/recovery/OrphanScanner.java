@@ -1,5 +1,6 @@
 package io.cellfleet.core.shard.recovery;
 
+import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.base.async.CoalescingTask;
@@ -18,7 +19,6 @@ import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.ownership.ShardOwner;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,6 +43,7 @@ public final class OrphanScanner implements RouteRepair {
   private static final Logger logger = LoggerFactory.getLogger(OrphanScanner.class);
 
   private static final Duration SCAN_INTERVAL = Duration.ofMillis(250);
+  private static final Duration MIN_SCAN_INTERVAL = Duration.ofMillis(20);
   private static final Duration CLAIM_DELAY_PER_RANK = Duration.ofMillis(1_200);
 
   /**
@@ -77,11 +78,24 @@ public final class OrphanScanner implements RouteRepair {
   /** After its join, a node waits this long for joining peers before it claims in their place. */
   private static final Duration PEER_JOIN_TIMEOUT = Duration.ofSeconds(4);
 
+  /**
+   * While more recoveries than this are pending, a record of unknown owner probably names one of
+   * those incarnations, and would have to be read again after its recovery.
+   */
+  private static final int MAX_PENDING_RECOVERIES = 8;
+
+  /** After its join, a node waits for {@code MAX_PENDING_RECOVERIES} for at most this long. */
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(10);
+
   /** The progress on one route. A newer route of the shard starts afresh. */
   private static final class Orphan {
     final long sinceNanos;
     long attemptNanos;
     boolean requested;
+
+    /** The peers that ranked before this node at the last ranking, as far as it went. */
+    List<Member> outranking = List.of();
+
     @Nullable CorruptObjectException failure;
 
     Orphan(long sinceNanos) {
@@ -97,10 +111,11 @@ public final class OrphanScanner implements RouteRepair {
   private final FailureDetector detector;
   private final StatusExchange statuses;
   private final CoalescingTask scanTask;
-  private final Map<Route, Orphan> orphans = new LinkedHashMap<>();
+  private Map<Route, Orphan> orphans = new LinkedHashMap<>();
   private final Set<ShardId> resolvingShards = new HashSet<>();
   private long orphanCount;
   private long startNanos;
+  private boolean awaitsRecoveries;
 
   /** When this node last saw a joining peer, within {@link #PEER_JOIN_TIMEOUT}. */
   private long peerJoinNanos;
@@ -120,7 +135,9 @@ public final class OrphanScanner implements RouteRepair {
     this.shards = shards;
     this.claimer = claimer;
     this.detector = detector;
-    this.scanTask = new CoalescingTask(scope, Duration.ofMillis(20), this::scanRoutes);
+    this.scanTask =
+        new CoalescingTask(
+            scope, () -> membership.scaleInterval(MIN_SCAN_INTERVAL), this::scanRoutes);
   }
 
   public void startTimers() {
@@ -186,17 +203,30 @@ public final class OrphanScanner implements RouteRepair {
                         || absentOwners.contains(route.getOwner())
                         || isOwnedButNotServed(route))
                 .toList();
-    orphans.keySet().retainAll(new HashSet<>(orphaned));
-    orphaned.forEach(route -> orphans.computeIfAbsent(route, _ -> new Orphan(scope.readNanos())));
+    Map<Route, Orphan> previous = orphans;
+    orphans = LinkedHashMap.newLinkedHashMap(orphaned.size());
+    for (Route route : orphaned) {
+      orphans.put(
+          route, requireNonNullElseGet(previous.get(route), () -> new Orphan(scope.readNanos())));
+    }
     orphanCount = orphans.values().stream().filter(orphan -> orphan.failure == null).count();
     if (!scope.hasElapsed(startNanos, PEER_JOIN_TIMEOUT)
         && membership.getMembers().stream().anyMatch(Member::isJoining)) {
       peerJoinNanos = scope.readNanos();
     }
-    orphans.entrySet().stream()
-        .sorted(Comparator.comparing(entry -> !entry.getValue().requested))
-        .toList()
-        .forEach(entry -> resolveIfDue(entry.getKey(), entry.getValue()));
+    awaitsRecoveries =
+        !scope.hasElapsed(startNanos, RECOVERY_TIMEOUT)
+            && detector.countPendingRecoveries() > MAX_PENDING_RECOVERIES;
+    resolveDueOrphans(/* requested= */ true);
+    resolveDueOrphans(/* requested= */ false);
+  }
+
+  private void resolveDueOrphans(boolean requested) {
+    orphans.forEach((route, orphan) -> {
+      if (orphan.requested == requested) {
+        resolveIfDue(route, orphan);
+      }
+    });
   }
 
   /**
@@ -261,7 +291,7 @@ public final class OrphanScanner implements RouteRepair {
       return true;
     }
     if (ShardOwner.of(route) instanceof ShardOwner.Assigned) {
-      return hasDueRank(route, Member::isAcceptingShards, orphan.sinceNanos);
+      return hasDueRank(route, orphan, Member::isAcceptingShards, orphan.sinceNanos);
     }
     // The first node of a cold start would otherwise claim everything, and then be overloaded.
     boolean expectsPeers =
@@ -269,15 +299,31 @@ public final class OrphanScanner implements RouteRepair {
             && !scope.hasElapsed(startNanos, PEER_DISCOVERY_TIMEOUT)
             && membership.getMembers().stream().noneMatch(Member::isAcceptingShards);
     return !expectsPeers
+        && !awaitsRecoveries
         && hasDueRank(
             route,
+            orphan,
             member -> member.isAcceptingShards() || member.isJoining(),
             Math.max(orphan.sinceNanos, peerJoinNanos));
   }
 
-  private boolean hasDueRank(Route route, Predicate<Member> isCandidate, long sinceNanos) {
+  /** Ranks an orphan again only if the peers that preceded this node no longer suffice. */
+  private boolean hasDueRank(
+      Route route, Orphan orphan, Predicate<Member> isCandidate, long sinceNanos) {
     int dueRank = computeDueRank(sinceNanos);
-    return membership.computeRank(route.getShard(), isCandidate, dueRank + 1) <= dueRank;
+    if (orphan.outranking.size() <= dueRank || !areCandidates(orphan.outranking, isCandidate)) {
+      orphan.outranking = membership.listOutranking(route.getShard(), isCandidate, dueRank + 1);
+    }
+    return orphan.outranking.size() <= dueRank;
+  }
+
+  private boolean areCandidates(List<Member> members, Predicate<Member> isCandidate) {
+    for (Member member : members) {
+      if (!isCandidate.test(member) || !membership.isCurrent(member)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private int computeDueRank(long sinceNanos) {

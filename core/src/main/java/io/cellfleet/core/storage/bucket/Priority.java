@@ -14,6 +14,8 @@ public enum Priority {
 
   /** The bulk of a recovery. */
   RECOVERY(true, 192),
+  /** The leases of peers that are not yet known. */
+  DISCOVERY(true, 128),
   RESTORE(true, 32),
   /** The GETs of a log's read barriers, which its segments also confirm. */
   BARRIER(true, 128),
