@@ -120,6 +120,8 @@ public final class CellSubsystem {
             membership,
             cluster.peers,
             runner,
+            context.environment().executor(),
+            counters,
             recovery.orphans,
             this::isFleetDrained);
     subscriptions =

@@ -1,5 +1,6 @@
 package io.cellfleet.core.cell.routing;
 
+import io.cellfleet.core.base.async.Counters;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.cell.execution.RequestDeadline;
 import io.cellfleet.core.proto.CellRequest;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Not thread-safe. The node's event loop owns each instance.
  */
-public final class QueryCoalescer {
+final class QueryCoalescer {
   /**
    * The time between two requests of a group, for each one in flight. A latency of 50 ms thus has a
    * request every 5 ms, and a pause of 300 ms leaves 35 requests to release.
@@ -32,6 +33,12 @@ public final class QueryCoalescer {
   private static final Duration SPACING_PER_REQUEST = Duration.ofNanos(500_000);
 
   private static final int RECENT_CELL_COUNT = 256;
+
+  /** Routes a request to its owner. */
+  @FunctionalInterface
+  interface Sender {
+    CompletableFuture<ClientResponse> sendRequest(ClientRequest request, long waitedNanos);
+  }
 
   /** {@code socketNanos} is when the query reached this node's socket. */
   private record WaitingQuery(
@@ -51,24 +58,25 @@ public final class QueryCoalescer {
   }
 
   private final TaskScope scope;
-  private final Router router;
+  private final Sender sender;
   private final CellExecutor executor;
+  private final Counters counters;
   private final Map<CellRequest, Group> groups = new LinkedHashMap<>();
 
   /** A direct-mapped set of the queried cells' hashes, which spares other queries the lookup. */
   private final long[] recentCellHashes = new long[RECENT_CELL_COUNT];
 
-  public QueryCoalescer(TaskScope scope, Router router, CellExecutor executor) {
+  QueryCoalescer(TaskScope scope, Sender sender, CellExecutor executor, Counters counters) {
     this.scope = scope;
-    this.router = router;
+    this.sender = sender;
     this.executor = executor;
+    this.counters = counters;
   }
 
   /** Routes a command or a query that reached this node's socket {@code waitedNanos} ago. */
-  public CompletableFuture<ClientResponse> routeClientRequest(
-      ClientRequest request, long waitedNanos) {
+  CompletableFuture<ClientResponse> routeClientRequest(ClientRequest request, long waitedNanos) {
     if (!isShareable(request, waitedNanos) || !recordQueriedCell(request.cellHash())) {
-      return router.routeClientRequest(request, waitedNanos);
+      return sender.sendRequest(request, waitedNanos);
     }
     Group group = groups.computeIfAbsent(computeKey(request.request()), Group::new);
     long nowNanos = scope.readNanos();
@@ -86,7 +94,7 @@ public final class QueryCoalescer {
   }
 
   /** Answers the queries that the router does not have yet, because the incarnation has ended. */
-  public void failWaitingQueries(CellResponse error) {
+  void failWaitingQueries(CellResponse error) {
     for (Group group : List.copyOf(groups.values())) {
       takeWaitingQueries(group)
           .forEach(query -> query.response().complete(ClientResponse.of(error)));
@@ -135,8 +143,8 @@ public final class QueryCoalescer {
       waitedNanos = Math.max(waitedNanos, group.sendNanos - query.socketNanos());
     }
     scope.spawn(
-        router
-            .routeClientRequest(batch.getFirst().request(), waitedNanos)
+        sender
+            .sendRequest(batch.getFirst().request(), waitedNanos)
             .thenAccept(response -> finishBatch(group, batch, response)));
   }
 
@@ -158,11 +166,12 @@ public final class QueryCoalescer {
   private void shareResponse(WaitingQuery query, ClientResponse response) {
     if (executor.tryRetainReplay(
         response.outcome().getReply().getBody().size(), query.response())) {
+      counters.increment(Counters.Event.QUERIES_COALESCED);
       query.response().complete(response);
     } else {
       scope.spawn(
-          router
-              .routeClientRequest(query.request(), scope.readNanos() - query.socketNanos())
+          sender
+              .sendRequest(query.request(), scope.readNanos() - query.socketNanos())
               .thenAccept(query.response()::complete));
     }
   }

@@ -1,6 +1,7 @@
 package io.cellfleet.core.cell.routing;
 
 import io.cellfleet.core.base.async.CoalescingTask;
+import io.cellfleet.core.base.async.Counters;
 import io.cellfleet.core.base.async.PendingList;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.time.StoreClock;
@@ -21,6 +22,7 @@ import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.Route;
 import io.cellfleet.core.shard.ownership.RouteRepair;
 import io.cellfleet.core.shard.ownership.RouteTable;
+import io.cellfleet.core.spi.CellExecutor;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -47,6 +49,7 @@ public final class Router {
   private final Membership membership;
   private final PeerClient peers;
   private final CellRunner localRunner;
+  private final QueryCoalescer coalescer;
   private final RouteRepair repair;
 
   /** If true, no shard will get an owner, and waiting for one would only delay the restart. */
@@ -63,6 +66,8 @@ public final class Router {
       Membership membership,
       PeerClient peers,
       CellRunner localRunner,
+      CellExecutor executor,
+      Counters counters,
       RouteRepair repair,
       BooleanSupplier fleetDrained) {
     this.scope = scope;
@@ -72,6 +77,7 @@ public final class Router {
     this.membership = membership;
     this.peers = peers;
     this.localRunner = localRunner;
+    this.coalescer = new QueryCoalescer(scope, this::startClientRequest, executor, counters);
     this.repair = repair;
 
     this.fleetDrained = fleetDrained;
@@ -102,6 +108,11 @@ public final class Router {
 
   /** Routes a request that reached this node's socket {@code waitedNanos} ago. */
   public CompletableFuture<ClientResponse> routeClientRequest(
+      ClientRequest request, long waitedNanos) {
+    return coalescer.routeClientRequest(request, waitedNanos);
+  }
+
+  private CompletableFuture<ClientResponse> startClientRequest(
       ClientRequest request, long waitedNanos) {
     return startRequest(
         request, waitedNanos, Math.min(computeDeadline(), request.maxDeadlineDateSeconds()));
@@ -143,6 +154,7 @@ public final class Router {
 
   /** Answers every pending request, because the incarnation has ended. */
   public void failPendingRequests(CellResponse error) {
+    coalescer.failWaitingQueries(error);
     pendingRequests.listElements().forEach(pending -> pending.completeWithResponse(error));
   }
 
