@@ -3,12 +3,18 @@ package io.cellfleet.examples;
 import io.cellfleet.api.Cell;
 import io.cellfleet.api.CellContext;
 import io.cellfleet.api.Command;
+import io.cellfleet.api.CommandReply;
+import io.cellfleet.api.DurableFuture;
 import io.cellfleet.api.Handler;
 import io.cellfleet.api.InvalidArgumentException;
+import io.cellfleet.api.Outcome;
 import io.cellfleet.api.Query;
 import io.cellfleet.api.Range;
 import io.cellfleet.api.RejectionException;
 import io.cellfleet.api.StoredMap;
+import io.cellfleet.api.Task;
+import io.cellfleet.api.TaskContext;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,8 +23,9 @@ import java.util.Optional;
 /**
  * A shopping cart, with one line per SKU.
  *
- * <p>A checkout asks the {@link Inventory} of each SKU for stock by message. If any of them has too
- * little, the cart releases what the others have reserved.
+ * <p>A checkout asks the {@link Inventory} of each SKU for stock. If any of them has too little,
+ * the cart releases what the others have reserved. {@link #placeOrder} does that with calls, takes
+ * a payment and returns the result. {@link #startCheckout} uses messages, and returns at once.
  */
 @Cell("cart")
 public final class Cart {
@@ -33,6 +40,14 @@ public final class Cart {
   public record Items(List<Item> items) {}
 
   public record OrderId(String orderId) {}
+
+  public record Checkout(String orderId, Optional<String> paymentToken) {}
+
+  public record Charge(String orderId, String paymentToken) {}
+
+  public record Payment(String paymentId) {}
+
+  public record Cancellation(String orderId, String code) {}
 
   public record Orders(List<Order> orders) {}
 
@@ -93,9 +108,117 @@ public final class Cart {
         page.scanEntries(lines).stream().map(entry -> entry.value().toItem(entry.key())).toList());
   }
 
+  /**
+   * Moves every line to a new order, reserves its stock, and charges {@code paymentToken} if that
+   * is present. Returns the order once it is confirmed or rejected.
+   */
+  @Command
+  public CommandReply<Order> placeOrder(Checkout checkout) {
+    Order order = createOrder(new OrderId(checkout.orderId()));
+    var reservations =
+        order.lines().stream()
+            .map(line ->
+                context.callCell(
+                    line.sku(), Inventory::reserveStock, new Inventory.Amount(line.quantity())))
+            .toList();
+    return context.deferReply(
+        context.gatherOutcomes(reservations), Cart::recordReservations, checkout);
+  }
+
+  @Handler
+  public CommandReply<Order> recordReservations(
+      Checkout checkout, List<Outcome<Inventory.Stock>> outcomes) {
+    Order order = openOrders().get(checkout.orderId()).orElseThrow();
+    List<Order.Line> orderLines = new ArrayList<>();
+    for (int index = 0; index < outcomes.size(); index++) {
+      boolean reserved = outcomes.get(index) instanceof Outcome.Success;
+      orderLines.add(
+          order
+              .lines()
+              .get(index)
+              .withState(reserved ? Order.LineState.RESERVED : Order.LineState.UNAVAILABLE));
+    }
+    order = order.withLines(orderLines);
+    if (Order.containsState(orderLines, Order.LineState.UNAVAILABLE)) {
+      return cancelOrder(order, "insufficient_stock");
+    }
+    if (checkout.paymentToken().isEmpty()) {
+      return CommandReply.of(saveOrder(order.confirmOrder(Optional.empty())));
+    }
+    saveOrder(order);
+    var charge = new Charge(order.orderId(), checkout.paymentToken().get());
+    return context.deferReply(
+        context.scheduleTask(Cart::chargeCard, charge),
+        Cart::recordPayment,
+        new OrderId(order.orderId()));
+  }
+
+  @Task(timeoutSeconds = 5)
+  public static Payment chargeCard(Charge charge, TaskContext task)
+      throws IOException, InterruptedException {
+    return PaymentProvider.createCharge(charge.orderId(), charge.paymentToken(), task)
+        .map(Payment::new)
+        .orElseThrow(() ->
+            new RejectionException("payment_declined", "The provider has declined the payment"));
+  }
+
+  @Handler
+  public CommandReply<Order> recordPayment(OrderId request, Outcome<Payment> outcome) {
+    Order order = getOrder(request);
+    if (outcome instanceof Outcome.Success<Payment> success) {
+      return CommandReply.of(
+          saveOrder(order.confirmOrder(Optional.of(success.result().paymentId()))));
+    }
+    // After a Failure the card may have been charged, so a shop checks such orders with its
+    // provider.
+    return cancelOrder(
+        order,
+        outcome instanceof Outcome.Rejection<Payment> rejection
+            ? rejection.code()
+            : "payment_unknown");
+  }
+
+  /** Returns the reserved stock of {@code order}, and then rejects the order with {@code code}. */
+  private CommandReply<Order> cancelOrder(Order order, String code) {
+    List<DurableFuture<Outcome<Inventory.Stock>>> releases = new ArrayList<>();
+    for (Order.Line line : order.lines()) {
+      if (line.state() == Order.LineState.RESERVED) {
+        releases.add(
+            context.callCell(
+                line.sku(), Inventory::addStock, new Inventory.Amount(line.quantity())));
+      }
+    }
+    saveOrder(order.replaceState(Order.LineState.RESERVED, Order.LineState.RELEASING));
+    return context.deferReply(
+        context.gatherOutcomes(releases),
+        Cart::recordReleases,
+        new Cancellation(order.orderId(), code));
+  }
+
+  @Handler
+  public CommandReply<Order> recordReleases(
+      Cancellation cancellation, List<Outcome<Inventory.Stock>> outcomes) {
+    Order order = openOrders().get(cancellation.orderId()).orElseThrow();
+    return CommandReply.of(
+        saveOrder(
+            order
+                .replaceState(Order.LineState.RELEASING, Order.LineState.RELEASED)
+                .rejectOrder(cancellation.code())));
+  }
+
   /** Moves every line to a new order, whose outcome {@link #getOrder} reports. */
   @Command
   public Order startCheckout(OrderId request) {
+    Order order = createOrder(request);
+    for (Order.Line line : order.lines()) {
+      context.sendMessage(
+          line.sku(), Inventory::reserveForOrder, createReservation(order.orderId(), line));
+    }
+    return order;
+  }
+
+  /** Moves every line to a new pending order. */
+  private Order createOrder(OrderId request) {
     if (request.orderId().length() > MAX_ORDER_ID_LENGTH) {
       throw new InvalidArgumentException(
           "orderId has %d characters, expected at most %d"
@@ -115,8 +238,7 @@ public final class Cart {
     List<Order.Line> orderLines = new ArrayList<>();
     for (StoredMap.Entry<String, Line> entry : lines.scanFirst(MAX_ORDER_LINES)) {
       var line = new Order.Line(entry.key(), entry.value().quantity(), Order.LineState.RESERVING);
-      context.sendMessage(
-          line.sku(), Inventory::reserveForOrder, createReservation(request.orderId(), line));
+
       lines.remove(line.sku());
       orderLines.add(line);
     }

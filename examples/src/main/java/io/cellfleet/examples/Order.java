@@ -2,14 +2,27 @@ package io.cellfleet.examples;
 
 import io.cellfleet.api.ElementKey;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A checkout and the progress of each of its lines.
  *
  * <p>Invariant: a confirmed order holds the stock of all its lines, and a rejected order holds
  * none. No message about either is in flight.
+ *
+ * @param paymentId the provider's id, once the order has been paid
+ * @param rejectionCode why {@link Cart#placeOrder} has rejected the order
  */
-public record Order(String orderId, Status status, List<Line> lines) {
+public record Order(
+    String orderId,
+    Status status,
+    List<Line> lines,
+    Optional<String> paymentId,
+    Optional<String> rejectionCode) {
+  public Order(String orderId, Status status, List<Line> lines) {
+    this(orderId, status, lines, Optional.empty(), Optional.empty());
+  }
+
   /** {@code CONFIRMED} and {@code REJECTED} are final. */
   public enum Status {
     PENDING,
@@ -40,6 +53,25 @@ public record Order(String orderId, Status status, List<Line> lines) {
         orderId,
         containsState(lines, LineState.UNAVAILABLE) ? Status.REJECTED : Status.CONFIRMED,
         lines);
+  }
+
+  Order withLines(List<Line> newLines) {
+    return new Order(orderId, status, newLines, paymentId, rejectionCode);
+  }
+
+  Order replaceState(LineState oldState, LineState newState) {
+    return withLines(
+        lines.stream()
+            .map(line -> line.state() == oldState ? line.withState(newState) : line)
+            .toList());
+  }
+
+  Order confirmOrder(Optional<String> newPaymentId) {
+    return new Order(orderId, Status.CONFIRMED, lines, newPaymentId, Optional.empty());
+  }
+
+  Order rejectOrder(String code) {
+    return new Order(orderId, Status.REJECTED, lines, Optional.empty(), Optional.of(code));
   }
 
   static boolean containsState(List<Line> lines, LineState state) {

@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ExamplesTest {
@@ -40,6 +41,38 @@ class ExamplesTest {
         .hasMessageContaining("request body");
     assertThatThrownBy(() -> cart.callMethod(Cart::getItem, new Cart.Sku("s".repeat(16 << 10))))
         .hasMessageContaining("request line");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2, card, CONFIRMED,, 3",
+    "2,, CONFIRMED,, 3",
+    "2, declined, REJECTED, payment_declined, 5",
+    "9, card, REJECTED, insufficient_stock, 5"
+  })
+  void placesOrderOrReturnsItsStock(
+      long cupCount,
+      String paymentToken,
+      Order.Status status,
+      String rejectionCode,
+      long remainingTea) {
+    addStock("tea", 5);
+    addStock("cup", 5);
+    addItem(cart, "tea", 2);
+    addItem(cart, "cup", cupCount);
+
+    Order order =
+        cart.callMethod(
+            Cart::placeOrder,
+            new Cart.Checkout(ORDER_ID.orderId(), Optional.ofNullable(paymentToken)));
+
+    assertThat(order).isEqualTo(cart.callMethod(Cart::getOrder, ORDER_ID));
+    assertThat(order.status()).isEqualTo(status);
+    assertThat(order.rejectionCode()).isEqualTo(Optional.ofNullable(rejectionCode));
+    assertThat(order.paymentId().isPresent())
+        .isEqualTo(paymentToken != null && rejectionCode == null);
+    assertThat(fleet.getCell(Inventory.class, "tea").callMethod(Inventory::getStock).available())
+        .isEqualTo(remainingTea);
   }
 
   @Test
