@@ -143,6 +143,26 @@ final class SubscriptionTest {
   }
 
   @Test
+  void answersNewSubscriberInTimeAlthoughItWaitsForAnEarlierRead() {
+    subscribe(entry);
+    entry.transport =
+        (target, request) ->
+            request.hasForward()
+                ? fleet
+                    .environment
+                    .scope
+                    .sleep(Duration.ofSeconds(7))
+                    .thenCompose(_ -> fleet.deliverCall(target, request))
+                : fleet.deliverCall(target, request);
+    subscribe(entry);
+
+    Recorder recorder = subscribe(entry);
+    fleet.runSeconds(9);
+
+    assertThat(recorder.events).containsExactly("!owner_unavailable");
+  }
+
+  @Test
   void followsCellThroughHandoffAndCrash() {
     Recorder recorder = subscribe(entry);
 

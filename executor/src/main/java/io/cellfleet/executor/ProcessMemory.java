@@ -29,6 +29,9 @@ public final class ProcessMemory {
   public static final long CONNECTION_BUFFER_BYTES =
       Math.clamp(HEAP_BYTES / 32, 4L << 20, 32L << 20);
 
+  /** The verified scoped tokens of a node that accepts them. The maximum holds about 20,000. */
+  public static final long TOKEN_CACHE_BYTES = Math.min(HEAP_BYTES / 32, 40L << 20);
+
   /** 256 KiB are several times the buffers of a connection with an incomplete TLS handshake. */
   public static final long MAX_UNAUTHENTICATED_CONNECTIONS = HEAP_BYTES / (256 << 10);
 

@@ -152,6 +152,9 @@ public final class Simulation {
       convergence.waitUntilNodesAreReady();
     }
     clients.startTraffic();
+    if (mode == Scenario.Mode.SUBSCRIPTIONS) {
+      clients.startSubscriptions();
+    }
     if (mode == Scenario.Mode.MESSAGING) {
       runMessagingPhases();
     } else if (mode == Scenario.Mode.RESTORE) {

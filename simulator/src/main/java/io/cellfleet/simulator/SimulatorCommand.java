@@ -43,7 +43,8 @@ final class SimulatorCommand implements Callable<Integer> {
 
   @Option(
       names = "--mode",
-      description = "mixed, fencing, ownership, fault_free, corruption, messaging or restore.")
+      description =
+          "mixed, fencing, ownership, fault_free, subscriptions, corruption, messaging or restore.")
   private Scenario.Mode mode = Scenario.Mode.MIXED;
 
   @Option(

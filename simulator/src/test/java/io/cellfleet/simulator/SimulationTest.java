@@ -27,6 +27,7 @@ class SimulationTest {
     "FAULT_FREE, 15",
     "CORRUPTION, 60",
     "MESSAGING, 20",
+    "SUBSCRIPTIONS, 8",
     "RESTORE, 12"
   })
   void keepsEveryInvariant(Mode mode, int seedCount) {

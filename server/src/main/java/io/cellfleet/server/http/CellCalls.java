@@ -30,6 +30,12 @@ final class CellCalls {
           "feature_unavailable",
           "If-Match and If-None-Match need a finalized cluster version, because a node of the previous release would ignore them");
 
+  private static final Problem PRINCIPAL_UNAVAILABLE =
+      new Problem(
+          HttpResponseStatus.SERVICE_UNAVAILABLE,
+          "feature_unavailable",
+          "Scoped tokens need a finalized cluster version, because a node of the previous release would ignore the principal");
+
   private final Node node;
   private final RequestTracer tracer;
   private final CallTracer callTracer;
@@ -57,6 +63,9 @@ final class CellCalls {
           boolean isFinalized = node.isFinalized();
           if (request.request().hasPrecondition() && !isFinalized) {
             return completedFuture(new Call.Result(0, PRECONDITION_UNAVAILABLE::toResponse));
+          }
+          if (request.request().hasPrincipal() && !isFinalized) {
+            return completedFuture(new Call.Result(0, PRINCIPAL_UNAVAILABLE::toResponse));
           }
           long startNanos = System.nanoTime() - waitedNanos;
           return node.handleClientRequest(request, waitedNanos)

@@ -75,6 +75,13 @@ final class OpenApiDocument {
       success.withObjectProperty("headers").putPOJO(header, createReference("headers/" + header));
     }
     putContent(success, schemas.describeType(method.getResultType()));
+    if (method.getKind() == MethodKind.QUERY) {
+      success.put(
+          "description",
+          "The query's result. With only text/event-stream in Accept, a stream of server-sent events whose data is each new result.");
+      ObjectNode content = success.withObjectProperty("content");
+      content.set(EventEncoder.CONTENT_TYPE, content.get("application/json"));
+    }
     responses.putPOJO("409", createReference("responses/Rejection"));
     responses.putPOJO("412", createReference("responses/PreconditionFailed"));
     responses.putPOJO("default", createReference("responses/Error"));

@@ -10,7 +10,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Tells clients the fleet's id, its date and the owners of its shards. */
 final class RoutesEndpoint {
   /** The routes without nodes, for a client behind a proxy that passes only the cells' prefix. */
-  private static final String FLEET_PATH = MethodRouter.PATH_PREFIX + "fleet";
+  static final String FLEET_PATH = MethodRouter.PATH_PREFIX + "fleet";
 
   private static final Splitter PARAMETER_SPLITTER = Splitter.on('&');
 
@@ -31,6 +31,9 @@ final class RoutesEndpoint {
       long dateSeconds,
       List<NodeRoutes> nodes) {}
 
+  /** What a caller with a scoped token needs for the deadline of a command. */
+  private record FleetDate(boolean hasLiveLease, boolean isFinalized, long dateSeconds) {}
+
   private final Node node;
 
   RoutesEndpoint(Node node) {
@@ -50,6 +53,12 @@ final class RoutesEndpoint {
           Routes routes = buildRoutes(isSuccessor, listsNodes);
           return () -> JsonMapper.shared().writeValueAsBytes(routes);
         });
+  }
+
+  /** Returns the encoder of {@link #FLEET_PATH} for a scoped token. Call on the event loop. */
+  Supplier<byte[]> describeDate() {
+    var date = new FleetDate(node.hasLiveLease(), node.isFinalized(), node.getDateSeconds());
+    return () -> JsonMapper.shared().writeValueAsBytes(date);
   }
 
   /** Returns the value without percent-decoding, or an empty string if it is absent. */

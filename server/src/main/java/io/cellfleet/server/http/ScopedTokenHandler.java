@@ -5,6 +5,7 @@ import io.cellfleet.server.token.TokenVerifier;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.ReferenceCountUtil;
@@ -100,7 +101,10 @@ final class ScopedTokenHandler extends ChannelInboundHandlerAdapter {
       context.fireChannelRead(request);
       passInput(context);
       context.fireChannelReadComplete();
-      context.channel().config().setAutoRead(!isVerifying);
+      // Netty's epoll transport closes a channel that starts to read after the end of its input.
+      if (!isVerifying && !((DuplexChannel) context.channel()).isInputShutdown()) {
+        context.channel().config().setAutoRead(true);
+      }
     }
   }
 

@@ -10,6 +10,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.BadJWTException;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
+import io.cellfleet.executor.ProcessMemory;
 import io.cellfleet.server.reload.ReloadingFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,8 +45,8 @@ public final class TokenVerifier implements AutoCloseable {
 
   private static final int MAX_QUEUED_TOKENS = 1_000;
 
-  /** The total length of cached tokens: 20,000 typical ones. */
-  private static final long MAX_CACHED_BYTES = 20_000L * 512;
+  /** A cached token and its parsed claims, in bytes for each character of the token. */
+  private static final int CACHE_BYTES_PER_CHARACTER = 4;
 
   private final InstantSource clock;
   private final DefaultJWTClaimsVerifier<?> claimsVerifier;
@@ -53,8 +54,9 @@ public final class TokenVerifier implements AutoCloseable {
   private final ExecutorService pool;
   private final Cache<String, Verification.Valid> validTokens =
       CacheBuilder.newBuilder()
-          .maximumWeight(Math.min(MAX_CACHED_BYTES, Runtime.getRuntime().maxMemory() / 128))
-          .<String, Verification.Valid>weigher((token, _) -> token.length())
+          .maximumWeight(ProcessMemory.TOKEN_CACHE_BYTES)
+          .<String, Verification.Valid>weigher(
+              (token, _) -> CACHE_BYTES_PER_CHARACTER * token.length())
           .build();
 
   /** Reads {@code jwksFile}, or throws an exception that says why it is invalid. */

@@ -74,6 +74,11 @@ public final class Clients {
     history = new HistoryChecker(testCell, scenario.startsFinalized());
   }
 
+  /** Makes every node hold subscriptions from now on. */
+  public void startSubscriptions() {
+    invariants.add(new SubscriptionWorkload(world, scenario, generator, history));
+  }
+
   /** Calls {@code listener} in the task in which a node receives an attempt. */
   public void setAttemptListener(Consumer<NodeProcess> listener) {
     attemptListener = listener;

@@ -48,8 +48,12 @@ final class OperationGenerator {
     return cells;
   }
 
+  CellName drawCell() {
+    return cells.get((int) random.nextLogUniform(1, cells.size()) - 1);
+  }
+
   Operation drawOperation() {
-    CellName cell = cells.get((int) random.nextLogUniform(1, cells.size()) - 1);
+    CellName cell = drawCell();
     Operation.Kind kind = drawKind();
     return random.nextBoolean(load.keylessFraction())
         ? createOperation(cell, kind, "")

@@ -70,6 +70,8 @@ public record Scenario(
     OWNERSHIP,
     /** Operator actions only. No request may fail. */
     FAULT_FREE,
+    /** The faults of one of the four modes above, while every node holds subscriptions. */
+    SUBSCRIPTIONS,
     /** One object is deleted, truncated or has a flipped bit. */
     CORRUPTION,
     /** The faults of {@link #MIXED}, with cells that use alarms, messages and deletion. */
@@ -94,6 +96,11 @@ public record Scenario(
       double keylessFraction) {}
 
   public static Scenario drawScenario(Mode mode, SeededRandom random) {
+    if (mode == Mode.SUBSCRIPTIONS) {
+      Mode faultMode =
+          random.pickElement(List.of(Mode.MIXED, Mode.FENCING, Mode.OWNERSHIP, Mode.FAULT_FREE));
+      return drawScenario(random.applyFocus(Choice.ONLY_ZOMBIE, Mode.FENCING, faultMode), random);
+    }
     var load =
         new Load(
             (int) random.nextLogUniform(1, 48),

@@ -49,6 +49,9 @@ final class SubscriptionGroup {
   /** Whether two application versions have given subscribers different results of one version. */
   private boolean hasDivergentResults;
 
+  /** The arrival of the first subscriber in {@code awaitingNextRead}. */
+  private long waitStartNanos;
+
   private boolean isClosed;
 
   SubscriptionGroup(ClientRequest query, MemoryPool memory, long nowNanos) {
@@ -64,7 +67,10 @@ final class SubscriptionGroup {
         /* minAvailableBytes= */ 0);
   }
 
-  void addSubscriber(Subscriber subscriber) {
+  void addSubscriber(Subscriber subscriber, long nowNanos) {
+    if (awaitingNextRead.isEmpty()) {
+      waitStartNanos = nowNanos;
+    }
     awaitingNextRead.add(subscriber);
   }
 
@@ -90,10 +96,13 @@ final class SubscriptionGroup {
     return latestResult == null ? 0 : latestResult.getVersion();
   }
 
-  void startRead() {
+  /** Returns for how long the subscribers of the new read have already waited. */
+  long startRead(long nowNanos) {
+    long waitedNanos = awaitingNextRead.isEmpty() ? 0 : nowNanos - waitStartNanos;
     isReading = true;
     awaitingCurrentRead.addAll(awaitingNextRead);
     awaitingNextRead.clear();
+    return waitedNanos;
   }
 
   /** Passes {@code result} to the active subscribers, unless it is outdated or unchanged. */

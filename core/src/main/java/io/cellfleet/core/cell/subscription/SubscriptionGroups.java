@@ -92,7 +92,7 @@ public final class SubscriptionGroups {
     }
     SubscriptionGroup group =
         groupsByQuery.computeIfAbsent(query.request(), _ -> createGroup(query));
-    group.addSubscriber(subscriber);
+    group.addSubscriber(subscriber, scope.readNanos());
     if (group.tryReserveMemory(/* resultBytes= */ 0)) {
       scope.runGuarded(() -> readIfNeeded(group));
     } else {
@@ -127,11 +127,12 @@ public final class SubscriptionGroups {
     if (group.isClosed() || group.isReading || !isNeeded) {
       return;
     }
-    group.startRead();
+    // The wait for an earlier read counts toward this one's deadline.
+    long waitedNanos = group.startRead(startNanos);
     group.nextReadNanos = startNanos + MIN_READ_INTERVAL.toNanos();
     scope.spawn(
         router
-            .routeClientRequest(group.query, /* waitedNanos= */ 0)
+            .routeClientRequest(group.query, waitedNanos)
             .thenAccept(response -> finishRead(group, startNanos, response.outcome())));
   }
 
