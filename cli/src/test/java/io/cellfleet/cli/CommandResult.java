@@ -30,7 +30,11 @@ record CommandResult(int exitCode, String stdout, String stderr) {
       Map<String, String> environment, List<String> restartCommand, String... flags) {
     return runCommand(
         environment,
-        Stream.of(List.of("rollout", "--json"), List.of(flags), List.of("--"), restartCommand)
+        Stream.of(
+                List.of("rollout", "--json", "--record-dir=target/rollout-records"),
+                List.of(flags),
+                List.of("--"),
+                restartCommand)
             .flatMap(List::stream)
             .toArray(String[]::new));
   }

@@ -39,13 +39,17 @@ class OperatorCommandsIT {
 
     CommandResult stopped =
         runRollout("v2", nodeId -> fleet.restartNode(nodeId, nodeId.equals("n2") ? "v1" : "v2"));
+    String stoppedStatus = fleet.runCommand("status").stdout();
     CommandResult resumed = runRollout("v2", nodeId -> fleet.restartNode(nodeId, "v2"));
 
     assertThat(stopped.stderr()).contains("n2 runs version 'v1', expected 'v2'");
     assertThat(stopped.exitCode()).isEqualTo(1);
+    assertThat(stoppedStatus).contains("Rollout to v2: stopped, 1 of 3 nodes replaced, at n2");
     assertThat(resumed.exitCode()).as(resumed.stderr()).isZero();
     assertThat(resumed.stdout()).contains("\"restarted\":[\"n2\",\"n0\"]", "\"skipped\":[\"n1\"]");
-    assertThat(fleet.runCommand("status").stdout()).contains("Nodes: 3 on v2");
+    assertThat(fleet.runCommand("status").stdout())
+        .contains("Nodes: 3 on v2")
+        .doesNotContain("Rollout to");
   }
 
   @Test

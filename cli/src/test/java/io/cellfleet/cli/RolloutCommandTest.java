@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.net.httpserver.HttpExchange;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -33,7 +35,8 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Runs {@code rollout} against a stub of a fleet of five nodes. */
@@ -52,6 +55,12 @@ class RolloutCommandTest {
   private volatile Runnable viewListener = () -> {};
   @AutoClose private StubServer server;
 
+  /** False for nodes of 60a4fa4, which have no route for the record. */
+  private volatile boolean storesRecord = true;
+
+  private JsonNode rolloutObject =
+      JsonMapper.shared().readTree("{\"etag\": \"\", \"document\": null}");
+
   @BeforeEach
   void startServer() throws IOException {
     IntStream.range(0, 5).forEach(index -> startNode("n" + index, "v1"));
@@ -59,7 +68,20 @@ class RolloutCommandTest {
     addRoutes();
   }
 
+  private synchronized StubServer.Response serveRolloutObject(HttpExchange exchange) {
+    if (!storesRecord || nodes.isEmpty()) {
+      return new StubServer.Response(storesRecord ? 503 : 404, "{}");
+    }
+    if (JsonMapper.shared().readTree(exchange.getRequestBody()) instanceof ObjectNode update
+        && update.get("etag").equals(rolloutObject.get("etag"))) {
+      rolloutObject = update.put("etag", UUID.randomUUID().toString());
+    }
+    return new StubServer.Response(200, rolloutObject.toString());
+  }
+
   private void addRoutes() {
+    server.addRoute("/v1/fleet/rollout", this::serveRolloutObject);
+    server.addRoute("/v1/rollout", this::serveRolloutObject);
     server.addRoute(
         "/v1/fleet",
         _ -> {
@@ -455,9 +477,6 @@ class RolloutCommandTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A failed stop can still take effect",
-      withExceptions = AssertionError.class)
   void surgeRollbackLeavesNoExtraNodeAfterStopThatFailedTwice() {
     List<String> command = createCommand("stop n1 v2", RolloutCommandTest::failCommand);
 
@@ -469,8 +488,11 @@ class RolloutCommandTest {
 
   @Test
   void resumedSurgeSkipsListedNodeThatItHasReplaced() {
-    startNode("web-1-v2", "v2");
-    startNode("web-2-2027-01-08", "2027-01-08");
+    List.of("web-1", "web-2", "web-3").forEach(id -> startNode(id + "-2027-01-08", "2027-01-08"));
+    for (String nodeId : List.of("web-1-2027-01-08", "web-3-2027-01-08")) {
+      assertOutcome(runRollout(createCommand(), "--surge=1", "--node-ids=" + nodeId), null);
+    }
+    actions.clear();
 
     CommandResult result =
         runRollout(createCommand(), "--surge=1", "--node-ids=web-1-2027-01-08,web-2-2027-01-08");
@@ -519,11 +541,11 @@ class RolloutCommandTest {
   void surgeReplacesStoppedNodeWhoseIdExtendsAnother() {
     startNode("shop-v2", "v2");
 
-    assertThat(runRollout(createCommand(), "--surge=1", "--node-ids=shop-v1,shop-2").stderr())
-        .contains("shop-v2 could be the successor of both shop-v1 and shop-2");
-    assertThat(runRollout(createCommand(), "--surge=1", "--node-ids=shop-2-v1").exitCode())
-        .isZero();
-    assertThat(actions).containsExactly("start shop-2-v1-v2 v2", "stop shop-2-v1 v2");
+    assertOutcome(runRollout(createCommand(), "--surge=1", "--node-ids=shop-2-v1,shop-2"), null);
+
+    assertThat(actions)
+        .containsExactly(
+            "start shop-2-v1-v2 v2", "stop shop-2-v1 v2", "start shop-2-v2 v2", "stop shop-2 v2");
   }
 
   @Test
@@ -617,11 +639,8 @@ class RolloutCommandTest {
     assertOutcome(result, expectedReason);
   }
 
-  /** A marker belongs to one command, so another command line stands for another machine. */
+  /** A local record belongs to one command, so another command line stands for another machine. */
   @Test
-  @ExpectedToFail(
-      value = "A process without a lease is invisible",
-      withExceptions = AssertionError.class)
   void surgeResumedElsewhereStopsSuccessorThatHasNoLeaseYet() {
     runRollout(
         createCommand("start n1-v2 v2", RolloutCommandTest::failCommand),
@@ -631,7 +650,69 @@ class RolloutCommandTest {
 
     runRollout(createCommand(), "--surge=1", "--node-ids=n1");
 
-    assertThat(actions.get(1)).isNotEqualTo("start n1-v2 v2");
+    assertThat(actions)
+        .containsExactly("start n1-v2 v2", "stop n1-v2 v2", "start n1-v2 v2", "stop n1 v2");
+  }
+
+  @Test
+  void resumesSurgeFromLocalRecordWhileNoNodeStoresIt() {
+    storesRecord = false;
+    List<String> command =
+        createCommand(
+            "start n1-v2 v2",
+            () -> {
+              checkState(actions.size() > 1, "The first start fails");
+              startNode("n1-v2", "v2");
+              storesRecord = true;
+            });
+    assertOutcome(runRollout(command, "--surge=1", "--node-ids=n1"), "exited with code");
+
+    assertOutcome(runRollout(command, "--surge=1", "--node-ids=n1"), null);
+
+    assertThat(actions)
+        .containsExactly("start n1-v2 v2", "stop n1-v2 v2", "start n1-v2 v2", "stop n1 v2");
+    assertThat(rolloutObject.at("/document/record/state").asString()).isEqualTo("partial");
+  }
+
+  @Test
+  void stopsWithoutRollbackOnceAnotherRolloutHasStarted() {
+    List<String> command =
+        createCommand(
+            "restart n1 v2",
+            () -> {
+              startNode("n1", "v2");
+              runRollout(createCommand(), "--to-version=v3", "--node-ids=n4");
+            });
+
+    assertOutcome(runRollout(command, "--rollback"), "another rollout has started");
+    assertThat(actions).containsExactly("restart n1 v2", "restart n4 v3");
+  }
+
+  @Test
+  void manualRollbackRestartsNodeWhoseRestartMayStillTakeEffect() {
+    runRollout(createCommand("restart n1 v2", RolloutCommandTest::failCommand));
+
+    assertOutcome(runRollout(createCommand(), "--to-version=v1"), null);
+    assertThat(actions).containsExactly("restart n1 v2", "restart n1 v1");
+  }
+
+  @Test
+  void rollsBackFixToVersionBeforeStoppedDeploy() {
+    runRollout(createCommand(), "--node-ids=n1,n2,n3");
+
+    assertOutcome(
+        runRollout(createCommand(), "--to-version=faulty", "--rollback"), "Rolled back to v1");
+  }
+
+  @Test
+  void ignoresRecordOfVersionsThatFleetHasLeft() {
+    runRollout(createCommand("restart n2 v2", RolloutCommandTest::failCommand));
+    nodes.keySet().forEach(nodeId -> startNode(nodeId, "v7"));
+
+    assertOutcome(
+        runRollout(createCommand("restart n2 v2", RolloutCommandTest::failCommand), "--rollback"),
+        "Rolled back to v7");
+    assertThat(listVersions()).containsOnly("v7");
   }
 
   @Test
@@ -679,9 +760,8 @@ class RolloutCommandTest {
   }
 
   @ParameterizedTest(name = "{0} failures")
-  @CsvSource({"1, 5, Rolled back to v1", "2, 6, n1 remains as an extra node"})
-  void surgeRollbackRepeatsStopThatHadNoEffect(
-      int failureCount, int expectedNodeCount, String expectedMessage) {
+  @CsvSource({"1, n1-v1", "2, n1"})
+  void surgeRollbackRepeatsStopThatHadNoEffect(int failureCount, String expectedNodeId) {
     List<String> command =
         createCommand(
             "stop n1 v2",
@@ -694,8 +774,9 @@ class RolloutCommandTest {
 
     CommandResult result = runRollout(command, "--rollback", "--surge=1");
 
-    assertThat(result.stderr()).contains(expectedMessage);
-    assertThat(listVersions()).hasSize(expectedNodeCount).containsOnly("v1");
+    assertThat(result.stderr()).contains("Rolled back to v1");
+    assertThat(listVersions()).containsOnly("v1");
+    assertThat(nodes).containsOnlyKeys("n0", expectedNodeId, "n2", "n3", "n4");
   }
 
   @Test
@@ -1075,9 +1156,6 @@ class RolloutCommandTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A version whose only node has restarted counts as the newer one",
-      withExceptions = AssertionError.class)
   void revertsResumedDeployAfterLastOldNodeRestarts() {
     runFailingRolloutAfterLastOldNodeRestarts("v2", "restart n0 v2");
 
@@ -1085,9 +1163,6 @@ class RolloutCommandTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A version whose only node has restarted counts as the newer one",
-      withExceptions = AssertionError.class)
   void doesNotRevertManualRollbackAfterLastOldNodeRestarts() {
     runFailingRolloutAfterLastOldNodeRestarts("v1", "restart n1 v1");
 
@@ -1096,10 +1171,11 @@ class RolloutCommandTest {
 
   /** The fleet ran v1 first, but n0 has restarted and had no peer from which to inherit a date. */
   private void runFailingRolloutAfterLastOldNodeRestarts(String version, String failingAction) {
-    nodes.keySet().retainAll(Set.of("n0"));
+    nodes.keySet().retainAll(Set.of("n0", "n1", "n2"));
+    assertOutcome(runRollout(createCommand(), "--node-ids=n1,n2"), null);
+    actions.clear();
     nodes.get("n0").put("versionStartDateSeconds", 30);
     for (String nodeId : List.of("n1", "n2")) {
-      startNode(nodeId, "v2");
       nodes.get(nodeId).put("versionStartDateSeconds", 20);
     }
     runRollout(

@@ -22,6 +22,8 @@ import io.cellfleet.core.cluster.membership.ApplicationCheck;
 import io.cellfleet.core.operations.backup.BackupRequestStore;
 import io.cellfleet.core.operations.rollout.GateDecision;
 import io.cellfleet.core.operations.rollout.GateQuery;
+import io.cellfleet.core.operations.rollout.RolloutObject;
+import io.cellfleet.core.operations.rollout.RolloutObjectStore;
 import io.cellfleet.core.operations.version.StartupVersionCheck;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
@@ -80,6 +82,7 @@ public final class FleetNode implements Node {
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  private final RolloutObjectStore rolloutStore;
   private @Nullable SuccessionCheck successionCheck;
   private @Nullable Incarnation incarnation;
 
@@ -110,6 +113,8 @@ public final class FleetNode implements Node {
     this.clock = new StoreClock(scope);
     this.history = ProcessHistory.createEmpty(scope, clock);
     this.rejoinBackoff = new RejoinBackoff(scope);
+    this.rolloutStore =
+        new RolloutObjectStore(new Bucket(scope, environment.store(), clock, counters));
   }
 
   /**
@@ -288,6 +293,20 @@ public final class FleetNode implements Node {
   @Override
   public RestoreRecordStore getRestoreRecords() {
     return new RestoreRecordStore(new Bucket(scope, environment.store(), clock, counters));
+  }
+
+  @Override
+  public CompletableFuture<Optional<RolloutObject>> readRolloutObject() {
+    return incarnation == null
+        ? completedFuture(Optional.empty())
+        : scope.limitWait(rolloutStore.readObject(), FLEET_QUERY_TIMEOUT, Optional.empty());
+  }
+
+  @Override
+  public CompletableFuture<Optional<RolloutObject>> writeRolloutObject(RolloutObject update) {
+    return incarnation == null
+        ? completedFuture(Optional.empty())
+        : scope.limitWait(rolloutStore.writeObject(update), FLEET_QUERY_TIMEOUT, Optional.empty());
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.cellfleet.core.cell.subscription.Subscriber;
 import io.cellfleet.core.cell.subscription.Subscription;
 import io.cellfleet.core.operations.rollout.GateDecision;
 import io.cellfleet.core.operations.rollout.GateQuery;
+import io.cellfleet.core.operations.rollout.RolloutObject;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ClusterVersionStatus;
@@ -124,6 +125,19 @@ public interface Node {
 
   /** Returns the access to the bucket's record of restores. */
   RestoreRecordStore getRestoreRecords();
+
+  /** Returns the bucket's record of rollouts, or nothing if this node cannot read it in time. */
+  default CompletableFuture<Optional<RolloutObject>> readRolloutObject() {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  /**
+   * Writes the record of rollouts if it still has the ETag of {@code update}. Returns it as it is
+   * afterwards, or nothing if the outcome is unknown.
+   */
+  default CompletableFuture<Optional<RolloutObject>> writeRolloutObject(RolloutObject update) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
 
   NodeReport getReport();
 

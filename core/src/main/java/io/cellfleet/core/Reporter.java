@@ -39,7 +39,7 @@ import java.util.stream.Stream;
 /** Describes an incarnation, and the fleet as it sees it, for operators and clients. */
 final class Reporter {
   /** Any number of dashboards cost the fleet one round of calls in this time. */
-  private static final Duration FLEET_REFRESH_INTERVAL = Duration.ofMillis(500);
+  private static final Duration FLEET_REFRESH_INTERVAL = Duration.ofMillis(200);
 
   private final TaskScope scope;
   private final NodeConfig config;

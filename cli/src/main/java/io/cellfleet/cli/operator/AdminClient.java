@@ -31,6 +31,9 @@ public final class AdminClient {
   /** Whether the next node may be drained, and if not, why. */
   public record RolloutGate(boolean open, List<String> reasons, List<String> regressions) {}
 
+  /** The bucket's record of rollouts. If it is absent, {@code etag} is empty. */
+  public record RolloutObject(String etag, JsonNode document) {}
+
   public static final String RESTORE_STATUS_PATH = "/v1/restore/status";
 
   private static final Supplier<HttpClient> DEFAULT_HTTP_CLIENT =
@@ -79,6 +82,26 @@ public final class AdminClient {
         : parseMessage(parseResult(response, "record").path("record"), RestoreRecord.parser());
   }
 
+  RolloutObject getRolloutObject() {
+    return parseRolloutObject(sendRequest("GET", "/v1/fleet/rollout"));
+  }
+
+  /** Writes if the object still has the ETag of {@code update}, and returns it as it then is. */
+  RolloutObject putRolloutObject(RolloutObject update) {
+    String body = JsonMapper.shared().writeValueAsString(update);
+    return parseRolloutObject(
+        sendRequest(
+            "PUT",
+            "/v1/rollout",
+            Map.of("Content-Type", "application/json"),
+            HttpRequest.BodyPublishers.ofString(body)));
+  }
+
+  private static RolloutObject parseRolloutObject(HttpResponse<String> response) {
+    JsonNode body = parseResult(response, "etag");
+    return new RolloutObject(body.path("etag").asString(), body.path("document"));
+  }
+
   ClusterVersionView finalizeClusterVersion() {
     return JsonMapper.shared()
         .treeToValue(
@@ -92,9 +115,18 @@ public final class AdminClient {
   }
 
   /** {@code parameters} is empty, or further query parameters that each start with an ampersand. */
-  RolloutGate getRolloutGate(int maxUnavailable, String parameters) {
+  RolloutGate getRolloutGate(int maxUnavailable, boolean allowStarting, String parameters) {
     HttpResponse<String> response =
-        sendRequest("GET", "/v1/fleet/rollout-gate?maxUnavailable=" + maxUnavailable + parameters);
+        sendRequest(
+            "GET",
+            "/v1/fleet/rollout-gate?maxUnavailable="
+                + maxUnavailable
+                + (allowStarting ? "&allowStarting=true" : "")
+                + parameters);
+    if (allowStarting && response.statusCode() == 400) {
+      // A node of 60a4fa4 does not have the parameter.
+      return getRolloutGate(maxUnavailable, /* allowStarting= */ false, parameters);
+    }
     JsonNode reasons = parseBody(response).path("reasons");
     boolean open = response.statusCode() == 200;
     if (!open && reasons.isEmpty()) {

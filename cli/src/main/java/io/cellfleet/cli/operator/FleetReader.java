@@ -3,12 +3,14 @@ package io.cellfleet.cli.operator;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.ErrorReporter;
 import io.cellfleet.cli.operator.AdminClient.RolloutGate;
+import io.cellfleet.cli.operator.AdminClient.RolloutObject;
 import io.cellfleet.core.operations.restore.RestoreRecordWriter;
 import io.cellfleet.core.storage.restore.RestoreRecordStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Reads the fleet through one of several nodes, and prefers one that is ready. Not thread-safe. */
 public final class FleetReader {
@@ -63,14 +65,40 @@ public final class FleetReader {
     return clients.getFirst().finalizeClusterVersion();
   }
 
+  /** Returns nothing if no node can read the object, as no node of 60a4fa4 can. */
+  public Optional<RolloutObject> findRolloutObject() {
+    try {
+      return Optional.of(callAnyNode(AdminClient::getRolloutObject));
+    } catch (CommandException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Throws {@link CommandException} if no node confirms the outcome of the conditional write. */
+  public RolloutObject putRolloutObject(RolloutObject update) {
+    return callAnyNode(client -> client.putRolloutObject(update));
+  }
+
+  private <T> T callAnyNode(Function<AdminClient, T> call) {
+    List<String> errors = new ArrayList<>();
+    for (AdminClient client : clients) {
+      try {
+        return call.apply(client);
+      } catch (CommandException failure) {
+        errors.add(ErrorReporter.describeFailure(failure));
+      }
+    }
+    throw new CommandException(String.join("; ", errors));
+  }
+
   public PortProbe createPortProbe() {
     return clients.getFirst().createPortProbe();
   }
 
   /** Asks the node that gave the latest view. A gate that cannot be read is reported as closed. */
-  public RolloutGate getRolloutGate(int maxUnavailable, String parameters) {
+  public RolloutGate getRolloutGate(int maxUnavailable, boolean allowStarting, String parameters) {
     try {
-      return clients.getFirst().getRolloutGate(maxUnavailable, parameters);
+      return clients.getFirst().getRolloutGate(maxUnavailable, allowStarting, parameters);
     } catch (CommandException failure) {
       return new RolloutGate(false, List.of(ErrorReporter.describeFailure(failure)), List.of());
     }

@@ -6,38 +6,45 @@ import com.google.common.base.Stopwatch;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.operator.AdminClient.RolloutGate;
 import io.cellfleet.cli.operator.FleetReader;
+import io.cellfleet.cli.rollout.ActionPlanner.GateCheck;
 import java.net.URLEncoder;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Polls the rollout gate for one rollout, and decides when to stop waiting. Not thread-safe. */
 final class GatePoller {
-  private final Rollout.Settings settings;
+  private final RolloutSettings settings;
   private final FleetReader client;
   private final String parameters;
   private final Consumer<String> progressHandler;
   private final Stopwatch closedTime = Stopwatch.createUnstarted();
   private final Stopwatch regressionTime = Stopwatch.createUnstarted();
 
-  GatePoller(Rollout.Settings settings, FleetReader client, Consumer<String> progressHandler) {
+  GatePoller(
+      RolloutSettings settings,
+      boolean allowRegressions,
+      FleetReader client,
+      Consumer<String> progressHandler) {
     this.settings = settings;
     this.client = client;
     this.progressHandler = progressHandler;
     parameters =
         "&toVersion=%s&allowRegressions=%b&allowDowntime="
-            .formatted(URLEncoder.encode(settings.version(), UTF_8), settings.allowRegressions());
+            .formatted(URLEncoder.encode(settings.version(), UTF_8), allowRegressions);
   }
 
   /**
    * Returns whether the gate is open. Throws {@link CommandException} once a regression has lasted
    * for the observation period, or the gate has been closed for its timeout.
-   *
-   * @param stopsReadyNode false if the next command cannot stop the last ready node
    */
-  boolean pollGate(boolean stopsReadyNode) {
-    boolean allowDowntime = settings.allowDowntime() || !stopsReadyNode;
-    return evaluateGate(
-        client.getRolloutGate(settings.maxUnavailable(), parameters + allowDowntime));
+  boolean pollGate(GateCheck check) {
+    boolean allowDowntime = settings.allowDowntime() || check == GateCheck.ALLOW_DOWNTIME;
+    return check == GateCheck.NONE
+        || evaluateGate(
+            client.getRolloutGate(
+                settings.maxUnavailable(),
+                /* allowStarting= */ settings.isSurge(),
+                parameters + allowDowntime));
   }
 
   /** Like {@link #pollGate}, but for a gate that the caller knows to be closed. */

@@ -41,7 +41,7 @@ final class RolloutAction {
 
   private final Kind kind;
   private final String nodeId;
-  private final Rollout.Settings settings;
+  private final RolloutSettings settings;
   private final FleetView initialFleet;
   private final Path outputFile;
   private final Process process;
@@ -52,7 +52,7 @@ final class RolloutAction {
       Kind kind,
       String nodeId,
       String replacedNodeId,
-      Rollout.Settings settings,
+      RolloutSettings settings,
       FleetView initialFleet)
       throws IOException {
     this.kind = kind;
@@ -123,7 +123,6 @@ final class RolloutAction {
 
   private Outcome createSuccess() {
     outputFile.toFile().deleteOnExit();
-    StartMarker.forNode(nodeId, settings.command()).deleteFile();
     return new Outcome.Succeeded(stopwatch.elapsed());
   }
 

@@ -3,7 +3,9 @@ package io.cellfleet.cli.rollout;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.operator.FleetOptions;
 import io.cellfleet.cli.operator.FleetReader;
+import io.cellfleet.cli.operator.FleetView;
 import io.cellfleet.cli.operator.Output;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,6 +98,13 @@ public final class RolloutCommand implements Runnable {
           "Start each node's successor under a new id before stopping it, up to COUNT ahead. COMMAND must follow ROLLOUT_ACTION.")
   private int surgeCount;
 
+  @Option(
+      names = "--record-dir",
+      paramLabel = "DIRECTORY",
+      defaultValue = "${sys:user.home}/.cache/cellfleet",
+      description = "Holds the rollout's record while no --admin node can store it in the bucket.")
+  private Path recordDirectory;
+
   @Mixin private FleetOptions options;
   @Mixin private Output output;
 
@@ -128,7 +137,7 @@ public final class RolloutCommand implements Runnable {
       }
     }
     var settings =
-        new Rollout.Settings(
+        new RolloutSettings(
             version,
             nodeIds,
             command,
@@ -138,17 +147,19 @@ public final class RolloutCommand implements Runnable {
             observationPeriod,
             surgeCount,
             allowRegressions,
-            allowDowntime,
-            /* failedNodeIds= */ List.of(),
-            /* isRollback= */ false);
+            allowDowntime);
     FleetReader client = options.createClient();
-    var rollout = new Rollout(settings, client, client.getFleet(), output::printProgress);
+    FleetView fleet = client.getFleet();
+    var keeper = new RecordKeeper(client, recordDirectory, command, output::printProgress);
+    RolloutRecord record = RecordPlanner.createRecord(settings, fleet, keeper.loadRecord(fleet));
+    var rollout = new Rollout(settings, record, fleet, client, keeper, output::printProgress);
     Rollout.Result result = rollout.run();
-    if (rollback && result.stopReason() != null) {
+    if (rollback && result.stopReason() != null && !keeper.isSuperseded()) {
       output.printProgress("Stopped: " + result.stopReason());
       result =
           result.appendToStopReason(
-              Rollback.revertRollout(rollout, settings, client, output::printProgress));
+              new Rollback(settings, client, keeper, output::printProgress)
+                  .revertRollout(rollout.getRecord(), rollout.getLatestFleet()));
     }
     output.printResult(
         result,

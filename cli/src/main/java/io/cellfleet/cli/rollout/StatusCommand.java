@@ -8,9 +8,13 @@ import io.cellfleet.cli.operator.FleetOptions;
 import io.cellfleet.cli.operator.FleetReader;
 import io.cellfleet.cli.operator.FleetView;
 import io.cellfleet.cli.operator.Output;
+import io.cellfleet.cli.rollout.RolloutRecord.NodeProgress;
+import io.cellfleet.cli.rollout.RolloutRecord.Phase;
+import io.cellfleet.cli.rollout.RolloutRecord.State;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -32,6 +36,7 @@ public final class StatusCommand implements Runnable {
       List<String> problems,
       ClusterVersionView clusterVersion,
       RolloutGate rolloutGate,
+      @Nullable StoredRollout rollout,
       @Nullable String unfinishedRestore) {}
 
   @Mixin private FleetOptions options;
@@ -42,7 +47,11 @@ public final class StatusCommand implements Runnable {
     FleetReader client = options.createClient();
     FleetView fleet = client.getFleet();
     List<FleetView.Node> nodes = fleet.nodes();
-    RolloutGate gate = client.getRolloutGate(1, "");
+    RolloutGate gate = client.getRolloutGate(1, /* allowStarting= */ false, "");
+    Optional<StoredRollout> rollout =
+        client
+            .findRolloutObject()
+            .flatMap(object -> StoredRollout.parseDocument(object.document()));
     Optional<String> restore = client.describeUnfinishedRestore();
     output.printResult(
         new FleetStatus(
@@ -51,6 +60,7 @@ public final class StatusCommand implements Runnable {
             fleet.problems(),
             fleet.clusterVersion(),
             gate,
+            rollout.orElse(null),
             restore.orElse(null)),
         formatNodes(fleet)
             + "\n\n"
@@ -60,6 +70,7 @@ public final class StatusCommand implements Runnable {
             + "\n"
             + Output.escapeText(fleet.formatClusterVersion())
             + "\n"
+            + rollout.map(stored -> formatRollout(stored, nodes)).orElse("")
             + formatRolloutGate(gate, fleet));
 
     List<String> unreachable =
@@ -169,6 +180,32 @@ public final class StatusCommand implements Runnable {
         .stream()
         .map(version -> version.getValue() + " on " + Output.escapeText(version.getKey()))
         .collect(Collectors.joining(", ", "Nodes: ", ""));
+  }
+
+  /** Returns nothing for a rollout that has reached every node without a failure. */
+  private static String formatRollout(StoredRollout stored, List<FleetView.Node> nodes) {
+    RolloutRecord record = stored.record();
+    if (record.state() == State.COMPLETE
+        || (record.state() != State.STOPPED
+            && nodes.stream().allMatch(node -> node.appVersion().equals(record.toVersion())))) {
+      return "";
+    }
+    String replacing =
+        record.listNodes(Phase.REPLACING).stream()
+            .map(NodeProgress::nodeId)
+            .collect(Collectors.joining(", "));
+    return Output.escapeText(
+            "%s to %s: %s, %d of %d nodes replaced%s, as of %s%s"
+                .formatted(
+                    record.rollback() ? "Rollback" : "Rollout",
+                    record.toVersion(),
+                    record.state().name().toLowerCase(Locale.ROOT),
+                    record.listNodes(Phase.DONE).size(),
+                    record.listReplacements().size(),
+                    replacing.isEmpty() ? "" : ", at " + replacing,
+                    stored.updateTime(),
+                    record.stopReason() == null ? "" : ": " + record.stopReason()))
+        + "\n";
   }
 
   private static String formatRolloutGate(RolloutGate gate, FleetView fleet) {

@@ -1,10 +1,6 @@
 package io.cellfleet.cli.rollout;
 
 import io.cellfleet.cli.operator.FleetView;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -46,71 +42,13 @@ final class SuccessorIds {
         .filter(node -> node.isReachable() && !node.isLeaving() && mayRunVersion(node, version));
   }
 
-  /**
-   * Returns the id of the node into which an earlier surge has drained {@code nodeId}. A stopped
-   * node reports no version, so unless its id ends with that of a running node, any suffix may be
-   * the one that the surge replaced. A rollback resumes no surge.
-   */
-  static Optional<String> findCompletedSuccessor(
-      String nodeId, Rollout.Settings settings, FleetView fleet) {
-    if (settings.surgeCount() == 0 || settings.isRollback() || fleet.findNode(nodeId).isPresent()) {
-      return Optional.empty();
-    }
-    int minBaseLength =
-        fleet.nodes().stream()
-            .map(node -> formatSuffix(node.appVersion()))
-            .filter(nodeId::endsWith)
-            .mapToInt(suffix -> nodeId.length() - suffix.length())
-            .min()
-            .orElse(0);
-    for (int end = nodeId.length();
-        end > 0 && end >= minBaseLength;
-        end = nodeId.lastIndexOf('-', end - 1)) {
-      String baseId = nodeId.substring(0, end);
-      String successorId = baseId + formatSuffix(settings.version());
-      if ((baseId.equals(nodeId) || !settings.nodeIds().contains(baseId))
-          && findRunningSuccessor(successorId, settings.version(), fleet).isPresent()) {
-        return Optional.of(successorId);
-      }
-    }
-    return Optional.empty();
-  }
-
-  /** Describes each node of {@code nodeIds} that would get no successor of its own. */
-  static List<String> listConflicts(
-      List<String> nodeIds, Rollout.Settings settings, FleetView fleet) {
-    String version = settings.version();
-    List<String> conflicts = new ArrayList<>();
-    Map<String, String> nodeIdsBySuccessor = new HashMap<>();
-    for (String nodeId : nodeIds) {
-      if (fleet.findNode(nodeId).filter(node -> node.appVersion().equals(version)).isPresent()) {
-        continue;
-      }
-      String successorId =
-          findCompletedSuccessor(nodeId, settings, fleet)
-              .orElseGet(() -> buildSuccessorId(nodeId, version, fleet));
-      String otherId = nodeIdsBySuccessor.putIfAbsent(successorId, nodeId);
-      if (otherId != null && !otherId.equals(nodeId)) {
-        conflicts.add(
-            "%s could be the successor of both %s and %s; list only one of them in --node-ids"
-                .formatted(successorId, otherId, nodeId));
-      }
-      if (fleet.findNode(successorId).filter(node -> !mayRunVersion(node, version)).isPresent()) {
-        conflicts.add(
-            "the successor of %s would have the id %s, but that node runs another version than %s"
-                .formatted(nodeId, successorId, version));
-      }
-    }
-    return conflicts;
-  }
-
   /** Replaces each character of {@code version} that {@code --node-id} refuses. */
   private static String formatSuffix(String version) {
     return "-" + version.replaceAll("[^A-Za-z0-9._-]", "_");
   }
 
   /** A node reports no version until its first lease is written. */
-  private static boolean mayRunVersion(FleetView.Node node, String version) {
+  static boolean mayRunVersion(FleetView.Node node, String version) {
     return node.appVersion().isEmpty() || node.appVersion().equals(version);
   }
 }

@@ -18,7 +18,7 @@ final class UpgradedNodeMonitor {
   private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(2);
   private static final String INCARNATION_COUNTER = "incarnations_started";
 
-  private final Rollout.Settings settings;
+  private final RolloutSettings settings;
   private final Stopwatch unreadyTime = Stopwatch.createUnstarted();
   private final Stopwatch absentTime = Stopwatch.createUnstarted();
   private FleetView.Node monitored;
@@ -30,7 +30,7 @@ final class UpgradedNodeMonitor {
   /** Why the latest probe of {@link #verifyPort} has failed, or empty if it has succeeded. */
   private Optional<String> portProblem = Optional.empty();
 
-  UpgradedNodeMonitor(FleetView.Node monitored, Rollout.Settings settings) {
+  UpgradedNodeMonitor(FleetView.Node monitored, RolloutSettings settings) {
     this.monitored = monitored;
     this.settings = settings;
     setRunning(unreadyTime, !monitored.isReady());

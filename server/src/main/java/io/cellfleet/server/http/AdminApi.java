@@ -101,6 +101,10 @@ public final class AdminApi implements HttpApi {
           createEndpoint(FinalizationEndpoint::finalizeClusterVersion);
       case "/v1/fleet" ->
           createEndpoint(node -> node.describeFleet().thenCompose(this::encodeFleet));
+      case RolloutEndpoint.READ_PATH -> createEndpoint(RolloutEndpoint::readObject);
+      case RolloutEndpoint.WRITE_PATH ->
+          (Route.Endpoint)
+              body -> createEndpoint(node -> RolloutEndpoint.writeObject(node, body)).serve(body);
       case CellLookupEndpoint.PATH -> routeCellLookup(target.query());
       case "/v1/fleet/rollout-gate" -> routeRolloutGate(target.query());
       default ->
@@ -120,7 +124,10 @@ public final class AdminApi implements HttpApi {
     HttpMethod allowed =
         switch (path) {
           case "/v1/node/drain", FinalizationEndpoint.PATH, RestoreEndpoint.PATH -> HttpMethod.POST;
-          case RestoreEndpoint.SCHEMA_PATH, RestoreEndpoint.RECORD_PATH -> HttpMethod.PUT;
+          case RestoreEndpoint.SCHEMA_PATH,
+              RestoreEndpoint.RECORD_PATH,
+              RolloutEndpoint.WRITE_PATH ->
+              HttpMethod.PUT;
           default -> HttpMethod.GET;
         };
     HttpMethod method =

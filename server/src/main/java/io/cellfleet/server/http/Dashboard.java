@@ -29,17 +29,18 @@ import tools.jackson.databind.json.JsonMapper;
 public final class Dashboard {
   private static final String SCRIPT_TYPE = "text/javascript; charset=utf-8";
   private static final Map<String, String> CONTENT_TYPES =
-      Map.of(
-          "", "text/html; charset=utf-8",
-          "/dashboard/icon.svg", "image/svg+xml",
-          "/dashboard/style.css", "text/css; charset=utf-8",
-          "/dashboard/api.js", SCRIPT_TYPE,
-          "/dashboard/charts.js", SCRIPT_TYPE,
-          "/dashboard/format.js", SCRIPT_TYPE,
-          "/dashboard/lookup.js", SCRIPT_TYPE,
-          "/dashboard/main.js", SCRIPT_TYPE,
-          "/dashboard/outsider.js", SCRIPT_TYPE,
-          "/dashboard/tables.js", SCRIPT_TYPE);
+      Map.ofEntries(
+          Map.entry("", "text/html; charset=utf-8"),
+          Map.entry("/dashboard/icon.svg", "image/svg+xml"),
+          Map.entry("/dashboard/style.css", "text/css; charset=utf-8"),
+          Map.entry("/dashboard/api.js", SCRIPT_TYPE),
+          Map.entry("/dashboard/charts.js", SCRIPT_TYPE),
+          Map.entry("/dashboard/format.js", SCRIPT_TYPE),
+          Map.entry("/dashboard/lookup.js", SCRIPT_TYPE),
+          Map.entry("/dashboard/main.js", SCRIPT_TYPE),
+          Map.entry("/dashboard/outsider.js", SCRIPT_TYPE),
+          Map.entry("/dashboard/rollout.js", SCRIPT_TYPE),
+          Map.entry("/dashboard/tables.js", SCRIPT_TYPE));
 
   private final List<String> origins;
   private final String contentSecurityPolicy;

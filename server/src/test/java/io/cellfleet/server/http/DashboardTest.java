@@ -197,6 +197,19 @@ final class DashboardTest {
   }
 
   @Test
+  void showsProgressOfRollout() {
+    listeners.getFirst().node.rolloutJson =
+        """
+        {"updateTime": "2027-01-10T08:00:00Z", "record": {"toVersion": "<b>v2", "state": "running", "nodes": [
+          {"nodeId": "node-0", "phase": "skipped"}, {"nodeId": "node-1", "phase": "done"},
+          {"nodeId": "node-2", "phase": "replacing"}, {"nodeId": "node-3", "phase": "awaiting_drain"}]}}
+        """;
+    signIn(TOKEN);
+
+    waitForText("#rollout", "Rollout to <b>v2: running, 1 of 3 nodes replaced, at node-2, as of");
+  }
+
+  @Test
   void staysLiveWhileItsNodeRestartsAndMarksDataStaleWithoutAnyNode() throws IOException {
     signIn(TOKEN);
     waitForText("#connection", "Live from node-0");

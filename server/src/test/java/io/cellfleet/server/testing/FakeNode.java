@@ -18,6 +18,7 @@ import io.cellfleet.core.cell.subscription.Subscriber;
 import io.cellfleet.core.cell.subscription.Subscription;
 import io.cellfleet.core.operations.rollout.GateDecision;
 import io.cellfleet.core.operations.rollout.GateQuery;
+import io.cellfleet.core.operations.rollout.RolloutObject;
 import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
@@ -73,6 +74,7 @@ public final class FakeNode implements Node {
   public volatile long latestWaitedNanos;
   public volatile String state = "ready";
   public volatile boolean isLeaseConfirmed = true;
+  public volatile String rolloutJson = "null";
   public volatile List<String> gateReasons = List.of();
   public volatile List<NodeDescription> fleet = List.of();
   public volatile CompletableFuture<Void> fleetAvailable = completedFuture(null);
@@ -221,6 +223,11 @@ public final class FakeNode implements Node {
   @Override
   public RestoreRecordStore getRestoreRecords() {
     throw new UnsupportedOperationException("A FakeNode has no bucket");
+  }
+
+  @Override
+  public CompletableFuture<Optional<RolloutObject>> readRolloutObject() {
+    return completedFuture(Optional.of(new RolloutObject("", rolloutJson)));
   }
 
   @Override

@@ -43,6 +43,9 @@ export async function fetchCell(parameters) {
   return cell;
 }
 
+/** Returns the document that `cellfleet rollout` has stored last, or null. It comes from the bucket. */
+export const fetchRollout = async () => (await fetchJson(`${baseUrls[0]}v1/fleet/rollout`, TIMEOUT_MS)).document ?? null;
+
 /** Returns the report of the node that served the page, which has one even outside the fleet. */
 export const fetchOwnReport = () => fetchJson("v1/node", READY_NODE_TIMEOUT_MS);
 

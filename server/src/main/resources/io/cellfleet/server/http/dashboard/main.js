@@ -4,6 +4,7 @@ import { UnauthorizedError, fetchSnapshot, getToken, setToken } from "./api.js";
 import { computeStoreUtilization, interruptCharts, updateCharts } from "./charts.js";
 import { compareText, createElement, formatCount, formatTime, sumValues } from "./format.js";
 import { hideOutsiderNotice, showOutsiderNotice } from "./outsider.js";
+import { updateRollout } from "./rollout.js";
 import { describeState, getStateClass, getVersionClass, updateTables } from "./tables.js";
 
 const MIN_POLL_INTERVAL_MS = 1000;
@@ -27,6 +28,7 @@ async function pollFleet() {
     if (!document.hidden) {
       const snapshot = await fetchSnapshot();
       renderSnapshot(snapshot);
+      void updateRollout(snapshot.nodes);
       // A snapshot from one of --dashboard-origins says nothing about this page's own node.
       if (snapshot.baseUrl === "") hideOutsiderNotice();
       else void showOutsiderNotice();
