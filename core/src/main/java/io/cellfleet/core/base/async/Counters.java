@@ -28,6 +28,7 @@ public final class Counters {
     KEY_FILE_LOOKUPS,
     KEY_FILE_MERGES,
     RANGES_LOADED,
+    PAGES_LOADED,
     CELLS_EVICTED,
     OWNER_RESPONSES,
     OWNER_FAILURES,
