@@ -6,6 +6,11 @@ run_haproxy() {
   run_haproxy_with_option 'option httpchk' "$@"
 }
 
+# Two failed checks take at most 500 ms. The declaration spares a stopping node the default of 6.5 s.
+run_haproxy_fast() {
+  run_haproxy_with_option $'option httpchk GET /readyz?detectionMs=750\n  timeout check 2s\n  default-server inter 250ms fall 2 rise 1' "$@"
+}
+
 # This check only connects. By default, HAProxy retries a refused connection 3 times on the same node.
 # A redispatch can select another node that restarts, so 3 retries are also too few.
 # By default, it uses a restarted node only after 2-4 s, when the next ones can have closed their ports.
