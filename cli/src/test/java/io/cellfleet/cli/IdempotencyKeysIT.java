@@ -39,13 +39,18 @@ class IdempotencyKeysIT {
         .contains("holds no fleet");
     assertThat(fleet.runCommand("settings", "--key-retention=31d").stderr())
         .contains("expected at most 30d");
+    assertThat(fleet.runCommand("settings", "--erasure-period=9m").stderr())
+        .contains("expected 10m to 7d");
     assertThat(fleet.getBucket().listKeys()).isEmpty();
   }
 
   @Test
   void backupCopiesSettingsAndKeyFilesAndDoctorFindsTheirDamage() throws Exception {
     fleet.startNodes();
-    assertThat(fleet.runCommand("settings").stdout()).isEqualTo("Key retention: 24h\n");
+    assertThat(fleet.runCommand("settings").stdout())
+        .isEqualTo("Key retention: 24h\nErasure period: 10m\n");
+    assertThat(fleet.runCommand("settings", "--erasure-period=1d").stdout())
+        .contains("Erasure period: 24h");
     assertThat(fleet.runCommand("settings", "--key-retention=2d").stdout()).contains("48h");
     List<Integer> statuses =
         IntStream.range(0, 2_100)

@@ -21,7 +21,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Backs up the fleet repeatedly from processes that may stall or crash, and checks each copy. */
+/**
+ * Backs up the fleet repeatedly from processes that may stall or crash, and checks each copy. Most
+ * backups are incremental.
+ */
 final class BackupWorkload {
   /** A seed can last for hours of simulated time. */
   private static final int MAX_BACKUPS = 40;
@@ -29,6 +32,7 @@ final class BackupWorkload {
   private final World world;
   private final CommittedHistory history;
   private @Nullable EventLoop process;
+  private @Nullable World earlierCopy;
   private boolean stopped;
   private int startedCount;
 
@@ -62,7 +66,12 @@ final class BackupWorkload {
     Host host = world.createHost("backup");
     var loop = new EventLoop(host.name(), world.queue(), world.trace(), host);
     process = loop;
-    World copy = World.create(world.queue(), world.trace(), 1_000, world.maxStoreLatencyNanos());
+    // The requests of the backup that wrote earlierCopy may still arrive.
+    World copy =
+        earlierCopy != null && world.random().nextBoolean(0.7)
+            ? earlierCopy
+            : World.create(world.queue(), world.trace(), 1_000, world.maxStoreLatencyNanos());
+    earlierCopy = copy;
     var source = new SimulatedStore(world, loop, createStallInjector(loop));
     var target = new SimulatedStore(copy, loop, new SimulatedStore.Listener() {});
     TaskScope scope = StoredCells.createScope(world, host, loop, source);
@@ -83,7 +92,7 @@ final class BackupWorkload {
     loop.submit(() ->
         loop.observeFuture(
             backup
-                .copyFleet()
+                .updateCopy("source")
                 .applyToEither(copied, progress -> progress)
                 .handle((_, failure) -> Optional.ofNullable(failure).map(Futures::unwrapFailure)),
             failure -> {

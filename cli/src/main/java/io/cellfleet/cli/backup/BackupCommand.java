@@ -28,7 +28,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "backup",
     description = {
-      "Writes a consistent copy of a running or stopped fleet to an empty prefix.",
+      "Writes a consistent copy of a running or stopped fleet to another prefix.",
       "Nodes that start on the copy form an independent fleet."
     })
 public final class BackupCommand implements Runnable {
@@ -39,7 +39,8 @@ public final class BackupCommand implements Runnable {
       Pattern.compile("(^|/)(layers|leases|logs|members|probes|records|shards|sweeps)(?=/|$)");
 
   /** The output of {@code --json}. */
-  record BackupResult(String target, int shardCount, long copiedBytes, long durationMs) {}
+  record BackupResult(
+      String target, int shardCount, long copiedBytes, long transferredBytes, long durationMs) {}
 
   @Spec private CommandSpec spec;
   @Mixin private BucketOptions bucket;
@@ -48,8 +49,16 @@ public final class BackupCommand implements Runnable {
       names = "--to",
       required = true,
       paramLabel = "s3://NAME[/PREFIX]",
-      description = "The empty prefix that receives the copy.")
+      description =
+          "The prefix that receives the copy. It must be empty, except with --incremental.")
   private String target;
+
+  @Option(
+      names = "--incremental",
+      description =
+          "Replaces the copy that an earlier backup with this option has written to --to, and"
+              + " copies only the files that have changed since then.")
+  private boolean isIncremental;
 
   @Option(
       names = "--to-endpoint",
@@ -97,15 +106,24 @@ public final class BackupCommand implements Runnable {
       output.printProgress(
           "Determining a consistent state of %s.".formatted(connection.getLocation()));
       Backup.Progress result =
-          connection.copyFleet(targetStore, location, maxBytesPerSecond, this::printProgress);
+          connection.copyFleet(
+              targetStore, location, maxBytesPerSecond, isIncremental, this::printProgress);
       long durationMs = stopwatch.elapsed().toMillis();
       output.printResult(
           new BackupResult(
-              location.toString(), result.shardCount(), result.copiedBytes(), durationMs),
-          "Backed up %d shards (%s) to %s in %d ms."
+              location.toString(),
+              result.shardCount(),
+              result.copiedBytes(),
+              result.transferredBytes(),
+              durationMs),
+          "Backed up %d shards (%s%s) to %s in %d ms."
               .formatted(
                   result.shardCount(),
                   Output.formatBytes(result.copiedBytes()),
+                  isIncremental
+                      ? ", of which %s changed"
+                          .formatted(Output.formatBytes(result.transferredBytes()))
+                      : "",
                   location,
                   durationMs));
     }

@@ -107,16 +107,18 @@ public final class BucketConnection implements AutoCloseable {
       ObjectStore target,
       BucketLocation targetLocation,
       long maxBytesPerSecond,
+      boolean isIncremental,
       Consumer<Backup.Progress> progressListener) {
     return callOnLoop(() -> {
       var pacer = new Pacer(scope, MAX_BACKUP_REQUEST_RATE);
-      return new Backup(
+      var backup =
+          new Backup(
               scope,
               createBucket(paceRequests(store, pacer), location),
               createBucket(paceRequests(target, pacer), targetLocation),
               maxBytesPerSecond,
-              progressListener)
-          .copyFleet();
+              progressListener);
+      return isIncremental ? backup.updateCopy(location.toString()) : backup.copyFleet();
     });
   }
 

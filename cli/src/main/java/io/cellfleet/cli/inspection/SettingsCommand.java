@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
     })
 public final class SettingsCommand implements Runnable {
   /** The output of {@code --json}. */
-  record Settings(long keyRetentionSeconds) {}
+  record Settings(long keyRetentionSeconds, long erasurePeriodSeconds) {}
 
   @Spec private CommandSpec command;
 
@@ -37,6 +37,14 @@ public final class SettingsCommand implements Runnable {
               + " value forgets older keys for good.")
   private @Nullable Duration keyRetention;
 
+  @Option(
+      names = "--erasure-period",
+      paramLabel = "DURATION",
+      description =
+          "How long the bytes of a deleted cell may stay in the bucket, from 10m to 7d. A new fleet"
+              + " has 10m. A longer period rewrites less data.")
+  private @Nullable Duration erasurePeriod;
+
   @Mixin private Output output;
 
   @Override
@@ -47,6 +55,17 @@ public final class SettingsCommand implements Runnable {
           "--key-retention is %s, expected at most %dd"
               .formatted(formatDuration(keyRetention), SettingsStore.MAX_KEY_RETENTION.toDays()));
     }
+    if (erasurePeriod != null
+        && (erasurePeriod.compareTo(SettingsStore.DEFAULT_ERASURE_PERIOD) < 0
+            || erasurePeriod.compareTo(SettingsStore.MAX_ERASURE_PERIOD) > 0)) {
+      throw new ParameterException(
+          command.commandLine(),
+          "--erasure-period is %s, expected %dm to %dd"
+              .formatted(
+                  formatDuration(erasurePeriod),
+                  SettingsStore.DEFAULT_ERASURE_PERIOD.toMinutes(),
+                  SettingsStore.MAX_ERASURE_PERIOD.toDays()));
+    }
     try (BucketConnection connection = bucket.openConnection()) {
       if (!connection.callReader(BucketReader::containsAnyLease)) {
         throw new CommandException(
@@ -56,19 +75,25 @@ public final class SettingsCommand implements Runnable {
       FleetSettings settings =
           connection.callBucket((scope, store) -> {
             var settingsStore = new SettingsStore(scope, store);
-            return keyRetention == null
+            return keyRetention == null && erasurePeriod == null
                 ? settingsStore.readSettings()
                 : settingsStore.updateSettings(this::applyOptions);
           });
       Duration retention = SettingsStore.getKeyRetention(settings);
+      Duration period = SettingsStore.getErasurePeriod(settings);
       output.printResult(
-          new Settings(retention.toSeconds()), "Key retention: " + formatDuration(retention));
+          new Settings(retention.toSeconds(), period.toSeconds()),
+          "Key retention: %s%nErasure period: %s"
+              .formatted(formatDuration(retention), formatDuration(period)));
     }
   }
 
   private void applyOptions(FleetSettings.Builder settings) {
     if (keyRetention != null) {
       settings.setKeyRetentionSeconds(Math.ceilDiv(keyRetention.toMillis(), 1_000));
+    }
+    if (erasurePeriod != null) {
+      settings.setErasurePeriodSeconds(erasurePeriod.toSeconds());
     }
   }
 

@@ -10,10 +10,8 @@ import io.cellfleet.core.base.time.ExpiryHorizon;
 import io.cellfleet.core.cluster.ClusterSubsystem;
 import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.log.LogSubsystem;
-import io.cellfleet.core.shard.checkpoint.CheckpointScheduler;
+import io.cellfleet.core.shard.checkpoint.CheckpointSubsystem;
 import io.cellfleet.core.shard.checkpoint.Checkpointer;
-import io.cellfleet.core.shard.checkpoint.DamagedLayerVerifier;
-import io.cellfleet.core.shard.checkpoint.LayerSweeper;
 import io.cellfleet.core.shard.checkpoint.TransferBuilder;
 import io.cellfleet.core.shard.keys.KeyIndex;
 import io.cellfleet.core.shard.keys.KeySubsystem;
@@ -68,16 +66,16 @@ public final class ShardStateSubsystem {
     var keys = new KeySubsystem(context, storage, cluster.membership, shards, horizon, memory);
     keyIndex = keys.index;
     checkpointer =
-        new Checkpointer(
-            scope,
-            layers,
-            shards,
-            log.commitLog,
-            storage.deletions,
-            horizon,
-            memory,
-            keys.checkpointer,
-            counters);
+        new CheckpointSubsystem(
+                context,
+                storage,
+                cluster,
+                shards,
+                log.commitLog,
+                horizon,
+                memory,
+                keys.checkpointer)
+            .checkpointer;
     backlog = new BacklogBudget(scope, config, shards, log.commitLog, log.rollUps);
     transfers =
         new TransferBuilder(
@@ -88,23 +86,8 @@ public final class ShardStateSubsystem {
             memory,
             keys.checkpointer::addTransferredEntries,
             backlog::isFull);
-    var checkpoints =
-        new CheckpointScheduler(
-            scope,
-            config,
-            shards,
-            log.commitLog,
-            checkpointer,
-            cluster.membership,
-            lifecycle::isReady,
-            lifecycle::isReleasingShards);
-    var layerSweeper = new LayerSweeper(storage.bucket, shards, storage.deletions, cluster.barrier);
-    var layerVerifier = new DamagedLayerVerifier(shards, layers, memory);
 
     lifecycle.runAfterJoin(loader::startTimers);
-    lifecycle.runAfterJoin(checkpoints::startTimers);
-    lifecycle.runAfterJoin(() -> layerSweeper.startTimers(scope, cluster.membership));
-    lifecycle.runAfterJoin(() -> layerVerifier.startTimers(scope));
 
     Registry registry = context.registry();
     registry.addStatusFields(status ->

@@ -15,6 +15,7 @@ import io.cellfleet.core.shard.ownership.WakeupIndex;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.layer.LayerStore;
+import io.cellfleet.core.storage.layer.Layers;
 import io.cellfleet.core.storage.layer.ShardContent;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +56,7 @@ public final class WakeupScanner {
   private final MemoryBudget memory;
   private final long maxIndexBytes;
 
-  /** The blocks of damaged shards that have been read singly. */
+  /** The blocks of damaged shards that have been read singly, and the files being opened. */
   private final Map<Shard, Set<Layer>> scannedBlocks = new LinkedHashMap<>();
 
   public WakeupScanner(
@@ -133,14 +135,16 @@ public final class WakeupScanner {
   private Optional<CompletableFuture<Void>> scanDueRange(Shard shard) {
     WakeupIndex index = shard.getCache().getWakeups();
     long limitDateSeconds = clock.getEarliestSeconds() + LOOKAHEAD_SECONDS;
-    for (Layer layer : copyShuffled(shard.getLayers())) {
-      List<BlockHandle> dueBlocks =
-          layer.getBlocksList().stream()
-              .filter(block ->
-                  block.getWakeupDateSeconds() > 0
-                      && block.getWakeupDateSeconds() <= limitDateSeconds
-                      && !index.isIndexed(getHashes(block)))
-              .toList();
+    for (Layer listed : copyShuffled(shard.getLayers())) {
+      if (listDueBlocks(listed, index, limitDateSeconds).isEmpty()) {
+        continue;
+      }
+      Layer layer = layers.findOpened(listed);
+      if (Layers.isCellFile(layer)) {
+        startOpening(shard, layer);
+        continue;
+      }
+      List<BlockHandle> dueBlocks = listDueBlocks(layer, index, limitDateSeconds);
       if (shard.isDamaged()) {
         dueBlocks.forEach(block ->
             scanBlockOnce(
@@ -164,19 +168,61 @@ public final class WakeupScanner {
     return Optional.empty();
   }
 
+  private static List<BlockHandle> listDueBlocks(
+      Layer layer, WakeupIndex index, long limitDateSeconds) {
+    return layer.getBlocksList().stream()
+        .filter(block ->
+            block.getWakeupDateSeconds() > 0
+                && block.getWakeupDateSeconds() <= limitDateSeconds
+                && !index.isIndexed(getHashes(block)))
+        .toList();
+  }
+
+  /** Reads the index of a cell file, whose due blocks the next scan then finds. */
+  private void startOpening(Shard shard, Layer file) {
+    readOnce(
+        shard,
+        file,
+        () ->
+            layers
+                .openLayer(file, Priority.PREFETCH)
+                .thenRun(() -> scannedBlocks.getOrDefault(shard, new HashSet<>()).remove(file)));
+  }
+
   /** A damaged block must not suppress the alarms in the blocks around it. */
   private void scanBlockOnce(Shard shard, Layer block) {
+    WakeupIndex index = shard.getCache().getWakeups();
+    readOnce(
+        shard,
+        block,
+        () ->
+            memory
+                .runBuffered(
+                    LayerStore.countBytes(block), () -> layers.readAll(block, Priority.PREFETCH))
+                .thenAccept(records ->
+                    records.forEach(record -> index.addStoredWakeup(record.getChange()))));
+  }
+
+  /**
+   * Starts {@code read} unless one for {@code part} has started, and permits a retry after damage.
+   */
+  private void readOnce(Shard shard, Layer part, Supplier<CompletableFuture<Void>> read) {
     Set<Layer> scanned = scannedBlocks.computeIfAbsent(shard, _ -> new HashSet<>());
-    if (scanned.add(block)) {
+    if (scanned.add(part)) {
       scope.spawn(
           CorruptObjectException.handleWith(
-              scanLayers(shard, List.of(block), getHashes(block.getBlocks(0))),
+              read.get(),
               corruption -> {
-                logger.error(
-                    "Cannot read due alarms and messages of shard {}: {}",
-                    shard.getId(),
-                    corruption.getMessage());
-                scope.schedule(DAMAGE_RETRY_INTERVAL, () -> scanned.remove(block));
+                if (shard.getLayers().stream()
+                        .anyMatch(layer -> layer.getKey().equals(part.getKey()))
+                    && !shard.isFrozen()) {
+                  logger.error(
+                      "Cannot read due alarms and messages of shard {}: {}",
+                      shard.getId(),
+                      corruption.getMessage());
+                  shard.markDamaged(corruption);
+                }
+                scope.schedule(DAMAGE_RETRY_INTERVAL, () -> scanned.remove(part));
               }));
     }
   }

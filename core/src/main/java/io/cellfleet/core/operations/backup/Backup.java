@@ -2,22 +2,14 @@ package io.cellfleet.core.operations.backup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.protobuf.MessageLite;
-import com.google.protobuf.Parser;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
-import io.cellfleet.core.proto.BackupRequest;
 import io.cellfleet.core.proto.FleetSettings;
-import io.cellfleet.core.proto.Lease;
-import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.storage.bucket.Bucket;
-import io.cellfleet.core.storage.bucket.CasResult;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
-import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.bucket.Versioned;
-import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.reader.BucketReader;
@@ -30,11 +22,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies the fleet in {@code source}, running or not, to the empty bucket {@code target}.
+ * Copies the fleet in {@code source}, running or not, to the bucket {@code target}.
  *
- * <p>Invariant: the first write to {@code target} marks it as incomplete, and the last one removes
- * that mark. A complete copy has every write that was acknowledged before the backup began, and
- * loses or repeats no message.
+ * <p>Invariant: {@code target} is marked as incomplete unless it holds a complete copy. A complete
+ * copy has every write that was acknowledged before the backup began, and loses or repeats no
+ * message.
  */
 public record Backup(
     TaskScope scope,
@@ -49,8 +41,8 @@ public record Backup(
   private static final int MAX_ATTEMPTS = 5;
 
   /**
-   * The bytes are those read from the source. Merging makes the copy smaller.
-   *
+   * @param copiedBytes the size in the source of the shards that the copy already has
+   * @param transferredBytes the bytes that have been read for that
    * @param expiryDelay positive only once all shards are copied: the wait for {@link
    *     DeletedResults}
    */
@@ -59,40 +51,51 @@ public record Backup(
       int shardCount,
       long copiedBytes,
       long totalBytes,
+      long transferredBytes,
       Duration expiryDelay) {
-    Progress addShard(long bytes) {
+    Progress addShard(long bytes, long totalTransferredBytes) {
       return new Progress(
-          copiedShardCount + 1, shardCount, copiedBytes + bytes, totalBytes, expiryDelay);
+          copiedShardCount + 1,
+          shardCount,
+          copiedBytes + bytes,
+          totalBytes,
+          totalTransferredBytes,
+          expiryDelay);
     }
 
     Progress withExpiryDelay(Duration delay) {
-      return new Progress(copiedShardCount, shardCount, copiedBytes, totalBytes, delay);
+      return new Progress(
+          copiedShardCount, shardCount, copiedBytes, totalBytes, transferredBytes, delay);
     }
   }
 
-  /** Fails with {@link BackupException} or {@link CorruptObjectException}. */
+  /**
+   * Writes a copy to an empty {@code target}. Fails with {@link BackupException} or {@link
+   * CorruptObjectException}.
+   */
   public CompletableFuture<Progress> copyFleet() {
-    var targetRequests = new BackupRequestStore(scope, target);
+    return writeCopy(new CopyTarget(scope, target, /* sourceName= */ ""));
+  }
+
+  /**
+   * Like {@link #copyFleet}, but {@code target} may hold the result of an earlier call with the
+   * same {@code sourceName}, finished or not. That copy is replaced, and its files are reused.
+   */
+  public CompletableFuture<Progress> updateCopy(String sourceName) {
+    return writeCopy(new CopyTarget(scope, target, sourceName));
+  }
+
+  private CompletableFuture<Progress> writeCopy(CopyTarget copy) {
     return checkSource()
-        .thenCompose(_ -> target.containsPrefix("", Priority.OWNERSHIP))
-        .thenCompose(occupied -> {
-          checkCondition(!occupied, "The target prefix contains objects, expected an empty one");
-          return targetRequests.writeRequest(
-              BackupRequest.newBuilder().setIncompleteCopy(true), null);
-        })
-        .thenApply(Backup::requireApplied)
-        .thenCompose(etag ->
-            writeRetiredLease()
-                .thenCompose(_ -> copyShards(etag, 1))
-                .thenCompose(progress ->
-                    copySchema()
-                        .thenCompose(_ -> new RestoreGuard(this).copyNumber())
-                        .thenCompose(_ -> copySettings())
-                        .thenCompose(_ -> awaitExpiry(progress))
-                        .thenCompose(
-                            _ -> targetRequests.writeRequest(BackupRequest.newBuilder(), etag))
-                        .thenApply(Backup::requireApplied)
-                        .thenApply(_ -> progress)));
+        .thenCompose(_ -> copy.open())
+        .thenCompose(_ -> copyShards(copy, 1))
+        .thenCompose(progress ->
+            copySchema(copy)
+                .thenCompose(_ -> new RestoreGuard(this).copyNumber(copy))
+                .thenCompose(_ -> copySettings(copy))
+                .thenCompose(_ -> awaitExpiry(progress))
+                .thenCompose(_ -> copy.completeCopy())
+                .thenApply(_ -> progress));
   }
 
   private CompletableFuture<Void> awaitExpiry(Progress progress) {
@@ -108,36 +111,20 @@ public record Backup(
         .checkCopyComplete()
         .thenCompose(
             _ -> source.containsPrefix(OwnershipStore.getKey(ShardId.ROOT), Priority.OWNERSHIP))
-        .thenAccept(found -> checkCondition(found, "The source prefix holds no fleet"))
+        .thenAccept(found -> CopyTarget.checkCondition(found, "The source prefix holds no fleet"))
         .thenCompose(_ -> Futures.discardResult(new RestoreGuard(this).readEndedRecord()));
-  }
-
-  /**
-   * Writes a retired lease to {@code target}. In a bucket that has a lease, every release treats a
-   * missing root ownership record as damage instead of creating a new fleet. The root is written
-   * last, so a partial copy never opens as an empty fleet.
-   */
-  private CompletableFuture<Void> writeRetiredLease() {
-    Lease lease =
-        Lease.newBuilder()
-            .setIncarnation(scope.generateId())
-            .setNodeId("backup")
-            .setState(LeaseState.RETIRED)
-            .build();
-    String key = LeaseStore.getKey(lease.getIncarnation());
-    return target.createUnique(key, Frames.encode(key, lease), Priority.OWNERSHIP);
   }
 
   /**
    * A running fleet may delete an object that an attempt needs, so one failure proves no damage.
    */
-  private CompletableFuture<Progress> copyShards(String markEtag, int attempt) {
+  private CompletableFuture<Progress> copyShards(CopyTarget copy, int attempt) {
     var requester = new BackupRequester(scope, source);
     CompletableFuture<Progress> copied =
         new RestoreGuard(this)
             .readWithoutRestore(
                 () -> new CutReader(scope, new BucketReader(scope, source), requester).readCut())
-            .thenCompose(cut -> new CopyWriter(this, cut).writeCopy(() -> checkMark(markEtag)));
+            .thenCompose(cut -> new CopyWriter(this, copy, cut).writeCopy());
     return copied
         .handle((_, _) -> null)
         .thenCompose(_ -> CorruptObjectException.handleWith(requester.withdrawRequest(), _ -> {}))
@@ -151,68 +138,30 @@ public record Backup(
           }
           logger.warn(
               "Backup attempt {} of {} failed: {}", attempt, MAX_ATTEMPTS, cause.getMessage());
-          return copyShards(markEtag, attempt + 1);
+          return copyShards(copy, attempt + 1);
         });
   }
 
   /** A version is recorded before it writes, so a schema that is read after the cut covers it. */
-  private CompletableFuture<Void> copySchema() {
+  private CompletableFuture<Void> copySchema(CopyTarget copy) {
     return source
         .find(SchemaStore.KEY, RecordedSchema.parser(), Priority.OWNERSHIP)
         .thenCompose(found ->
             found.isEmpty()
                 ? completedFuture(null)
-                : createExclusively(SchemaStore.KEY, found.get().value(), RecordedSchema.parser()));
+                : copy.writeObject(SchemaStore.KEY, found.get().value(), RecordedSchema.parser()));
   }
 
   /** Pauses the tasks of the copy, because the original fleet runs them too. */
-  private CompletableFuture<Void> copySettings() {
+  private CompletableFuture<Void> copySettings(CopyTarget copy) {
     return source
         .find(SettingsStore.KEY, FleetSettings.parser(), Priority.OWNERSHIP)
         .thenCompose(found ->
-            createExclusively(
+            copy.writeObject(
                 SettingsStore.KEY,
                 found.map(Versioned::value).orElse(FleetSettings.getDefaultInstance()).toBuilder()
                     .setTasksPaused(true)
                     .build(),
                 FleetSettings.parser()));
-  }
-
-  /**
-   * Fails unless the target's {@code incomplete_copy} mark still has {@code expectedEtag}. The
-   * operator may have deleted the copy, and begun another, while this process was paused.
-   */
-  private CompletableFuture<Void> checkMark(String expectedEtag) {
-    return new BackupRequestStore(scope, target)
-        .findRequest()
-        .thenAccept(found ->
-            checkCondition(
-                found.isPresent() && found.get().etag().equals(expectedEtag),
-                "The copy in the target prefix was deleted or replaced during this backup"));
-  }
-
-  /** Creates an object of the copy whose key another backup, or a node, could also write. */
-  <T extends MessageLite> CompletableFuture<Void> createExclusively(
-      String key, T value, Parser<T> parser) {
-    return target
-        .compareAndSet(key, null, value, parser, Priority.OWNERSHIP)
-        .thenAccept(result ->
-            checkCondition(
-                result instanceof CasResult.Applied<T>,
-                "Another process has written key=%s in the target prefix".formatted(key)));
-  }
-
-  /** Returns the ETag of a write to the target. */
-  private static String requireApplied(CasResult<BackupRequest> result) {
-    checkCondition(
-        result instanceof CasResult.Applied<BackupRequest>,
-        "Another process writes to the target prefix");
-    return result.current().etag();
-  }
-
-  private static void checkCondition(boolean condition, String message) {
-    if (!condition) {
-      throw new BackupException(message);
-    }
   }
 }

@@ -19,31 +19,36 @@ import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.SplitState;
 import io.cellfleet.core.shard.checkpoint.PurgeSchedule;
-import io.cellfleet.core.storage.bucket.Bucket;
+import io.cellfleet.core.shard.checkpoint.PurgeSchedule.Purge;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.keyfile.KeyFileStore;
 import io.cellfleet.core.storage.layer.Batches;
+import io.cellfleet.core.storage.layer.CheckpointWriter;
+import io.cellfleet.core.storage.layer.LayerRewriter;
 import io.cellfleet.core.storage.layer.LayerStore;
+import io.cellfleet.core.storage.layer.Layers;
 import io.cellfleet.core.storage.layer.LogRecords;
-import io.cellfleet.core.storage.layer.ShardContent;
-import io.cellfleet.core.storage.ownership.LayerKeys;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellChanges;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one cut to the target bucket as released shards, which need no recovery. It verifies each
- * block's checksum, and holds a bounded number of layer bytes in memory.
+ * Writes one cut to the target bucket as released shards, which need no recovery. A layer keeps its
+ * key and its bytes, unless it may hold a deleted cell. It verifies each block's checksum, and
+ * holds a bounded number of layer bytes in memory.
  */
 final class CopyWriter {
   private static final Priority PRIORITY = Priority.RESTORE;
@@ -53,61 +58,78 @@ final class CopyWriter {
 
   private final Backup backup;
   private final TaskScope scope;
-  private final Bucket target;
-  private final LayerStore sourceLayers;
-  private final LayerStore targetLayers;
+  private final CopyTarget target;
+  private final LayerStore layers;
   private final ExpiryHorizon horizon;
   private final Pacer pacer;
   private final List<ShardImage> cut;
   private final Consumer<Backup.Progress> progressListener;
   private final WeightedSemaphore limiter = new WeightedSemaphore(MAX_BUFFERED_BYTES);
-  private final List<String> writtenKeys = new ArrayList<>();
+
+  /** Each rewrite buffers a file between its steps. */
+  private final WeightedSemaphore rewriteLimiter = new WeightedSemaphore(MAX_BUFFERED_BYTES);
+
+  /**
+   * The files that exist only in the target. A failed attempt deletes these, but none that it has
+   * copied: a delayed deletion could remove what the next attempt has copied again.
+   */
+  private final Set<String> writtenKeys = new LinkedHashSet<>();
+
   private final KeyCopier keyCopier;
 
   /** The key entries of each shard's log records and inline changes. */
   private final Map<ShardId, ByteString> laterKeyEntries = new LinkedHashMap<>();
 
   private Backup.Progress progress;
+  private long transferredBytes;
   private @Nullable Throwable firstFailure;
 
   /** When all idempotency records that the copy omits have expired. */
   private long expiryNanos;
 
-  CopyWriter(Backup backup, List<ShardImage> cut) {
+  CopyWriter(Backup backup, CopyTarget target, List<ShardImage> cut) {
     this.backup = backup;
     this.scope = backup.scope();
-    this.target = backup.target();
+    this.target = target;
     this.pacer = new Pacer(scope, backup.maxBytesPerSecond());
-    this.sourceLayers = new LayerStore(scope, backup.source(), Tuning.DEFAULT.blockBytes());
-    this.targetLayers = new LayerStore(scope, target, Tuning.DEFAULT.blockBytes());
+    this.layers =
+        new LayerStore(
+            scope,
+            backup.target(),
+            key -> writtenKeys.contains(key) ? backup.target() : backup.source(),
+            Tuning.DEFAULT.blockBytes());
     // This StoreClock never observes a Date header, so the horizon stays 0 and a merge expires no
     // idempotency record.
     this.horizon = new ExpiryHorizon(scope, new StoreClock(scope), _ -> {});
-    this.keyCopier = new KeyCopier(backup, this::runLimited, writtenKeys::add);
+    this.keyCopier = new KeyCopier(backup, target, this::runLimited, writtenKeys::add);
     this.cut = cut;
     this.expiryNanos = scope.readNanos();
     this.progressListener = backup.progressListener();
     this.progress =
         new Backup.Progress(
-            0, cut.size(), 0, cut.stream().mapToLong(ShardImage::countBytes).sum(), Duration.ZERO);
+            0,
+            cut.size(),
+            0,
+            cut.stream().mapToLong(ShardImage::countBytes).sum(),
+            0,
+            Duration.ZERO);
   }
 
-  /**
-   * Log records are copied first, because those of a node that retires are not retained. No
-   * ownership record is written unless {@code targetCheck} succeeds after the last layer.
-   */
-  CompletableFuture<Backup.Progress> writeCopy(Supplier<CompletableFuture<Void>> targetCheck) {
+  /** Log records are copied first, because those of a node that retires are not retained. */
+  CompletableFuture<Backup.Progress> writeCopy() {
     progressListener.accept(progress);
     return Futures.mapAll(
             cut, image -> copyLaterRecords(image).thenApply(record -> Map.entry(image, record)))
         .thenCompose(
             shards -> Futures.mapAll(shards, shard -> copyLayers(shard.getKey(), shard.getValue())))
-        .thenCompose(leaves -> targetCheck.get().thenApply(_ -> leaves))
+        .thenCompose(leaves -> target.beginReplacement().thenApply(_ -> leaves))
         .exceptionallyCompose(failure ->
-            target
-                .deleteKeys(writtenKeys)
+            backup
+                .target()
+                .deleteKeys(List.copyOf(writtenKeys))
                 .thenCompose(_ -> CompletableFuture.failedFuture(failure)))
-        .thenCompose(this::writeShardTree)
+        .thenCompose(
+            leaves -> writeShardTree(leaves).thenCompose(_ -> target.deleteUnlistedFiles(leaves)))
         .thenApply(_ ->
             progress.withExpiryDelay(
                 Duration.ofNanos(Math.max(0, expiryNanos - scope.readNanos()))));
@@ -120,7 +142,8 @@ final class CopyWriter {
             .setShard(image.record().getShard())
             .setGeneration(image.record().getGeneration())
             .setFormatVersion(image.record().getFormatVersion())
-            .addAllPurgeDatesSeconds(image.record().getPurgeDatesSecondsList());
+            .addAllPurgeDatesSeconds(image.record().getPurgeDatesSecondsList())
+            .addAllCellPurges(image.record().getCellPurgesList());
     List<ByteString> keyEntries = new ArrayList<>();
     return Futures.flatMapAll(
             Batches.partitionByBytes(
@@ -128,19 +151,21 @@ final class CopyWriter {
                 logged -> Math.toIntExact(LogRecords.getChangeBytes(logged)),
                 BATCH_BYTES),
             batch ->
-                copyBatch(
-                    record,
+                runLimited(
                     LogRecords.sumChangeBytes(batch),
-                    () -> mergeRecords(batch, record, keyEntries)))
-        .thenApply(layers -> {
+                    () ->
+                        mergeRecords(batch, record, keyEntries)
+                            .thenCompose(
+                                createWriter(record, layers.getMaxFileBytes())::finishRun)))
+        .thenApply(written -> {
           laterKeyEntries.put(ShardId.of(image.record()), ByteString.copyFrom(keyEntries));
-          return record.addAllLayers(layers);
+          return record.addAllLayers(written);
         });
   }
 
   private CompletableFuture<List<CellChange>> mergeRecords(
       List<LogRecord> batch, OwnershipRecord.Builder record, List<ByteString> keyEntries) {
-    return sourceLayers
+    return layers
         .resolveReferences(batch, PRIORITY)
         .thenCompose(resolved -> {
           List<CellChange> changes = Lists.transform(resolved, LogRecord::getChange);
@@ -150,40 +175,65 @@ final class CopyWriter {
         });
   }
 
-  /**
-   * No node purges a backup. So if the shard has a deletion, the layers that {@link
-   * #copyLaterRecords} has written are merged with the older ones, and then deleted.
-   */
   private CompletableFuture<OwnershipRecord> copyLayers(
       ShardImage image, OwnershipRecord.Builder record) {
-    List<Layer> olderLayers = image.record().getLayersList();
-    List<Layer> newerLayers = List.copyOf(record.getLayersList());
-    boolean hasDeletion = record.getPurgeDatesSecondsCount() > 0;
-    List<Layer> mergedLayers = hasDeletion ? newerLayers : List.of();
-    List<Layer> retainedLayers = hasDeletion ? List.of() : newerLayers;
-    var content =
-        new ShardContent(
-            Stream.concat(olderLayers.stream(), mergedLayers.stream()).toList(), List.of());
-    return Futures.flatMapAll(
-            content.splitRange(ShardId.of(image.record()).getHashRange(), BATCH_BYTES),
-            range ->
-                copyBatch(
-                    record,
-                    LayerStore.countBytes(content.layers(), range),
-                    () ->
-                        readMerged(olderLayers, mergedLayers, range)
-                            .thenCompose(changes ->
-                                hasDeletion
-                                    ? removeDeletedResults(changes)
-                                    : completedFuture(changes))))
-        .thenCompose(layers ->
-            target.deleteKeys(Lists.transform(mergedLayers, Layer::getKey)).thenApply(_ -> layers))
-        .thenCombine(copyKeys(image, record), (layers, _) -> layers)
-        .thenApply(layers -> {
-          progress = progress.addShard(image.countBytes());
-          progressListener.accept(progress);
-          return record.clearLayers().addAllLayers(layers).addAllLayers(retainedLayers).build();
-        });
+    List<Layer> inputs =
+        Stream.concat(image.record().getLayersList().stream(), record.getLayersList().stream())
+            .toList();
+    return purgeLayers(record, inputs)
+        .thenCompose(replacements -> {
+          List<Layer> purged = Layers.replaceLayers(inputs, replacements);
+          record.clearLayers().addAllLayers(purged);
+          return CompletableFuture.allOf(
+              Futures.runAll(purged, this::copyLayer),
+              backup
+                  .target()
+                  .deleteKeys(
+                      replacements.keySet().stream().filter(writtenKeys::contains).toList()));
+        })
+        .thenCombine(
+            copyKeys(image, record),
+            (_, _) -> {
+              progress = progress.addShard(image.countBytes(), transferredBytes);
+              progressListener.accept(progress);
+              return record.build();
+            });
+  }
+
+  /** No node purges a backup, so every deletion is purged here, whatever its date. */
+  private CompletableFuture<Map<String, List<Layer>>> purgeLayers(
+      OwnershipRecord.Builder record, List<Layer> inputs) {
+    Purge purge = Purge.select(record, Long.MAX_VALUE);
+    if (!purge.coversAllCells() && purge.hashes().isEmpty()) {
+      return completedFuture(Map.of());
+    }
+    var rewriter =
+        new LayerRewriter(
+            layers,
+            horizon.getDateSeconds(),
+            PRIORITY,
+            this::runLimited,
+            () -> false,
+            this::removeDeletedResults);
+    Range<Long> hashes = new ShardId(record.getShard()).getHashRange();
+    LongFunction<CheckpointWriter> writers = fileBytes -> createWriter(record, fileBytes);
+    return rewriteLimiter.submit(
+        Math.min(Layers.sumBytes(inputs), layers.getMaxFileBytes()),
+        () ->
+            purge.coversAllCells()
+                ? rewriter.mergeLayers(inputs, hashes, writers)
+                : rewriter.purgeCells(inputs, hashes, purge.hashes(), writers));
+  }
+
+  private CompletableFuture<Void> copyLayer(Layer layer) {
+    Supplier<CompletableFuture<Void>> copy =
+        () ->
+            layers
+                .readVerifiedObject(layer, PRIORITY)
+                .thenCompose(body -> backup.target().createUnique(layer.getKey(), body, PRIORITY));
+    return writtenKeys.contains(layer.getKey())
+        ? completedFuture(null)
+        : target.copyFile(layer.getKey(), () -> runLimited(LayerStore.countBytes(layer), copy));
   }
 
   private CompletableFuture<Void> copyKeys(ShardImage image, OwnershipRecord.Builder record) {
@@ -197,16 +247,6 @@ final class CopyWriter {
         });
   }
 
-  /** {@code olderLayers} are in the source, and {@code newerLayers} in the target. */
-  private CompletableFuture<List<CellChange>> readMerged(
-      List<Layer> olderLayers, List<Layer> newerLayers, Range<Long> hashes) {
-    return new ShardContent(newerLayers, List.of())
-        .readMerged(scope, targetLayers, hashes, horizon, PRIORITY)
-        .thenCompose(newer ->
-            new ShardContent(olderLayers, newer)
-                .readMerged(scope, sourceLayers, hashes, horizon, PRIORITY));
-  }
-
   private CompletableFuture<List<CellChange>> removeDeletedResults(List<CellChange> changes) {
     long horizonDateSeconds =
         Math.max(0, backup.source().getEarliestSeconds() - ExpiryHorizon.RETENTION.toSeconds());
@@ -218,14 +258,6 @@ final class CopyWriter {
         });
   }
 
-  private CompletableFuture<List<Layer>> copyBatch(
-      OwnershipRecord.Builder record,
-      long bytes,
-      Supplier<CompletableFuture<List<CellChange>>> reader) {
-    return runLimited(
-        bytes, () -> reader.get().thenCompose(changes -> writeLayer(record, changes)));
-  }
-
   private <T> CompletableFuture<T> runLimited(long bytes, Supplier<CompletableFuture<T>> copy) {
     return limiter.submit(
         Math.max(bytes, MAX_BUFFERED_BYTES / MAX_CONCURRENT_BATCHES),
@@ -235,7 +267,10 @@ final class CopyWriter {
           }
           return pacer
               .acquireUnits(bytes)
-              .thenCompose(_ -> copy.get())
+              .thenCompose(_ -> {
+                transferredBytes += bytes;
+                return copy.get();
+              })
               .whenComplete((_, failure) -> {
                 if (firstFailure == null) {
                   firstFailure = failure;
@@ -244,18 +279,9 @@ final class CopyWriter {
         });
   }
 
-  private CompletableFuture<List<Layer>> writeLayer(
-      OwnershipRecord.Builder record, List<CellChange> changes) {
-    if (changes.isEmpty()) {
-      return completedFuture(List.of());
-    }
-    String key =
-        LayerKeys.formatKey(
-            new ShardId(record.getShard()), record.getGeneration(), scope.generateId());
-    writtenKeys.add(key);
-    return targetLayers
-        .writeIndexed(key, changes.stream().map(LogRecords::wrapChange).toList(), PRIORITY)
-        .thenApply(List::of);
+  private CheckpointWriter createWriter(OwnershipRecord.Builder record, long fileBytes) {
+    return new CheckpointWriter(
+        layers, record, record.getGeneration(), fileBytes, PRIORITY, writtenKeys::add);
   }
 
   private CompletableFuture<Void> writeShardTree(List<OwnershipRecord> leaves) {
@@ -281,6 +307,9 @@ final class CopyWriter {
 
   private CompletableFuture<Void> createRecord(OwnershipRecord record) {
     String key = OwnershipStore.getKey(ShardId.of(record));
-    return backup.createExclusively(key, record, OwnershipRecord.parser());
+    return target.writeObject(
+        key,
+        record.toBuilder().setWriteId(scope.getRandom().nextLong()).build(),
+        OwnershipRecord.parser());
   }
 }

@@ -11,6 +11,7 @@ import io.cellfleet.core.proto.StoredKeys;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.keyfile.KeyFileStore;
 import io.cellfleet.core.storage.keyfile.KeyRetention;
+import io.cellfleet.core.storage.layer.LayerRewriter;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.settings.SettingsStore;
 import java.util.HashSet;
@@ -18,31 +19,28 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Copies the idempotency keys of a cut. Key files keep their names and their bytes. */
 final class KeyCopier {
   private static final Priority PRIORITY = Priority.RESTORE;
 
-  /** Runs a copy of {@code bytes} within the backup's limits of memory and bandwidth. */
-  interface CopyLimiter {
-    CompletableFuture<Void> runCopy(long bytes, Supplier<CompletableFuture<Void>> copy);
-  }
-
   private final Backup backup;
+  private final CopyTarget target;
   private final KeyFileStore sourceFiles;
   private final KeyFileStore targetFiles;
-  private final CopyLimiter limiter;
+  private final LayerRewriter.StepLimiter limiter;
   private final Consumer<String> writeListener;
 
-  /**
-   * Several shards list a file that a split has shared. A failed attempt leaves these files in the
-   * target, because a delayed deletion could remove what the next attempt has copied again.
-   */
+  /** Several shards list a file that a split has shared. */
   private final Set<String> copiedKeys = new HashSet<>();
 
-  KeyCopier(Backup backup, CopyLimiter limiter, Consumer<String> writeListener) {
+  KeyCopier(
+      Backup backup,
+      CopyTarget target,
+      LayerRewriter.StepLimiter limiter,
+      Consumer<String> writeListener) {
     this.backup = backup;
+    this.target = target;
     this.sourceFiles =
         new KeyFileStore(backup.scope(), backup.source(), Tuning.DEFAULT.blockBytes());
     this.targetFiles =
@@ -80,13 +78,18 @@ final class KeyCopier {
 
   private CompletableFuture<Void> copyFile(LayerFile file) {
     return copiedKeys.add(file.getKey())
-        ? limiter.runCopy(
-            countBytes(file),
+        ? target.copyFile(
+            file.getKey(),
             () ->
-                sourceFiles
-                    .readVerifiedFile(file, PRIORITY)
-                    .thenCompose(body ->
-                        body.isPresent() ? writeFile(file, body.get()) : completedFuture(null)))
+                limiter.runStep(
+                    countBytes(file),
+                    () ->
+                        sourceFiles
+                            .readVerifiedFile(file, PRIORITY)
+                            .thenCompose(body ->
+                                body.isPresent()
+                                    ? writeFile(file, body.get())
+                                    : completedFuture(null))))
         : completedFuture(null);
   }
 
@@ -94,7 +97,7 @@ final class KeyCopier {
     return backup.target().createUnique(file.getKey(), body, PRIORITY);
   }
 
-  private static List<LayerFile> listFiles(List<LayerRun> runs) {
+  static List<LayerFile> listFiles(List<LayerRun> runs) {
     return runs.stream().flatMap(run -> run.getFilesList().stream()).toList();
   }
 

@@ -46,12 +46,12 @@ record RestoreGuard(Backup backup) {
    * The copy's cells keep their restore numbers, and possibly stale locks. So the copy needs a
    * record of an ended restore with at least those numbers. Call after the cut.
    */
-  CompletableFuture<Void> copyNumber() {
+  CompletableFuture<Void> copyNumber(CopyTarget target) {
     return readRecord()
         .thenCompose(record ->
             record.getNumber() == 0
                 ? completedFuture(null)
-                : backup.createExclusively(
+                : target.writeObject(
                     RestoreRecordStore.KEY,
                     RestoreRecord.newBuilder()
                         .setWriteId(record.getWriteId())

@@ -14,6 +14,7 @@ import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.storage.layer.LayerStore;
+import io.cellfleet.core.storage.layer.Layers;
 import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** Decides when each shard is checkpointed or split. */
-public final class CheckpointScheduler {
+final class CheckpointScheduler {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
   private static final int MAX_CONCURRENT_OPERATIONS = 6;
 
@@ -52,10 +53,11 @@ public final class CheckpointScheduler {
   private final OwnedShards shards;
   private final CommitLog commitLog;
   private final Checkpointer checkpointer;
+  private final ShardSplitter splitter;
   private final Membership membership;
   private final BooleanSupplier enabled;
   private final BooleanSupplier releasingShards;
-  private final long maxShardBytes;
+  private final long maxFormat1ShardBytes;
   private final long backlogTargetBytes;
 
   /**
@@ -69,23 +71,26 @@ public final class CheckpointScheduler {
   private int runningCount;
   private long splitNanos;
 
-  public CheckpointScheduler(
+  CheckpointScheduler(
       TaskScope scope,
       NodeConfig config,
       OwnedShards shards,
       CommitLog commitLog,
       Checkpointer checkpointer,
+      ShardSplitter splitter,
       Membership membership,
       BooleanSupplier enabled,
       BooleanSupplier releasingShards) {
     this.scope = scope;
     this.tuning = config.tuning();
     this.shards = shards;
-    // Compaction holds a whole shard in memory.
-    this.maxShardBytes = Math.min(tuning.maxShardBytes(), config.getMaxUncheckpointedBytes() / 2);
+    // Release 60a4fa4 compacts a whole shard in memory.
+    this.maxFormat1ShardBytes =
+        Math.min(tuning.maxShardBytes(), config.getMaxUncheckpointedBytes() / 2);
     this.commitLog = commitLog;
     this.logTargetBytes = config.getMaxUncheckpointedBytes() / 4;
     this.checkpointer = checkpointer;
+    this.splitter = splitter;
     this.membership = membership;
     this.enabled = enabled;
     this.releasingShards = releasingShards;
@@ -93,7 +98,7 @@ public final class CheckpointScheduler {
         Math.min(config.memoryLimitBytes() / 8, config.getMaxUncheckpointedBytes() / 4);
   }
 
-  public void startTimers() {
+  void startTimers() {
     scope.repeat(CHECK_INTERVAL, this::startDueOperations);
     scope.repeat(
         Duration.ofSeconds(1),
@@ -102,7 +107,7 @@ public final class CheckpointScheduler {
 
   private void startDueOperations() {
     if (releasingShards.getAsBoolean()) {
-      checkpointer.abandonMerges();
+      splitter.abandonSplits();
     }
     if (!enabled.getAsBoolean()) {
       return;
@@ -123,10 +128,10 @@ public final class CheckpointScheduler {
           && shard.getId().isSplittable()
           && ((shard.getId().getDepth() < minDepth && isSplitAllowed()) || isOverloaded(shard))) {
         splitNanos = scope.readNanos();
-        startOperation(shard, parent -> checkpointer.splitShard(parent, 2 * maxShardBytes));
+        startOperation(shard, splitter::splitShard);
       } else if (backlogBytes > backlogTargetBytes || isCheckpointDue(shard, intervalByShards)) {
         backlogBytes -= shard.getUncheckpointedBytes();
-        startOperation(shard, checkpointer::checkpointAndCompact);
+        startOperation(shard, checkpointer::checkpointShard);
       }
     }
   }
@@ -187,6 +192,7 @@ public final class CheckpointScheduler {
       return false;
     }
     return shard.getUncheckpointedBytes() >= tuning.checkpointBytes()
+        || checkpointer.isMaintenanceUrgent(shard)
         || commitLog.countBytesFrom(shard.getFirstUncheckpointedSequence()) >= logTargetBytes
         || (scope.hasElapsed(period.startNanos(), period.length())
             && (scope.hasElapsed(period.startNanos(), intervalByShards) || hasDeadline(shard)));
@@ -194,7 +200,7 @@ public final class CheckpointScheduler {
 
   /** The erasure of a deleted cell has a time limit, which does not grow with the shard count. */
   private boolean hasDeadline(Shard shard) {
-    return checkpointer.isMaintenanceDue(shard) || !shard.listUncheckpointedDeletions().isEmpty();
+    return !shard.listUncheckpointedDeletions().isEmpty();
   }
 
   /**
@@ -209,44 +215,34 @@ public final class CheckpointScheduler {
   }
 
   private boolean isOverloaded(Shard shard) {
-    int cellCount = shard.getCache().getCells().size();
+
     return shard.getCache().getWrittenCellCount() > tuning.maxShardCells()
-        || (cellCount > 1 && shard.getRequestRate().getSustainedRate() > HOT_REQUEST_RATE)
-        || shard.getLayers().stream().anyMatch(this::isOversized)
-        || isTooLargeToCompact(shard);
+        || shard.getRequestRate().getSustainedRateOfOtherCells() > HOT_REQUEST_RATE
+        || isOversized(shard);
   }
 
   /**
-   * A handoff or a claim adds layers without merging any, so together they can be too large
-   * although none is oversized. The largest cell does not count, because no split divides it.
+   * Returns whether the oldest run exceeds the limit of the shard's size, or all layers twice that.
+   * The largest cell does not count, because no split divides it.
    */
-  private boolean isTooLargeToCompact(Shard shard) {
+  private boolean isOversized(Shard shard) {
+    long maxBytes = shard.usesFormat2() ? tuning.getMaxFormat2ShardBytes() : maxFormat1ShardBytes;
     List<Layer> layers = shard.getLayers();
-    long excessBytes = layers.stream().mapToLong(LayerStore::countBytes).sum() - 2 * maxShardBytes;
-    if (excessBytes <= 0) {
+    long totalBytes = Layers.sumBytes(layers);
+    if (totalBytes <= maxBytes) {
       return false;
     }
-    long largestCellHash =
-        layers.stream()
-            .flatMap(layer -> layer.getBlocksList().stream())
-            .max(Comparator.comparingInt(BlockHandle::getLength))
-            .orElseThrow()
-            .getFirstHash();
-    return excessBytes
-        > LayerStore.countBytes(layers, Range.closedOpen(largestCellHash, largestCellHash + 1));
-  }
-
-  /**
-   * Each split rewrites the shard, so one that is mostly a single large cell is not split further.
-   */
-  private boolean isOversized(Layer layer) {
-    long bytes = LayerStore.countBytes(layer);
-    return bytes > maxShardBytes
-        && bytes
-                - layer.getBlocksList().stream()
-                    .mapToInt(BlockHandle::getLength)
-                    .max()
-                    .orElseThrow()
-            > maxShardBytes / 4;
+    Range<Long> largestCell =
+        Layers.toRange(
+            layers.stream()
+                .flatMap(layer -> layer.getBlocksList().stream())
+                .max(Comparator.comparingInt(BlockHandle::getLength))
+                .orElseThrow()
+                .getFirstHash());
+    List<Layer> oldestRun = Layers.listRuns(layers).getFirst();
+    long runBytes = Layers.sumBytes(oldestRun);
+    return (runBytes > maxBytes
+            && runBytes - LayerStore.countBytes(oldestRun, largestCell) > maxBytes / 4)
+        || totalBytes - LayerStore.countBytes(layers, largestCell) > 2 * maxBytes;
   }
 }

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * Reads damaged layers again, so that a shard's alarms, merges and purges resume once an operator
  * has put the intact object back.
  */
-public final class DamagedLayerVerifier {
+final class DamagedLayerVerifier {
   private static final Logger logger = LoggerFactory.getLogger(DamagedLayerVerifier.class);
 
   private static final Duration INTERVAL = Duration.ofSeconds(10);
@@ -43,13 +43,13 @@ public final class DamagedLayerVerifier {
    */
   private final Map<String, Long> intactOffsets = new HashMap<>();
 
-  public DamagedLayerVerifier(OwnedShards shards, LayerStore layers, MemoryBudget memory) {
+  DamagedLayerVerifier(OwnedShards shards, LayerStore layers, MemoryBudget memory) {
     this.shards = shards;
     this.layers = layers;
     this.memory = memory;
   }
 
-  public void startTimers(TaskScope scope) {
+  void startTimers(TaskScope scope) {
     scope.repeatSequentially(INTERVAL, this::verifyDamagedLayers);
   }
 
@@ -67,6 +67,19 @@ public final class DamagedLayerVerifier {
   }
 
   private CompletableFuture<Void> verifyLayer(Shard shard, Layer layer) {
+    return CorruptObjectException.handleWith(
+        layers
+            .openLayer(layer, Priority.PREFETCH)
+            .thenCompose(this::verifyBlocks)
+            .thenRun(() -> {
+              logger.info("Layer {} of shard {} is intact again", layer.getKey(), shard.getId());
+              intactOffsets.remove(layer.getKey());
+              shard.markRepaired(layer);
+            }),
+        _ -> {});
+  }
+
+  private CompletableFuture<Void> verifyBlocks(Layer layer) {
     long intactOffset = intactOffsets.getOrDefault(layer.getKey(), 0L);
     List<BlockHandle> blocks =
         layer.getBlocksList().stream().filter(block -> block.getOffset() >= intactOffset).toList();
@@ -82,12 +95,6 @@ public final class DamagedLayerVerifier {
                     LayerStore.countBytes(part), () -> layers.readAll(part, Priority.PREFETCH)));
           });
     }
-    return CorruptObjectException.handleWith(
-        verified.thenRun(() -> {
-          logger.info("Layer {} of shard {} is intact again", layer.getKey(), shard.getId());
-          intactOffsets.remove(layer.getKey());
-          shard.markRepaired(layer);
-        }),
-        _ -> {});
+    return verified;
   }
 }

@@ -31,7 +31,7 @@ import java.util.concurrent.CompletableFuture;
  * is garbage only if it existed while this node was unfenced, since a claim writes layers under the
  * generation that it replaces, and if no operation of this node can still publish it.
  */
-public final class LayerSweeper {
+final class LayerSweeper {
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(20);
 
   /** Applies while a shard has not been swept since its arrival, because it may soon move again. */
@@ -44,11 +44,17 @@ public final class LayerSweeper {
   private final OwnedShards shards;
   private final DeletionQueue deletions;
   private final BucketBarrier barrier;
+  private final LayerCompactor compactor;
   private final Set<Shard> sweptShards = new HashSet<>();
   private int sweepCount;
 
-  public LayerSweeper(
-      Bucket bucket, OwnedShards shards, DeletionQueue deletions, BucketBarrier barrier) {
+  LayerSweeper(
+      Bucket bucket,
+      OwnedShards shards,
+      DeletionQueue deletions,
+      BucketBarrier barrier,
+      LayerCompactor compactor) {
+    this.compactor = compactor;
     this.bucket = bucket;
     this.shards = shards;
     this.deletions = deletions;
@@ -57,7 +63,7 @@ public final class LayerSweeper {
     shards.addListener(_ -> sweptShards.removeIf(shard -> !shards.contains(shard)));
   }
 
-  public void startTimers(TaskScope scope, Membership membership) {
+  void startTimers(TaskScope scope, Membership membership) {
     scope.repeatSequentially(
         () ->
             membership
@@ -99,12 +105,13 @@ public final class LayerSweeper {
     }
   }
 
-  private static List<String> listUnreferenced(Shard shard, List<String> keys, long endGeneration) {
-    List<String> referenced = Lists.transform(shard.getLayers(), Layer::getKey);
+  private List<String> listUnreferenced(Shard shard, List<String> keys, long endGeneration) {
+    Set<String> referenced = Set.copyOf(Lists.transform(shard.getLayers(), Layer::getKey));
     return keys.stream()
         .filter(key ->
             LayerKeys.isFromEarlierGeneration(key, shard.getId(), endGeneration)
-                && !referenced.contains(key))
+                && !referenced.contains(key)
+                && !compactor.isUnpublished(key))
         .toList();
   }
 }

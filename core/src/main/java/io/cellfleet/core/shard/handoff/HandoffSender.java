@@ -24,6 +24,7 @@ import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.storage.bucket.CasResult;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.bucket.Versioned;
+import io.cellfleet.core.storage.layer.CompactionPolicy;
 import io.cellfleet.core.storage.layer.LogRecords;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardOwner;
@@ -68,10 +69,10 @@ public final class HandoffSender {
   private static final int MAX_FAILED_TRANSFERS = 2;
 
   /**
-   * A shard with this many layers is not checkpointed before an offer. Otherwise each failed
+   * A shard with this many unmerged runs is not checkpointed before an offer. Otherwise each failed
    * handoff would add a layer, which every later load has to read.
    */
-  private static final int MAX_UNCOMPACTED_LAYERS = 6;
+  private static final int MAX_UNMERGED_RUNS = 6;
 
   /** A target needs seconds to load larger filters, during which the shard's changes accumulate. */
   private static final long LARGE_FILTER_BYTES = 32 << 20;
@@ -159,8 +160,8 @@ public final class HandoffSender {
 
   private CompletableFuture<Void> checkpointIfLarge(Shard shard) {
     return shard.getUncheckpointedBytes() > checkpointBytes
-            && shard.getLayers().size() < MAX_UNCOMPACTED_LAYERS
-        ? checkpointer.checkpointWithoutCompaction(shard)
+            && CompactionPolicy.countUnmergedRuns(shard.getLayers()) < MAX_UNMERGED_RUNS
+        ? checkpointer.checkpointShard(shard)
         : completedFuture(null);
   }
 

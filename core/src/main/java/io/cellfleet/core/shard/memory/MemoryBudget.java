@@ -47,10 +47,7 @@ public final class MemoryBudget {
 
   private final WeightedSemaphore largeOperations;
 
-  /**
-   * Admits merges to {@code largeOperations} only up to that limiter's capacity, so that a load
-   * never queues behind more merge bytes than that.
-   */
+  /** Separate, so that a load does not wait behind merges. */
   private final WeightedSemaphore largeMerges;
 
   /** The state that is being loaded. */
@@ -59,7 +56,9 @@ public final class MemoryBudget {
   /** The resident state that running operations and incoming shards displace. */
   private final MemoryPool displacedState;
 
+  private long takenBufferBytes;
   private long keyFilterBytes;
+  private long layerIndexBytes;
   private boolean exhausted;
 
   /** One operation may use {@code bufferBytes} beside {@code limitBytes} without evicting cells. */
@@ -84,7 +83,12 @@ public final class MemoryBudget {
   }
 
   public long getResidentBytes() {
-    return shards.sumOverShards(Shard::getHeapBytes) + keyFilterBytes;
+    return shards.sumOverShards(Shard::getHeapBytes) + keyFilterBytes + layerIndexBytes;
+  }
+
+  /** Sets the size of the indexes of cell files, for which cells are evicted. */
+  public void setLayerIndexBytes(long bytes) {
+    layerIndexBytes = bytes;
   }
 
   /** Sets the size of the filters of idempotency keys, for which cells are evicted. */
@@ -158,20 +162,41 @@ public final class MemoryBudget {
    */
   public <T> CompletableFuture<T> runBuffered(
       long bytes, Supplier<CompletableFuture<T>> operation) {
-    return getBufferLimiter(bytes).submit(bytes, () -> runAfterEviction(bytes, operation));
+    return getBufferLimiter(bytes).submit(bytes, () -> runInSharedBuffer(bytes, operation));
   }
 
   /** Like {@link #runBuffered}, ahead of all waiting operations. */
   public <T> CompletableFuture<T> runBufferedFirst(
       long bytes, Supplier<CompletableFuture<T>> operation) {
-    return getBufferLimiter(bytes).submitFirst(bytes, () -> runAfterEviction(bytes, operation));
+    return getBufferLimiter(bytes).submitFirst(bytes, () -> runInSharedBuffer(bytes, operation));
   }
 
-  /** Like {@link #runBuffered}, for a compaction or a split, for which no request waits. */
+  /**
+   * Like {@link #runBuffered}, for a compaction or a split, for which no request waits. A large one
+   * runs beside the loads, unless eviction cannot free memory for both.
+   */
   public <T> CompletableFuture<T> runMerge(long bytes, Supplier<CompletableFuture<T>> operation) {
     return bytes <= SMALL_OPERATION_BYTES
         ? runBuffered(bytes, operation)
-        : largeMerges.submit(bytes, () -> runBuffered(bytes, operation));
+        : largeMerges.submit(
+            bytes,
+            () ->
+                PEAK_COPY_COUNT * bytes <= LOW_WATERMARK * limitBytes
+                    ? runInSharedBuffer(bytes, operation)
+                    : runBuffered(bytes, operation));
+  }
+
+  /** Evicts cells for the part of the operation that concurrent large ones leave no buffer for. */
+  private <T> CompletableFuture<T> runInSharedBuffer(
+      long bytes, Supplier<CompletableFuture<T>> operation) {
+    if (bytes <= SMALL_OPERATION_BYTES) {
+      return runAfterEviction(bytes, operation);
+    }
+    long peakBytes = PEAK_COPY_COUNT * bytes;
+    long takenBytes = Math.min(peakBytes, bufferBytes - takenBufferBytes);
+    takenBufferBytes += takenBytes;
+    return runAfterDisplacing(peakBytes - takenBytes, operation)
+        .whenComplete((_, _) -> takenBufferBytes -= takenBytes);
   }
 
   private WeightedSemaphore getBufferLimiter(long bytes) {
@@ -181,7 +206,11 @@ public final class MemoryBudget {
   /** Like {@link #runBuffered}, for an operation that another budget has admitted. */
   public <T> CompletableFuture<T> runAfterEviction(
       long bytes, Supplier<CompletableFuture<T>> operation) {
-    long requiredBytes = PEAK_COPY_COUNT * bytes - bufferBytes;
+    return runAfterDisplacing(PEAK_COPY_COUNT * bytes - bufferBytes, operation);
+  }
+
+  private <T> CompletableFuture<T> runAfterDisplacing(
+      long requiredBytes, Supplier<CompletableFuture<T>> operation) {
     if (requiredBytes <= 0) {
       return operation.get();
     }

@@ -63,9 +63,11 @@ public final class CheckpointWriter {
 
   /** Writes the buffer and {@code sorted}, and returns all layers of the run. */
   public CompletableFuture<List<Layer>> finishRun(List<CellChange> sorted) {
-    return partitionIntoFiles(sorted)
-        .thenCompose(this::writeFiles)
-        .thenApply(_ -> List.copyOf(layers));
+    return partitionIntoFiles(sorted).thenCompose(this::writeFiles).thenApply(_ -> listLayers());
+  }
+
+  List<Layer> listLayers() {
+    return List.copyOf(layers);
   }
 
   /** Empties the buffer. Runs off the event loop, because it computes the size of each change. */

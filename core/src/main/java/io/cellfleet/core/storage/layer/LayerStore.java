@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -54,6 +55,7 @@ public final class LayerStore {
 
   private final TaskScope scope;
   private final Bucket bucket;
+  private final Function<String, Bucket> findBucket;
   private final int blockBytes;
   private final PrefetchedBlocks prefetched;
   private final IndexCache indexes;
@@ -64,6 +66,22 @@ public final class LayerStore {
   }
 
   public LayerStore(TaskScope scope, Bucket bucket, int blockBytes, IndexCache indexes) {
+    this(scope, bucket, _ -> bucket, blockBytes, indexes);
+  }
+
+  /** Writes to {@code bucket}, and reads each key from the result of {@code findBucket}. */
+  public LayerStore(
+      TaskScope scope, Bucket bucket, Function<String, Bucket> findBucket, int blockBytes) {
+    this(scope, bucket, findBucket, blockBytes, new IndexCache(DEFAULT_INDEX_CACHE_BYTES));
+  }
+
+  private LayerStore(
+      TaskScope scope,
+      Bucket bucket,
+      Function<String, Bucket> findBucket,
+      int blockBytes,
+      IndexCache indexes) {
+    this.findBucket = findBucket;
     this.scope = scope;
     this.bucket = bucket;
     this.blockBytes = blockBytes;
@@ -115,6 +133,22 @@ public final class LayerStore {
     return openLayer(layer, priority)
         .thenCompose(
             opened -> readBlocks(opened.getKey(), opened.getBlocksList(), _ -> true, priority));
+  }
+
+  /** Returns all bytes of the object of {@code layer}, after checking each frame. */
+  public CompletableFuture<ByteString> readVerifiedObject(Layer layer, Priority priority) {
+    String key = layer.getKey();
+    return fetchBlocks(key, layer.getBlocksList(), priority)
+        .thenCompose(body ->
+            scope.compute(() -> {
+              Layer opened =
+                  Layers.isCellFile(layer)
+                      ? CellFileFormat.decodeIndex(
+                          key, body.substring(CellFileFormat.getIndexOffset(layer)))
+                      : layer;
+              decodeBlocks(key, opened.getBlocksList(), body).forEach(_ -> {});
+              return body;
+            }));
   }
 
   /** Returns the records in {@code hashes}, each with a whole change. */
@@ -178,7 +212,8 @@ public final class LayerStore {
     CompletableFuture<Layer> read = indexReads.get(id);
     if (read == null) {
       read =
-          bucket
+          findBucket
+              .apply(layer.getKey())
               .readRange(
                   layer.getKey(),
                   CellFileFormat.getIndexOffset(layer),
@@ -256,6 +291,15 @@ public final class LayerStore {
     Range<Long> span = Layers.getHashes(layer);
     double fraction = (double) countHashes(span.intersection(hashes)) / countHashes(span);
     return Math.max(MIN_ESTIMATED_BYTES, (long) (fraction * bytes));
+  }
+
+  /**
+   * Returns the bytes that a read of the cell with {@code hash} would fetch from {@code opened}:
+   * with a {@code dataKey}, only the page that covers it.
+   */
+  public static long countCellBytes(Layer opened, long hash, Optional<ByteString> dataKey) {
+    List<BlockHandle> blocks = selectCandidates(opened, Layers.toRange(hash));
+    return sumLengths(dataKey.map(key -> selectPages(blocks, key)).orElse(blocks));
   }
 
   public static long countBytes(List<Layer> layers, Range<Long> hashes) {
@@ -409,8 +453,13 @@ public final class LayerStore {
     return prefetched
         .findBlocks(key, blocks)
         .orElseGet(() ->
-            bucket.readRange(
-                key, blocks.getFirst().getOffset(), Math.toIntExact(sumLengths(blocks)), priority));
+            findBucket
+                .apply(key)
+                .readRange(
+                    key,
+                    blocks.getFirst().getOffset(),
+                    Math.toIntExact(sumLengths(blocks)),
+                    priority));
   }
 
   private static List<LogRecord> decodeRange(

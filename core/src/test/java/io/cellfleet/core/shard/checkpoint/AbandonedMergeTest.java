@@ -5,6 +5,7 @@ import static io.cellfleet.core.testing.TestFleet.buildWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.testing.LargeShard;
 import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
@@ -12,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,9 +33,14 @@ class AbandonedMergeTest {
     fleet.cellMethod = TestFleet::writeZeros;
     TestNode source = fleet.startNode("source");
     fleet.runSeconds(15);
-    List<String> ids = IntStream.range(0, 6).mapToObj(index -> "cell" + index).toList();
-    ids.forEach(id -> source.sendRequest(buildWrite(id, 2 << 20)));
-    fleet.runSeconds(10);
+    // The layers of these cells span both halves of their shard, so a split must read them.
+    List<String> ids = LargeShard.listIds(12);
+    Runnable writeRun =
+        () -> {
+          ids.forEach(id -> source.sendRequest(buildWrite(id, 30 << 10)));
+          fleet.runSeconds(40);
+        };
+    writeRun.run();
     var mergeCount = new AtomicInteger();
     source.delayStoreRequests(
         Duration.ofSeconds(60),
@@ -44,7 +49,9 @@ class AbandonedMergeTest {
                 && read.key().startsWith("layers/")
                 && mergeCount.incrementAndGet() > 0);
     if (!splitting) {
-      ids.forEach(id -> source.sendRequest(buildWrite(id, 2 << 20)));
+      for (int runCount = 1; runCount < 4; runCount++) {
+        writeRun.run();
+      }
     }
     TestNode target = fleet.startNode("target");
     assertThat(mergeCount).hasPositiveValue();
@@ -56,6 +63,6 @@ class AbandonedMergeTest {
     fleet.runSeconds(120);
     assertThat(ids)
         .allMatch(id ->
-            target.sendRequest(buildQuery(id)).getReply().getVersion() == (splitting ? 1 : 2));
+            target.sendRequest(buildQuery(id)).getReply().getVersion() == (splitting ? 1 : 4));
   }
 }

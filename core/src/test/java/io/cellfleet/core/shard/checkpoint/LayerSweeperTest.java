@@ -31,7 +31,11 @@ class LayerSweeperTest {
   @Test
   void erasesLayerThatArrivesAgainAfterItsDeletion() {
     Map.Entry<String, ByteString> layer = writeLayer();
-    writeLayer();
+    // The fourth run starts a merge.
+    for (int runCount = 1; runCount < 4; runCount++) {
+      writeCell();
+    }
+    fleet.runSeconds(30);
     assertThat(objects).doesNotContainKey(layer.getKey());
 
     objects.put(layer.getKey(), layer.getValue());
@@ -40,7 +44,7 @@ class LayerSweeperTest {
     assertThat(objects).doesNotContainKey(layer.getKey());
     owner.stop();
     assertThat(fleet.startNode("reader").sendRequest(buildQuery("id")).getReply().getVersion())
-        .isEqualTo(2);
+        .isEqualTo(4);
   }
 
   @Test
@@ -111,10 +115,14 @@ class LayerSweeperTest {
     assertThat(objects).containsKey(claimedKey);
   }
 
-  private Map.Entry<String, ByteString> writeLayer() {
+  private void writeCell() {
     fleet.runSeconds(15);
     assertThat(owner.sendRequest(buildCommand("id")).hasReply()).isTrue();
     fleet.runSeconds(60);
+  }
+
+  private Map.Entry<String, ByteString> writeLayer() {
+    writeCell();
     return Iterables.getOnlyElement(Map.copyOf(objects.subMap("layers/", "layers0")).entrySet());
   }
 }

@@ -93,7 +93,8 @@ class TransferBuilderTest {
 
     var transfer = environment.loop.awaitResult(startTransfer(List.of(first, second, deletion)));
 
-    long periodEndSeconds = (nowSeconds / 300 + 1) * 300;
+    long periodEndSeconds = transfer.getPurgeDatesSeconds(0);
+    assertThat(periodEndSeconds).isBetween(nowSeconds + 1, nowSeconds + 300);
     assertThat(transfer.getPurgeDatesSecondsList())
         .containsExactly(periodEndSeconds, periodEndSeconds + 3_000, periodEndSeconds + 90_000);
   }

@@ -1,0 +1,171 @@
+package io.cellfleet.core.storage.layer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.CellChange;
+import io.cellfleet.core.proto.Layer;
+import io.cellfleet.core.proto.LogRecord;
+import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.ownership.ShardId;
+import io.cellfleet.core.storage.state.CellId;
+import io.cellfleet.core.testing.TestBytes;
+import io.cellfleet.core.testing.TestEnvironment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CellFileTest {
+  private static final int BLOCK_BYTES = 16 << 10;
+  private static final OwnershipRecord FORMAT_2 =
+      OwnershipRecord.newBuilder().setFormatVersion(2).build();
+
+  private final TestEnvironment environment = new TestEnvironment(1);
+  private final List<StoreRequest> reads = new ArrayList<>();
+
+  /** Has no index in its cache. */
+  private final LayerStore reader = createStore();
+
+  @Test
+  void readsNothingForAbsentCellAndOneBlockForStoredCell() {
+    List<CellChange> cells = buildCells(2_000);
+    Layer file = writeFile(cells);
+    environment.loop.awaitResult(reader.openLayer(file, Priority.RESTORE));
+    assertThat(reads).hasSize(1);
+
+    for (int index = 0; index < 1_000; index++) {
+      assertThat(readRange(file, Layers.toRange(CellId.computeHash("type", "new" + index))))
+          .isEmpty();
+    }
+    assertThat(reads).hasSize(1);
+
+    for (CellChange cell : cells) {
+      assertThat(readRange(file, Layers.toRange(cell.getHash()))).containsExactly(cell);
+    }
+    assertThat(reads.subList(1, reads.size()))
+        .hasSameSizeAs(cells)
+        .allMatch(read -> ((StoreRequest.GetRange) read).length() < 2 * BLOCK_BYTES);
+  }
+
+  @Test
+  void readsWholeFileAndItsIndexWithOneRequest() {
+    List<CellChange> cells = buildCells(2_000);
+    Layer file = writeFile(cells);
+
+    assertThat(readRange(file, ShardId.ROOT.getHashRange())).isEqualTo(cells);
+
+    assertThat(reader.mayContain(List.of(file), cells.get(7).getHash())).isTrue();
+    assertThat(reader.mayContain(List.of(file), cells.get(7).getHash() + 1)).isFalse();
+    assertThat(reads).hasSize(1);
+    assertThat(file.getSerializedSize()).isLessThan(100);
+  }
+
+  @Test
+  void readsOnePageOfLargeCellOrJoinsAllPages() {
+    Map<ByteString, Optional<ByteString>> entries = new HashMap<>();
+    for (int index = 100; index < 1_000; index++) {
+      entries.put(ByteString.copyFromUtf8("key" + index), Optional.of(createValue()));
+    }
+    CellChange large = buildCell("large", entries);
+    Layer file = writeFile(List.of(large));
+
+    for (String key : List.of("", "key100", "key555", "key999", "z")) {
+      CellChange page =
+          Iterables.getOnlyElement(
+              environment.loop.awaitResult(
+                  reader.readPage(
+                      file, CellId.of(large), ByteString.copyFromUtf8(key), Priority.RESTORE)));
+      assertThat(page.getData().size()).isLessThanOrEqualTo(BLOCK_BYTES);
+      assertThat(page.getData().toStringUtf8()).contains(key.startsWith("key") ? key : "key");
+    }
+    assertThat(Iterables.getOnlyElement(readRange(file, Layers.toRange(large.getHash()))).getData())
+        .isEqualTo(large.getData());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsInsteadOfMissingCellIfIndexIsDamaged(boolean truncate) {
+    List<CellChange> cells = buildCells(2_000);
+    Layer file = writeFile(cells);
+    environment.store.objects.compute(
+        file.getKey(),
+        (_, body) ->
+            truncate
+                ? body.substring(0, body.size() - 1)
+                : TestBytes.flipBit(body, body.size() * Byte.SIZE - 200));
+
+    assertThatThrownBy(() -> readRange(file, Layers.toRange(cells.get(7).getHash())))
+        .cause()
+        .isInstanceOf(CorruptObjectException.class)
+        .hasMessageContaining(file.getKey());
+    assertThat(reader.mayContain(List.of(file), cells.get(7).getHash())).isTrue();
+  }
+
+  private LayerStore createStore() {
+    return new LayerStore(environment.scope, environment.createBucket(), BLOCK_BYTES);
+  }
+
+  private Layer writeFile(List<CellChange> cells) {
+    List<Layer> files =
+        environment.loop.awaitResult(
+            createStore().writeCheckpoint(FORMAT_2, 1, cells, Priority.CHECKPOINT));
+    environment.store.handler =
+        request -> {
+          reads.add(request);
+          return environment.store.applyRequest(request);
+        };
+    return Iterables.getOnlyElement(files);
+  }
+
+  private List<CellChange> readRange(Layer file, Range<Long> hashes) {
+    return Lists.transform(
+        environment.loop.awaitResult(reader.readRange(file, hashes, Priority.RESTORE)),
+        LogRecord::getChange);
+  }
+
+  private static List<CellChange> buildCells(int cellCount) {
+    return IntStream.range(0, cellCount)
+        .mapToObj(index ->
+            buildCell(
+                "cell" + index, Map.of(ByteString.copyFromUtf8("key"), Optional.of(createValue()))))
+        .sorted(Comparator.comparing(CellId::of))
+        .toList();
+  }
+
+  private static ByteString createValue() {
+    return ByteString.copyFrom(new byte[300]);
+  }
+
+  private static CellChange buildCell(String id, Map<ByteString, Optional<ByteString>> entries) {
+    ByteBuffer run = ByteBuffer.allocate(400 * entries.size());
+    entries.entrySet().stream()
+        .sorted(Map.Entry.comparingByKey(ByteString.unsignedLexicographicalComparator()))
+        .forEach(entry -> {
+          ByteString value = entry.getValue().orElseThrow();
+          run.putInt(entry.getKey().size()).putInt(value.size());
+          entry.getKey().concat(value).copyTo(run);
+        });
+    return CellChange.newBuilder()
+        .setType("type")
+        .setId(id)
+        .setHash(CellId.computeHash("type", id))
+        .setVersion(1)
+        .setData(ByteString.copyFrom(run.flip()))
+        .build();
+  }
+}
