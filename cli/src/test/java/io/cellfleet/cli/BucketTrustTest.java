@@ -52,6 +52,19 @@ class BucketTrustTest {
   }
 
   @Test
+  void namesPrivateKeyAsCauseOfUnreadableFile(@TempDir Path directory) throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("combined.pem"),
+            privateAuthority.getCertificatePEM() + privateAuthority.getPrivateKeyPEM());
+
+    assertThat(
+            runCommand("status", "--admin=https://127.0.0.1:1", "--ca-certificate=" + file)
+                .stderr())
+        .contains("no private key");
+  }
+
+  @Test
   void statusTrustsOnlyAuthorityOfFlag() throws Exception {
     try (StubServer server = StubServer.startWithTls(jdkAuthority)) {
       assertThat(

@@ -11,9 +11,9 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -129,16 +129,17 @@ class OperatorCommandsTest {
 
   @Test
   void finalizeWaitsUntilEveryShardIsUpgraded() {
-    var format1ShardCount = new AtomicInteger(4);
+    // The last shard is in no report while it moves, which gives the first 0.
+    Iterator<Integer> format1ShardCounts = List.of(3, 2, 0, 1, 0, 0).iterator();
     server.addRoute(
         "/v1/fleet",
         _ ->
             new StubServer.Response(
-                200, encodeFinalizedFleet(format1ShardCount.decrementAndGet())));
+                200, encodeFinalizedFleet(format1ShardCounts.next())));
     addRoute("/v1/cluster-version/finalize", 200, encodeClusterVersion(2, true, "", ""));
 
     assertThat(runCommand(environment, "finalize").exitCode()).isZero();
-    assertThat(format1ShardCount).hasValue(0);
+    assertThat(format1ShardCounts).isExhausted();
   }
 
   @Test

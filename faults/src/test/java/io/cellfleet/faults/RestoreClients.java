@@ -2,6 +2,7 @@ package io.cellfleet.faults;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import io.cellfleet.bench.history.Json;
 import io.cellfleet.faults.LedgerCell.Addition;
@@ -107,6 +108,12 @@ final class RestoreClients implements CheckedClients {
         "%d of %d, expected %d"
             .formatted(gapVersions.size(), finalVersion, restoreCount * versionsPerRestore),
         gapVersions.size() == restoreCount * versionsPerRestore && restoreCount > 0);
+    results.expectAtMost(
+        "restores with an append between their lock and their unlock",
+        Lists.partition(gapVersions, versionsPerRestore).stream()
+            .filter(versions -> versions.getLast() - versions.getFirst() >= versionsPerRestore)
+            .count(),
+        0);
     for (Range<Long> versions : faultVersions) {
       results.expectAtLeast(
           "restores during the fault of versions " + versions,

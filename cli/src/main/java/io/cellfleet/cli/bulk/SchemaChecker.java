@@ -1,9 +1,7 @@
 package io.cellfleet.cli.bulk;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.stream.Collectors.joining;
 
-import com.google.common.base.Splitter;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -18,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
@@ -39,7 +38,7 @@ final class SchemaChecker {
   private final SetMultimap<String, String> requiredNamesByPath = LinkedHashMultimap.create();
 
   /** The states with computed names, by their paths. */
-  private final Map<String, Pattern> statePatterns = new LinkedHashMap<>();
+  private final Map<String, Predicate<String>> statePatterns = new LinkedHashMap<>();
 
   SchemaChecker(RecordedSchema schema) {
     schema
@@ -67,13 +66,7 @@ final class SchemaChecker {
     paths.add(path);
     typesByPath.putAll(path, member.getTypesList());
     if (member.getKind() == SchemaMember.Kind.STATE && path.contains(SchemaPaths.WILDCARD)) {
-      statePatterns.put(
-          path,
-          Pattern.compile(
-              Splitter.on(SchemaPaths.WILDCARD)
-                  .splitToStream(path)
-                  .map(Pattern::quote)
-                  .collect(joining("[^\\[]*"))));
+      statePatterns.put(path, SchemaPaths.createMatcher(path));
     }
   }
 
@@ -92,7 +85,7 @@ final class SchemaChecker {
         paths.contains(statePath)
             ? statePath
             : statePatterns.entrySet().stream()
-                .filter(pattern -> pattern.getValue().matcher(statePath).matches())
+                .filter(pattern -> pattern.getValue().test(statePath))
                 .map(Map.Entry::getKey)
                 .findFirst()
                 .orElse(statePath),

@@ -68,8 +68,13 @@ public final class TrustOptions {
         throw new CommandException("%s %s holds no certificate".formatted(settingName, file));
       }
       return certificates;
-    } catch (IOException | GeneralSecurityException failure) {
+    } catch (IOException failure) {
       throw new CommandException("cannot read %s %s".formatted(settingName, file), failure);
+    } catch (GeneralSecurityException failure) {
+      throw new CommandException(
+          "cannot read %s %s, expected only certificates and no private key"
+              .formatted(settingName, file),
+          failure);
     }
   }
 

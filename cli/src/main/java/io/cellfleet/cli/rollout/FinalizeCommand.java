@@ -41,16 +41,22 @@ public final class FinalizeCommand implements Runnable {
     output.printResult(result, result.formatText());
   }
 
-  /** The shards of an unreachable node are unknown until it answers or has been fenced. */
+  /**
+   * The shards of an unreachable node are unknown until it answers or has been fenced. The nodes'
+   * reports are not simultaneous, so a moving shard can be in none, and a second view must agree.
+   */
   private static void waitForUpgradedShards(FleetReader reader) {
     Stopwatch elapsed = Stopwatch.createStarted();
+    boolean wasUpgraded = false;
     while (true) {
       FleetView fleet = reader.getFleet();
       long unreachableCount = fleet.nodes().stream().filter(node -> !node.isReachable()).count();
-      if (fleet.countFormat1Shards() == 0 && unreachableCount == 0) {
+      boolean isUpgraded = fleet.countFormat1Shards() == 0 && unreachableCount == 0;
+      if (isUpgraded && wasUpgraded) {
         return;
       }
-      if (elapsed.elapsed().compareTo(UPGRADE_TIMEOUT) > 0) {
+      wasUpgraded = isUpgraded;
+      if (!isUpgraded && elapsed.elapsed().compareTo(UPGRADE_TIMEOUT) > 0) {
         throw new CommandException(
             "the cluster version is finalized, but after %d minutes %d shards have yet to be upgraded and %d nodes are unreachable"
                 .formatted(
