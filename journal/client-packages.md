@@ -68,3 +68,21 @@ false. In Chromium, behind a proxy that dropped every third response to a POST, 
 
 Both clients, installed from the release archive, also ran 40 concurrent callers each for 20 s against one of three nodes, while a second was killed and the third
 was stopped. All 6,677 commands succeeded, each with the expected count. None was a replay, so that run says little about the retries.
+
+## Independent check
+
+A model that had not written the clients read them, and ran them over HTTPS against two nodes for 40 s, with a kill and a pause. A proxy delayed,
+repeated and truncated requests, dropped responses, and sent its own pages with various statuses. Commands were rejected or failed depending on the cell's
+state, so a late duplicate would have taken effect. The shaded Java client made typed calls, through the proxy and directly.
+
+| Client | Commands, finalized | Not finalized | Applied twice, or against the reported outcome |
+| --- | --- | --- | --- |
+| TypeScript, with aborts | 1,026 | 812 | 0 |
+| Python | 1,005 | 826 | 0 |
+| Java through the proxy | 1,052 | 872 | 0 |
+| Java directly | 2,400 | 2,400 | 0 |
+
+The first run showed 35 applied commands that were reported as failed. The proxy had sent its delayed copies to the path of the connection's next request.
+
+An untrusted certificate gave `FleetUnavailableError` with its cause. Extreme values of each scalar type returned unchanged from typed Java calls, and a map
+key `__proto__` survives both of TypeScript's parsers. Not run: a browser, and a repeat after the response had expired.

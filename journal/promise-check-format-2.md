@@ -45,7 +45,8 @@ that is meant to test 410 must count them. The third run has fewer faults for th
 
 **`finalize` (9dbc9742)** sums a gauge of the owners, so it does not count a shard without an owner. That is almost always harmless, because a claim writes the format
 of the claimer's lease. But the nodes' reports are not simultaneous. If the last shard of format 1 moves between two of them, the command can end before its new owner has
-upgraded it, normally some 200 ms later. This was not reproduced or changed.
+upgraded it, normally some 200 ms later. This was not reproduced on a fleet. The command now needs two consecutive views without such a shard, 250 ms apart.
+A move that outlasts both is still missed; an exact answer would need every ownership record.
 
 **Subsystems.** Each of the 34 `startTimers` methods has a call. No gauge name or kind of listener of 60a4fa4 has fewer uses in `core`.
 
@@ -56,3 +57,18 @@ the Kubernetes manifest, and with a limit of 70% on a heap of 512 MiB. With 172 
 
 With the fix, the seeds of `SimulationTest` passed, and so did 161 new seeds from 100000: 60 in `mixed`, 30 in `fencing`, 20 in `ownership`, 20 in `fault_free`, 15 in `corruption`, 10 in `messaging`, 6 in `restore`.
 That is a small sample, limited by CPU time. The search for seeds that detect the mutations was not repeated.
+
+## A second check, of the last changes
+
+By another model, on real processes unless noted, once each.
+
+| Subject | Result |
+| --- | --- |
+| 15 request bodies: gzip with several members, a cut or wrong trailer, 1 GiB of spaces, 2 MiB and one byte more | Each was decoded or refused with its cause. A key replays across encodings. Bytes after the last complete member are ignored |
+| A credentials file that is rotated 5 s after the store began to reject its key | Served again after 2.6 and 3.6 s, and the pending command applied once |
+| CA files with a BOM, CRLF, comments and several certificates; a wrong authority or host name | Accepted; refused. A file that also had a private key gave only "signed fields invalid", and the error now names that cause |
+| `restore --dry-run --delete-newer` with a backup, a plain copy or an empty prefix as `--bucket` | Refused. With the right one it listed the right cells and changed no version |
+| `import` of ten edited lines | Wrong types, a repeated member and a missing required member were refused, and a decimal kept every digit |
+| The retired voter, the memory estimate and result classes, by reading | No defect |
+| The mutation `delete-only-once`, which also disables `GarbageScanner` | Detected by 3 of 5 seeds. Disabling only the scanner was detected by none of 150, so the detection is due to the repeated delete. No mutation covers the scanner |
+| The restore in `StagingScenarios` | Passed. Its model accepted an append between a restore's write and its unlock, and now refuses it. A fault begins after the lock, but nothing ensures that it precedes the write. The form with continuous restores remains only for a fleet that is not finalized |

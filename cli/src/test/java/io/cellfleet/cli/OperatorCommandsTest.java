@@ -133,9 +133,7 @@ class OperatorCommandsTest {
     Iterator<Integer> format1ShardCounts = List.of(3, 2, 0, 1, 0, 0).iterator();
     server.addRoute(
         "/v1/fleet",
-        _ ->
-            new StubServer.Response(
-                200, encodeFinalizedFleet(format1ShardCounts.next())));
+        _ -> new StubServer.Response(200, encodeFinalizedFleet(format1ShardCounts.next())));
     addRoute("/v1/cluster-version/finalize", 200, encodeClusterVersion(2, true, "", ""));
 
     assertThat(runCommand(environment, "finalize").exitCode()).isZero();
