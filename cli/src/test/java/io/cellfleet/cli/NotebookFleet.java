@@ -154,6 +154,14 @@ final class NotebookFleet implements AutoCloseable {
     return http.sendAsync(buildRequest(path, body), BodyHandlers.ofString()).join();
   }
 
+  HttpResponse<String> sendCommand(String path, String body, String idempotencyKey) {
+    HttpRequest request =
+        HttpRequest.newBuilder(buildRequest(path, body), (_, _) -> true)
+            .setHeader("Idempotency-Key", idempotencyKey)
+            .build();
+    return http.sendAsync(request, BodyHandlers.ofString()).join();
+  }
+
   private HttpRequest buildRequest(String path, String body) {
     var request = HttpRequest.newBuilder(ports.getCellUrl(0).resolve("/v1/cells/" + path));
     if (!body.isEmpty()) {

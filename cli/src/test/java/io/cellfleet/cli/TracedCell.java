@@ -4,6 +4,8 @@ import io.cellfleet.api.Cell;
 import io.cellfleet.api.CellContext;
 import io.cellfleet.api.Command;
 import io.cellfleet.api.Handler;
+import io.cellfleet.api.Task;
+import io.cellfleet.api.TaskContext;
 
 /** The application of {@link TracingIT}. */
 @Cell("traced")
@@ -17,7 +19,13 @@ public record TracedCell(CellContext context) {
 
   @Handler
   public void storeText(Text text) {
+    context.scheduleTask(TracedCell::copyText, text);
     context.openValue("text", String.class, "").set(text.value());
+  }
+
+  @Task
+  public static Text copyText(Text text, TaskContext task) {
+    return new Text(text.value() + task.findTraceParent());
   }
 
   @Command

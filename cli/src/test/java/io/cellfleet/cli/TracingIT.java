@@ -87,6 +87,7 @@ class TracingIT {
                       "run traced.sendText",
                       "commit",
                       "process traced.storeText",
+                      "task traced.copyText",
                       "traced.throwException",
                       "run traced.throwException"));
       dev.getHandle().destroy();
@@ -103,6 +104,8 @@ class TracingIT {
     Span message = getChild(method.getSpanId(), "process traced.storeText");
     assertThat(message.getTraceId()).isEqualTo(request.getTraceId());
     assertThat(message.toString()).contains("bob");
+    assertThat(getChild(message.getSpanId(), "task traced.copyText").toString())
+        .contains("cellfleet.task.attempt");
 
     Span failure = getChild(ByteString.EMPTY, "traced.throwException");
     assertThat(failure.getStatus().getCode()).isEqualTo(Status.StatusCode.STATUS_CODE_ERROR);

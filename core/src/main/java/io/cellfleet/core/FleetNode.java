@@ -17,6 +17,7 @@ import io.cellfleet.core.cell.routing.ClientRequest;
 import io.cellfleet.core.cell.routing.ClientResponse;
 import io.cellfleet.core.cell.subscription.Subscriber;
 import io.cellfleet.core.cell.subscription.Subscription;
+import io.cellfleet.core.cell.wakeup.FailingWorkCollector;
 import io.cellfleet.core.cluster.health.RejoinBackoff;
 import io.cellfleet.core.cluster.membership.ApplicationCheck;
 import io.cellfleet.core.operations.backup.BackupRequestStore;
@@ -29,6 +30,7 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ClusterVersionStatus;
 import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.proto.FailingWorkList;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.shard.activity.ProcessHistory;
@@ -335,6 +337,20 @@ public final class FleetNode implements Node {
     return incarnation == null
         ? completedFuture(List.of())
         : scope.limitWait(incarnation.reporter.describeFleet(), FLEET_QUERY_TIMEOUT, List.of());
+  }
+
+  @Override
+  public CompletableFuture<Optional<FailingWorkList>> listFailingWork() {
+    if (incarnation == null || !incarnation.lifecycle.isJoined()) {
+      return completedFuture(Optional.empty());
+    }
+    FailingWorkCollector collector = incarnation.cells.failingWork;
+    return isFinalized()
+        ? scope.limitWait(
+            collector.listFleetEntries().thenApply(Optional::of),
+            FLEET_QUERY_TIMEOUT,
+            Optional.empty())
+        : completedFuture(Optional.of(collector.listLocalEntries()));
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.cellfleet.core.operations.rollout.RolloutObject;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ClusterVersionStatus;
+import io.cellfleet.core.proto.FailingWorkList;
 import io.cellfleet.core.proto.NodeDescription;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.spi.PeerAddress;
@@ -151,6 +152,14 @@ public interface Node {
    * Thread-safe.
    */
   default void countResponse(int status) {}
+
+  /**
+   * Returns the failing messages, continuations and tasks of every node, or nothing if this node
+   * has not joined. Until the cluster version is finalized, the list has only this node's.
+   */
+  default CompletableFuture<Optional<FailingWorkList>> listFailingWork() {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
 
   /** Notes, for the rollout gate, that the host has refused a request for its method or kind. */
   default void recordRefusedMethod(CellRequest request) {}

@@ -18,7 +18,9 @@ import io.cellfleet.cli.inspection.ExportCommand;
 import io.cellfleet.cli.inspection.InitCommand;
 import io.cellfleet.cli.inspection.InspectCommand;
 import io.cellfleet.cli.inspection.SettingsCommand;
+import io.cellfleet.cli.inspection.TasksCommand;
 import io.cellfleet.cli.node.NodeCommand;
+import io.cellfleet.cli.pending.PendingCommand;
 import io.cellfleet.cli.rollout.DrainCommand;
 import io.cellfleet.cli.rollout.FinalizeCommand;
 import io.cellfleet.cli.rollout.RolloutCommand;
@@ -66,6 +68,8 @@ public final class Main {
           InspectCommand.class,
           DoctorCommand.class,
           SettingsCommand.class,
+          PendingCommand.class,
+          TasksCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           ExportCommand.class,

@@ -49,6 +49,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Mixin NodeOptions node;
   @Mixin AppConfigOptions appConfig;
+  @Mixin TaskOptions taskOptions;
   @Mixin ListenerOptions listeners;
   @Mixin BrowserOptions browserOptions;
 
@@ -143,6 +144,7 @@ final class NodeCommand implements Callable<Integer> {
         factory
             .application()
             .withConfig(appConfig.createConfig(System.getenv()))
+            .withTaskConcurrency(taskOptions.getConcurrency())
             .withTracer(tracer));
   }
 

@@ -6,9 +6,12 @@ import io.cellfleet.cli.operator.AdminClient.RolloutGate;
 import io.cellfleet.cli.operator.AdminClient.RolloutObject;
 import io.cellfleet.core.operations.restore.RestoreRecordWriter;
 import io.cellfleet.core.storage.restore.RestoreRecordStore;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -89,6 +92,14 @@ public final class FleetReader {
       }
     }
     throw new CommandException(String.join("; ", errors));
+  }
+
+  /** Sends a request without a body to a node that answers, preferably a ready one. */
+  public HttpResponse<String> sendRequest(String method, String path) {
+    var _ = getFleet();
+    return clients
+        .getFirst()
+        .sendRequest(method, path, Map.of(), HttpRequest.BodyPublishers.noBody());
   }
 
   public PortProbe createPortProbe() {

@@ -21,6 +21,7 @@ import io.cellfleet.core.cell.routing.Router;
 import io.cellfleet.core.cell.subscription.SubscriptionGroups;
 import io.cellfleet.core.cell.subscription.SubscriptionSubsystem;
 import io.cellfleet.core.cell.wakeup.ContinuationRunner;
+import io.cellfleet.core.cell.wakeup.FailingWorkCollector;
 import io.cellfleet.core.cell.wakeup.FailingWorkTable;
 import io.cellfleet.core.cell.wakeup.TaskDispatcher;
 import io.cellfleet.core.cell.wakeup.TaskGate;
@@ -49,6 +50,7 @@ public final class CellSubsystem {
 
   public final MessageGate messageGate;
   public final Router router;
+  public final FailingWorkCollector failingWork;
 
   public final SubscriptionGroups subscriptions;
 
@@ -129,6 +131,7 @@ public final class CellSubsystem {
                 context, storage, cluster, ownership, log.barrier, responseGate, runner, router)
             .groups;
     var failures = new FailingWorkTable(shards);
+    failingWork = new FailingWorkCollector(failures, membership, cluster.peers);
 
     var continuations = new ContinuationRunner(scope, router, failures);
     var tasks =
@@ -185,6 +188,9 @@ public final class CellSubsystem {
     registry.addStatusFields(status -> status.setWorkingSetBytes(evictor.getWorkingSetBytes()));
     registry.addGauge("working_set_bytes", evictor::getWorkingSetBytes);
 
+    registry.addPeerHandler(
+        BodyCase.LIST_FAILING_WORK,
+        (_, response) -> response.setFailingWork(failingWork.listLocalEntries()));
     registry.addGauge("running_tasks", tasks::getAttemptCount);
     registry.addGauge("pending_requests", router::getPendingRequestCount);
     registry.addGauge(

@@ -84,6 +84,9 @@ public final class AdminApi implements HttpApi {
     if (refusal.isPresent()) {
       return refusal.get();
     }
+    if (PendingWorkEndpoint.isEntryPath(path)) {
+      return routeDiscard(path);
+    }
     return switch (path) {
       case "/livez" -> (Route.PublicEndpoint) _ -> completedFuture(createOk(PLAIN_TEXT, "ok\n"));
       case "/readyz" -> readiness.findRoute(request);
@@ -105,6 +108,8 @@ public final class AdminApi implements HttpApi {
       case RolloutEndpoint.WRITE_PATH ->
           (Route.Endpoint)
               body -> createEndpoint(node -> RolloutEndpoint.writeObject(node, body)).serve(body);
+      case PendingWorkEndpoint.PATH ->
+          createEndpoint(node -> PendingWorkEndpoint.listEntries(node, scheduler));
       case CellLookupEndpoint.PATH -> routeCellLookup(target.query());
       case "/v1/fleet/rollout-gate" -> routeRolloutGate(target.query());
       default ->
@@ -128,7 +133,7 @@ public final class AdminApi implements HttpApi {
               RestoreEndpoint.RECORD_PATH,
               RolloutEndpoint.WRITE_PATH ->
               HttpMethod.PUT;
-          default -> HttpMethod.GET;
+          default -> PendingWorkEndpoint.isEntryPath(path) ? HttpMethod.DELETE : HttpMethod.GET;
         };
     HttpMethod method =
         request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
@@ -146,6 +151,17 @@ public final class AdminApi implements HttpApi {
           HttpResponseStatus.BAD_REQUEST, "invalid_argument", String.valueOf(failure.getMessage()));
     }
     return createEndpoint(node -> CellLookupEndpoint.lookUpCell(node, scheduler, request));
+  }
+
+  private Route routeDiscard(String path) {
+    CellRequest request;
+    try {
+      request = PendingWorkEndpoint.parseDiscard(path);
+    } catch (IllegalArgumentException failure) {
+      return new Problem(
+          HttpResponseStatus.BAD_REQUEST, "invalid_argument", String.valueOf(failure.getMessage()));
+    }
+    return createEndpoint(node -> PendingWorkEndpoint.discardEntry(node, request));
   }
 
   private Route routeRolloutGate(String query) {

@@ -39,6 +39,13 @@ public final class CellErrors {
           "idempotency_key_reused",
           "The Idempotency-Key was already used on this cell with another method, body or precondition");
 
+  public static final CellError FEATURE_UNAVAILABLE =
+      buildResponse(
+              ErrorKind.UNAVAILABLE,
+              "feature_unavailable",
+              "Outcome handlers, tasks and discards need a finalized cluster version; see `cellfleet status`")
+          .getError();
+
   private CellErrors() {}
 
   public static CellResponse buildResponse(ErrorKind kind, String code, String detail) {

@@ -5,7 +5,6 @@ import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
-import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.state.CellLimits;
 import io.cellfleet.core.storage.state.CellState;
@@ -40,14 +39,6 @@ record CommandEvaluator(
   private static final CommandOutcome TOO_MANY_RECORDS =
       new CommandOutcome.Refusal(
           CellErrors.buildOverloadResponse("idempotency records for this cell"));
-
-  private static final ExecutionResult FEATURE_UNAVAILABLE =
-      new ExecutionResult.Failed(
-          CellErrors.buildResponse(
-                  ErrorKind.UNAVAILABLE,
-                  "feature_unavailable",
-                  "Outcome handlers and tasks need a finalized cluster version; see `cellfleet status`")
-              .getError());
 
   /** Returns the outcome of a command that must not run on {@code appliedState}. */
   Optional<CommandOutcome> findEarlyOutcome(Invocation invocation, CellState appliedState) {
@@ -138,8 +129,11 @@ record CommandEvaluator(
       change = addKeyEntry(change, invocation, state, result);
     }
     CellState newState = state.applyChange(change);
-    if (!usesFormat2 && PendingWork.hasContinuationsOrTasks(newState.data())) {
-      return evaluateResult(invocation, appliedState, FEATURE_UNAVAILABLE);
+    if (!usesFormat2
+        && (invocation.request().hasDiscardedSequence()
+            || PendingWork.hasContinuationsOrTasks(newState.data()))) {
+      return evaluateResult(
+          invocation, appliedState, new ExecutionResult.Failed(CellErrors.FEATURE_UNAVAILABLE));
     }
     Optional<CellError> violation =
         CellLimits.findViolation(
