@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * Relays every TCP connection of a local fleet, in order to hold or delay it. A cut holds bytes
@@ -59,11 +60,11 @@ public final class RelayNetwork implements AutoCloseable {
 
   private record Listener(Route route, Channel channel) {}
 
-  private record Isolation(Set<String> nodeIds, Cut cut) {
+  private record Isolation(Set<String> nodeIds, Predicate<String> isOtherSide, Cut cut) {
     boolean isHeld(String caller, String sender, String receiver) {
       return !sender.equals(EXTERNAL)
           && !receiver.equals(EXTERNAL)
-          && nodeIds.contains(sender) != nodeIds.contains(receiver)
+          && nodeIds.contains(sender) != nodeIds.contains(receiver) && isOtherSide.test(nodeIds.contains(sender) ? receiver : sender)
           && switch (cut) {
             case ALL_TRAFFIC -> true;
             case INBOUND_CONNECTIONS -> !nodeIds.contains(caller);
@@ -88,7 +89,7 @@ public final class RelayNetwork implements AutoCloseable {
           NioIoHandler.newFactory());
   private final Map<String, Node> nodes = new HashMap<>();
   private final List<Listener> listeners = new ArrayList<>();
-  private volatile Isolation isolation = new Isolation(Set.of(), Cut.ALL_TRAFFIC);
+  private volatile Isolation isolation = new Isolation(Set.of(), _ -> true, Cut.ALL_TRAFFIC);
   private volatile Delay delay = new Delay(Set.of(), Duration.ZERO);
 
   /** A node reaches the store at {@code storePort} of its private address. */
@@ -133,8 +134,11 @@ public final class RelayNetwork implements AutoCloseable {
 
   /** Holds peer traffic between {@code nodeIds} and the other nodes, until {@link #endCut}. */
   public void cutNodes(Collection<String> nodeIds, Cut cut) {
-    isolation = new Isolation(Set.copyOf(nodeIds), cut);
-  }
+    isolation = new Isolation(Set.copyOf(nodeIds), _ -> true, cut); }
+
+ /** Holds only the traffic between {@code nodeIds} and {@code otherIds}, until {@link #endCut}. */
+ public void cutLinks(Collection<String> nodeIds, Collection<String> otherIds) {
+ isolation = new Isolation(Set.copyOf(nodeIds), Set.copyOf(otherIds)::contains, Cut.ALL_TRAFFIC); }
 
   public void endCut() {
     cutNodes(Set.of(), Cut.ALL_TRAFFIC);

@@ -11,6 +11,7 @@ enum FaultKind {
   STUTTER("stutter"),
   STORE_CUT("cut"),
   PEER_CUT("cut-peers"),
+LINK_CUT("cut-link"),
   ISOLATION("isolate"),
   LINK_DELAY("delay");
 
@@ -25,7 +26,7 @@ enum FaultKind {
   }
 
   boolean needsRelay() {
-    return this == PEER_CUT || this == ISOLATION || this == LINK_DELAY;
+    return this == PEER_CUT || this == LINK_CUT || this == ISOLATION || this == LINK_DELAY;
   }
 
   boolean cutsStore() {

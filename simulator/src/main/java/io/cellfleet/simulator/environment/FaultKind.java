@@ -25,7 +25,9 @@ public enum FaultKind {
   ISOLATION(Category.NETWORK),
   /** Two groups of nodes are cut from each other, in one or both directions. */
   PARTITION(Category.NETWORK),
-  /** A firewall refuses connections to a live node, so its peers fence it while it writes. */
+  /** Two nodes are cut from each other, in one or both directions, and reach all others. */
+BROKEN_LINK(Category.NETWORK),
+/** A firewall refuses connections to a live node, so its peers fence it while it writes. */
   CONNECTION_REFUSAL(Category.NETWORK),
   /** See {@code ZombieFault}. */
   ZOMBIE(Category.NETWORK),
