@@ -54,14 +54,14 @@ class TakeoverScenarios extends LedgerScenario {
   }
 
   /** Calls move to a relay and back while commands are in flight. No node may be fenced. */
- @Test
- void keepsOneOrderThroughBrokenLinks() throws Exception {
- settings.proxiesPeers = true;
- settings.nodeCount = 5;
- runFault(startLedgerFleet(), () -> runSteps("cut-link:6s,cut-link-writer:6s,cut-link:6s:2"));
- }
+  @Test
+  void keepsOneOrderThroughBrokenLinks() throws Exception {
+    settings.proxiesPeers = true;
+    settings.nodeCount = 5;
+    runFault(startLedgerFleet(), () -> runSteps("cut-link:6s,cut-link-writer:6s,cut-link:6s:2"));
+  }
 
- /** The shards leave an owner that is paused for 60 of every 85 ms, and keeps its lease. */
+  /** The shards leave an owner that is paused for 60 of every 85 ms, and keeps its lease. */
   @Test
   void keepsOneOrderWhileSlowNodeIsEvacuated() throws Exception {
     settings.nodeCount = 10; // A smaller fleet evacuates no node.

@@ -1,13 +1,12 @@
 package io.cellfleet.simulator;
 
 import com.google.common.collect.Lists;
-import io.cellfleet.simulator.environment.SimulatedNetwork;
-
 import io.cellfleet.core.FleetNode;
 import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.simulator.environment.EventQueue;
 import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.NodeProcess;
+import io.cellfleet.simulator.environment.SimulatedNetwork;
 import io.cellfleet.simulator.environment.Trace;
 import io.cellfleet.simulator.environment.TraceAppender;
 import io.cellfleet.simulator.environment.World;
@@ -71,14 +70,20 @@ final class FleetRun {
   }
 
   /** Drops all messages between {@code first} and {@code second}. */
- void cutNodes(List<NodeProcess> first, List<NodeProcess> second) {
- List<String> firstIds = Lists.transform(first, process -> process.getConfig().nodeId());
- List<String> secondIds = Lists.transform(second, process -> process.getConfig().nodeId());
- fleet.getNetwork().startPartition(new SimulatedNetwork.Partition(firstIds, secondIds, /* requestsOnly= */ false));
- fleet.getNetwork().startPartition(new SimulatedNetwork.Partition(secondIds, firstIds, /* requestsOnly= */ false));
- }
+  void cutNodes(List<NodeProcess> first, List<NodeProcess> second) {
+    List<String> firstIds = Lists.transform(first, process -> process.getConfig().nodeId());
+    List<String> secondIds = Lists.transform(second, process -> process.getConfig().nodeId());
+    fleet
+        .getNetwork()
+        .startPartition(
+            new SimulatedNetwork.Partition(firstIds, secondIds, /* requestsOnly= */ false));
+    fleet
+        .getNetwork()
+        .startPartition(
+            new SimulatedNetwork.Partition(secondIds, firstIds, /* requestsOnly= */ false));
+  }
 
- int countSegments(String logPrefix) {
+  int countSegments(String logPrefix) {
     return world.bucket().getObjects("logs/" + logPrefix).size();
   }
 

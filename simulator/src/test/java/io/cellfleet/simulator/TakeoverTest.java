@@ -32,7 +32,11 @@ class TakeoverTest {
       NodeProcess failed = healthy.remove(seed % FleetRun.FLEET_SIZE);
       if (kind == FaultKind.CRASH) {
         run.fleet.endProcess(failed, /* silent= */ false);
-      } else if (kind == FaultKind.PAUSE) { failed.getLoop().pause(); } else { run.cutNodes(List.of(failed), healthy); }
+      } else if (kind == FaultKind.PAUSE) {
+        failed.getLoop().pause();
+      } else {
+        run.cutNodes(List.of(failed), healthy);
+      }
       long startNanos = run.queue.getNowNanos();
       Set<CellName> pending = run.clients.probeCells(Operation.Kind.WRITE, () -> healthy);
       run.queue.runUntil(pending::isEmpty, 10 * Nanos.SECOND);
@@ -42,22 +46,24 @@ class TakeoverTest {
   }
 
   @Test
- void servesEveryCellWithinOneSecondThroughBrokenLink() {
- for (int seed = 0; seed < SEED_COUNT; seed++) {
- var run = new FleetRun(seed);
- List<Optional<String>> incarnations = run.listIncarnations();
- List<NodeProcess> entry = List.of(run.fleet.getProcesses().getFirst());
- run.cutNodes(entry, List.of(run.fleet.getProcesses().getLast()));
+  void servesEveryCellWithinOneSecondThroughBrokenLink() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      var run = new FleetRun(seed);
+      List<Optional<String>> incarnations = run.listIncarnations();
+      List<NodeProcess> entry = List.of(run.fleet.getProcesses().getFirst());
+      run.cutNodes(entry, List.of(run.fleet.getProcesses().getLast()));
 
- for (int round = 0; round < 3; round++) {
- Set<CellName> pending = run.clients.probeCells(Operation.Kind.WRITE, () -> entry);
- run.queue.runFor(Nanos.SECOND);
- assertThat(pending).as("seed=%d round=%d", seed, round).isEmpty();
- }
- assertThat(run.listIncarnations()).isEqualTo(incarnations);
- } }
+      for (int round = 0; round < 3; round++) {
+        Set<CellName> pending = run.clients.probeCells(Operation.Kind.WRITE, () -> entry);
+        run.queue.runFor(Nanos.SECOND);
+        assertThat(pending).as("seed=%d round=%d", seed, round).isEmpty();
+      }
+      assertThat(run.listIncarnations()).isEqualTo(incarnations);
+    }
+  }
 
- @Test void commitsInStandbyLogWhileWriterIsPaused() {
+  @Test
+  void commitsInStandbyLogWhileWriterIsPaused() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       assertCommitsInStandbyLog(new FleetRun(seed));
     }

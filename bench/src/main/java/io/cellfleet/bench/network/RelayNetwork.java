@@ -64,7 +64,8 @@ public final class RelayNetwork implements AutoCloseable {
     boolean isHeld(String caller, String sender, String receiver) {
       return !sender.equals(EXTERNAL)
           && !receiver.equals(EXTERNAL)
-          && nodeIds.contains(sender) != nodeIds.contains(receiver) && isOtherSide.test(nodeIds.contains(sender) ? receiver : sender)
+          && nodeIds.contains(sender) != nodeIds.contains(receiver)
+          && isOtherSide.test(nodeIds.contains(sender) ? receiver : sender)
           && switch (cut) {
             case ALL_TRAFFIC -> true;
             case INBOUND_CONNECTIONS -> !nodeIds.contains(caller);
@@ -134,11 +135,13 @@ public final class RelayNetwork implements AutoCloseable {
 
   /** Holds peer traffic between {@code nodeIds} and the other nodes, until {@link #endCut}. */
   public void cutNodes(Collection<String> nodeIds, Cut cut) {
-    isolation = new Isolation(Set.copyOf(nodeIds), _ -> true, cut); }
+    isolation = new Isolation(Set.copyOf(nodeIds), _ -> true, cut);
+  }
 
- /** Holds only the traffic between {@code nodeIds} and {@code otherIds}, until {@link #endCut}. */
- public void cutLinks(Collection<String> nodeIds, Collection<String> otherIds) {
- isolation = new Isolation(Set.copyOf(nodeIds), Set.copyOf(otherIds)::contains, Cut.ALL_TRAFFIC); }
+  /** Holds only the traffic between {@code nodeIds} and {@code otherIds}, until {@link #endCut}. */
+  public void cutLinks(Collection<String> nodeIds, Collection<String> otherIds) {
+    isolation = new Isolation(Set.copyOf(nodeIds), Set.copyOf(otherIds)::contains, Cut.ALL_TRAFFIC);
+  }
 
   public void endCut() {
     cutNodes(Set.of(), Cut.ALL_TRAFFIC);

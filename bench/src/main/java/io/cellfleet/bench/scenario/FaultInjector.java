@@ -43,12 +43,17 @@ record FaultInjector(Fleet fleet, LoadGenerator load, HistoryWriter history) {
         processes.getNetwork().endCut();
       }
       case LINK_CUT -> {
- List<String> otherIds = fleet.getNodes().stream().map(NodeMonitor::getNodeId).filter(nodeId -> !nodeIds.contains(nodeId)).limit(1).toList();
- processes.getNetwork().cutLinks(nodeIds, otherIds);
- Thread.sleep(duration);
- processes.getNetwork().endCut();
- }
- case LINK_DELAY -> {
+        List<String> otherIds =
+            fleet.getNodes().stream()
+                .map(NodeMonitor::getNodeId)
+                .filter(nodeId -> !nodeIds.contains(nodeId))
+                .limit(1)
+                .toList();
+        processes.getNetwork().cutLinks(nodeIds, otherIds);
+        Thread.sleep(duration);
+        processes.getNetwork().endCut();
+      }
+      case LINK_DELAY -> {
         processes.getNetwork().setDelay(nodeIds, LINK_DELAY);
         Thread.sleep(duration);
         processes.getNetwork().setDelay(nodeIds, Duration.ZERO);

@@ -11,7 +11,7 @@ enum FaultKind {
   STUTTER("stutter"),
   STORE_CUT("cut"),
   PEER_CUT("cut-peers"),
-LINK_CUT("cut-link"),
+  LINK_CUT("cut-link"),
   ISOLATION("isolate"),
   LINK_DELAY("delay");
 

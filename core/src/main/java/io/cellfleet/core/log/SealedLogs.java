@@ -7,6 +7,7 @@ import io.cellfleet.core.base.async.WeightedSemaphore;
 import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.cluster.membership.PeerClient;
+import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.PeerRequest;
@@ -26,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads a failed writer's log once for all of its clients that failed with it. Their recoveries ask
- * the node that fenced the writer, and read the log themselves only if that node does not answer.
+ * the node that fences the writer, and read the log themselves only if that node does not answer.
  */
 public final class SealedLogs {
   private static final Duration RETENTION = Duration.ofSeconds(5);
@@ -52,23 +53,39 @@ public final class SealedLogs {
 
   /** Like {@link #readRecords}, on the node that has probably read the log already. */
   public CompletableFuture<List<LogRecord>> fetchRecords(LogDescriptor log, String client) {
-    Member fencer =
-        membership
-            .findEndedLease(log.getWriter())
-            .map(lease -> membership.findMember(lease.getFencedBy()))
-            .filter(Member::isReachable)
-            .orElse(null);
-    if (fencer == null) {
+    Member sealer = membership.findMember(selectSealer(log.getWriter()));
+    if (sealer == null) {
       // If this node is the fencer, it shares the content only after it has announced the fence.
       return scope.sleep(Duration.ZERO).thenCompose(_ -> readRecords(log, client));
     }
     SealedLogQuery.Builder query = SealedLogQuery.newBuilder().setLog(log).setClient(client);
     return peers
-        .sendRequest(fencer, PeerRequest.newBuilder().setSealedLogQuery(query), QUERY_TIMEOUT)
-        .thenCompose(reply ->
-            reply.response().hasRetainedRecords()
-                ? completedFuture(reply.response().getRetainedRecords().getRecordsList())
-                : readRecords(log, client));
+        .sendRequest(
+            sealer,
+            PeerRequest.newBuilder().setSealedLogQuery(query),
+            membership.scaleInterval(QUERY_TIMEOUT))
+        .thenCompose(reply -> {
+          if (reply.response().hasRetainedRecords()) {
+            return completedFuture(reply.response().getRetainedRecords().getRecordsList());
+          }
+          return sealer.isGone() ? fetchRecords(log, client) : readRecords(log, client);
+        });
+  }
+
+  /**
+   * Nodes that fail together are fenced together, so the fencer of {@code writer} is often still
+   * unknown.
+   */
+  private String selectSealer(String writer) {
+    return membership
+        .findEndedLease(writer)
+        .map(Lease::getFencedBy)
+        .filter(fencer ->
+            fencer.equals(membership.getOwnIncarnation())
+                || Optional.ofNullable(membership.findMember(fencer))
+                    .filter(Member::isReachable)
+                    .isPresent())
+        .orElseGet(() -> membership.findMonitor(writer));
   }
 
   /** Seals {@code log}, and returns the records of {@code client} that a recovery needs. */

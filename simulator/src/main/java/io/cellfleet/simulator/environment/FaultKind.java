@@ -26,8 +26,8 @@ public enum FaultKind {
   /** Two groups of nodes are cut from each other, in one or both directions. */
   PARTITION(Category.NETWORK),
   /** Two nodes are cut from each other, in one or both directions, and reach all others. */
-BROKEN_LINK(Category.NETWORK),
-/** A firewall refuses connections to a live node, so its peers fence it while it writes. */
+  BROKEN_LINK(Category.NETWORK),
+  /** A firewall refuses connections to a live node, so its peers fence it while it writes. */
   CONNECTION_REFUSAL(Category.NETWORK),
   /** See {@code ZombieFault}. */
   ZOMBIE(Category.NETWORK),

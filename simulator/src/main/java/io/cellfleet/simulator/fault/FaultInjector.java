@@ -113,8 +113,11 @@ public final class FaultInjector {
       case PARTITION ->
           startPartition(
               kind, pickProcesses(Math.ceilDiv(fleet.getProcesses().size(), 2)), durationNanos);
-      case BROKEN_LINK -> fleet.pickProcess(process -> !process.equals(target)).ifPresent(other -> breakLink(target, other, durationNanos));
- case CONNECTION_REFUSAL -> {
+      case BROKEN_LINK ->
+          fleet
+              .pickProcess(process -> !process.equals(target))
+              .ifPresent(other -> breakLink(target, other, durationNanos));
+      case CONNECTION_REFUSAL -> {
         schedule.addFault(
             kind, target.toString(), durationNanos, target.getFaults().startFault(kind, 1));
         clients.sendWriteBurst(target, 0, Nanos.SECOND);
@@ -246,24 +249,33 @@ public final class FaultInjector {
     List<SimulatedNetwork.Partition> partitions = cutNodes(inside, outside, endActions);
     group.forEach(process -> endActions.add(process.getFaults().startFault(kind, 1)));
     markAffectedProcesses(kind, inside, outside, endActions);
-    schedule.addFault(kind, partitions.toString(), durationNanos, () -> endActions.forEach(Runnable::run));
+    schedule.addFault(
+        kind, partitions.toString(), durationNanos, () -> endActions.forEach(Runnable::run));
   }
 
   /** Both ends count as affected, because other faults may leave them without a relay. */
   private void breakLink(NodeProcess first, NodeProcess second, long durationNanos) {
     List<String> ends = getNodeIds(List.of(first, second));
     var endActions = new ArrayList<Runnable>();
-    List<SimulatedNetwork.Partition> partitions = cutNodes(ends.subList(0, 1), ends.subList(1, 2), endActions);
+    List<SimulatedNetwork.Partition> partitions =
+        cutNodes(ends.subList(0, 1), ends.subList(1, 2), endActions);
     markAffectedProcesses(FaultKind.BROKEN_LINK, ends, List.of(), endActions);
-    schedule.addFault(FaultKind.BROKEN_LINK, partitions.toString(), durationNanos, () -> endActions.forEach(Runnable::run));
+    schedule.addFault(
+        FaultKind.BROKEN_LINK,
+        partitions.toString(),
+        durationNanos,
+        () -> endActions.forEach(Runnable::run));
   }
 
   /** Drops messages in one or both directions, and adds what ends that to {@code endActions}. */
-  private List<SimulatedNetwork.Partition> cutNodes(List<String> inside, List<String> outside, List<Runnable> endActions) {
+  private List<SimulatedNetwork.Partition> cutNodes(
+      List<String> inside, List<String> outside, List<Runnable> endActions) {
     boolean requestsOnly = random.nextBoolean();
     var outbound = new SimulatedNetwork.Partition(inside, outside, requestsOnly);
     var inbound = new SimulatedNetwork.Partition(outside, inside, requestsOnly);
-    List<SimulatedNetwork.Partition> partitions = random.pickElement(List.of(List.of(outbound), List.of(inbound), List.of(outbound, inbound)));
+    List<SimulatedNetwork.Partition> partitions =
+        random.pickElement(
+            List.of(List.of(outbound), List.of(inbound), List.of(outbound, inbound)));
     partitions.forEach(partition -> endActions.add(fleet.getNetwork().startPartition(partition)));
     return partitions;
   }

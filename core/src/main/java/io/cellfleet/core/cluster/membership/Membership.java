@@ -19,6 +19,7 @@ import io.cellfleet.core.storage.lease.LeaseStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -156,6 +157,22 @@ public final class Membership {
     return Streams.stream(
         Iterables.concat(
             ring.tailMap(ownIncarnation).values(), ring.headMap(ownIncarnation).values()));
+  }
+
+  /**
+   * Returns the nearest responsive predecessor of {@code incarnation} in the ring, which may be
+   * this node.
+   */
+  public String findMonitor(String incarnation) {
+    Comparator<String> nearestFirst =
+        Comparator.comparing((String other) -> other.compareTo(incarnation) > 0)
+            .thenComparing(Comparator.reverseOrder());
+    return Stream.concat(
+            Stream.of(ownIncarnation),
+            members.values().stream().filter(Member::isResponsive).map(Member::getIncarnation))
+        .filter(other -> !other.equals(incarnation))
+        .min(nearestFirst)
+        .orElse(ownIncarnation);
   }
 
   Stream<Member> streamByIncarnation() {

@@ -32,6 +32,9 @@ public final class VersionMarks<T> {
    */
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
 
+  /** A claim raises the mark that it has verified within this time. */
+  private static final Duration VERIFIED_MARK_TTL = Duration.ofSeconds(2);
+
   private static final Comparator<VersionMark> ORDER =
       Comparator.comparingInt(VersionMark::getState)
           .thenComparingLong(VersionMark::getGeneration)
@@ -49,6 +52,11 @@ public final class VersionMarks<T> {
   private final Map<String, CompletableFuture<Optional<Versioned<VersionMark>>>> slowReads =
       new HashMap<>();
 
+  /**
+   * The marks that {@link #verifyVersion} has just read. An outdated one only causes a conflict.
+   */
+  private final Map<String, Versioned<VersionMark>> verifiedMarks = new HashMap<>();
+
   public VersionMarks(
       TaskScope scope, Bucket bucket, Parser<T> parser, Function<T, VersionMark> getVersion) {
     this.scope = scope;
@@ -59,10 +67,26 @@ public final class VersionMarks<T> {
 
   /**
    * Completes once the mark names at least the result of {@code stored}, a value that the object
-   * with {@code key} has had. Reads the mark concurrently. If that read exceeds {@link
-   * #READ_TIMEOUT}, the mark is raised in the background.
+   * with {@code key} has had. Reads the mark concurrently, unless {@link #verifyVersion} has just
+   * done so. If that read exceeds {@link #READ_TIMEOUT}, the mark is raised in the background.
    */
   public CompletableFuture<Void> raiseMark(
+      String key, CompletableFuture<T> stored, Priority priority) {
+    Versioned<VersionMark> verified = verifiedMarks.remove(key);
+    if (verified == null) {
+      return readAndRaiseMark(key, stored, priority);
+    }
+    return stored
+        .thenApply(getVersion)
+        .thenCompose(version ->
+            isAbove(version, verified)
+                ? CorruptObjectException.recoverWith(
+                    writeMark(key, version, verified, priority),
+                    _ -> replaceMark(key, version, priority))
+                : readAndRaiseMark(key, stored, priority));
+  }
+
+  private CompletableFuture<Void> readAndRaiseMark(
       String key, CompletableFuture<T> stored, Priority priority) {
     CompletableFuture<Optional<Versioned<VersionMark>>> readMark =
         requireNonNullElseGet(slowReads.get(key), () -> findMark(key, priority));
@@ -107,7 +131,10 @@ public final class VersionMarks<T> {
     CompletableFuture<VersionMark> readMark =
         CorruptObjectException.recoverWith(
                 findMark(key, priority), _ -> completedFuture(Optional.empty()))
-            .thenApply(mark -> mark.map(Versioned::value).orElse(VersionMark.getDefaultInstance()));
+            .thenApply(mark -> {
+              mark.ifPresent(found -> retainMark(key, found));
+              return mark.map(Versioned::value).orElse(VersionMark.getDefaultInstance());
+            });
     return read.thenCompose(object ->
         readMark.thenCompose(mark ->
             isBelow(object, mark)
@@ -131,6 +158,11 @@ public final class VersionMarks<T> {
                 "is an earlier version than the one that key=%s names".formatted(PREFIX + key));
           }
         });
+  }
+
+  private void retainMark(String key, Versioned<VersionMark> mark) {
+    verifiedMarks.put(key, mark);
+    scope.schedule(VERIFIED_MARK_TTL, () -> verifiedMarks.remove(key, mark));
   }
 
   private CompletableFuture<Void> writeMark(
