@@ -5,6 +5,8 @@ import static io.cellfleet.simulator.environment.Choice.EXHAUSTED_LOG_WINDOWS;
 import static io.cellfleet.simulator.environment.Choice.ISOLATION_WITH_WRONG_CLOCK;
 import static io.cellfleet.simulator.environment.Choice.REPEATS_ACROSS_HANDOFF;
 import static io.cellfleet.simulator.environment.Choice.RETURNED_SHARD;
+import static io.cellfleet.simulator.environment.Choice.STALLED_HANDOFF_RECORD;
+import static io.cellfleet.simulator.environment.Choice.UNCOMMITTED_TRANSFER;
 import static io.cellfleet.simulator.environment.Choice.STALLED_RECOVERY;
 import static io.cellfleet.simulator.environment.Choice.SUCCESSIVE_DRAINS;
 
@@ -48,8 +50,7 @@ public record OwnershipRaces(
             RETURNED_SHARD,
             DELAYED_FORWARDS,
             REPEATS_ACROSS_HANDOFF,
-            EXHAUSTED_LOG_WINDOWS,
-            ISOLATION_WITH_WRONG_CLOCK,
+            EXHAUSTED_LOG_WINDOWS, STALLED_HANDOFF_RECORD, STALLED_HANDOFF_RECORD, UNCOMMITTED_TRANSFER, ISOLATION_WITH_WRONG_CLOCK,
             SUCCESSIVE_DRAINS,
             SUCCESSIVE_DRAINS,
             SUCCESSIVE_DRAINS,
@@ -60,7 +61,9 @@ public record OwnershipRaces(
       case DELAYED_FORWARDS -> delayForwards(target);
       case REPEATS_ACROSS_HANDOFF -> repeatCommandsAcrossHandoff(target);
       case EXHAUSTED_LOG_WINDOWS -> exhaustLogWindows(target);
-      case ISOLATION_WITH_WRONG_CLOCK -> {
+      case STALLED_HANDOFF_RECORD -> stallHandoffRecord(target);
+case UNCOMMITTED_TRANSFER -> loseTransfer(target);
+case ISOLATION_WITH_WRONG_CLOCK -> {
         injector.injectFault(FaultKind.CLOCK_RATE, target, 5 * Nanos.SECOND);
         injector.injectFault(FaultKind.ISOLATION, target, 5 * Nanos.SECOND);
       }
@@ -134,13 +137,69 @@ public record OwnershipRaces(
   }
 
   private static boolean assignsShard(StoreRequest request, NodeProcess owner) {
-    return request instanceof StoreRequest.Replace write
-        && write.key().startsWith("shards/")
-        && owner
-            .getIncarnation()
-            .equals(
-                Optional.of(
-                    Frames.decode(write.key(), write.body(), OwnershipRecord.parser()).getOwner()));
+    return findWrittenRecord(request)
+        .filter(record -> owner.getIncarnation().equals(Optional.of(record.getOwner())))
+        .isPresent();
+  }
+
+  private static Optional<OwnershipRecord> findWrittenRecord(StoreRequest request) {
+    return request instanceof StoreRequest.Replace write && write.key().startsWith("shards/")
+        ? Optional.of(Frames.decode(write.key(), write.body(), OwnershipRecord.parser()))
+        : Optional.empty();
+  }
+
+  /**
+   * The targets of logged handoffs serve while no record names them as owners. Then the source or a
+   * target crashes, garbage collection runs, and all crash.
+   */
+  private void stallHandoffRecord(NodeProcess source) {
+    if (!source.isReady()) {
+      return;
+    }
+    long stallNanos = 30 * Nanos.SECOND;
+    List<NodeProcess> processes = fleet.getProcesses();
+    for (NodeProcess process : processes) {
+      new MessageFaults(schedule, stallNanos, 1)
+          .failStoreRequests(
+              process,
+              FaultKind.STORE_REQUEST_LOSS,
+              "records without a successor",
+              request ->
+                  findWrittenRecord(request).filter(record -> record.getSuccessor().isEmpty()).isPresent());
+    }
+    clients.sendWriteBurst(source, 0, Nanos.SECOND / 2);
+    world.queue().runFor(Nanos.SECOND / 2);
+    operator.terminateNode(source, stallNanos, /* restart= */ true);
+    processes.forEach(process -> clients.sendWriteBurst(process, 0, 3 * Nanos.SECOND));
+    world.queue().runFor(world.random().nextLong(5 * Nanos.SECOND));
+    if (world.random().nextBoolean()) {
+      fleet.pickProcess(_ -> true).ifPresent(process -> crashProcess(process, stallNanos));
+      world.queue().runFor(stallNanos - 6 * Nanos.SECOND);
+    }
+    fleet.getProcesses().forEach(process -> crashProcess(process, Nanos.SECOND));
+    world.queue().runFor(10 * Nanos.SECOND);
+  }
+
+  /** A draining node can prepare handoffs but commit nothing, and crashes. */
+  private void loseTransfer(NodeProcess source) {
+    if (!source.isReady()) {
+      return;
+    }
+    long lossNanos = 3 * Nanos.SECOND;
+    var faults = new MessageFaults(schedule, lossNanos, 1);
+    faults.failPeerCalls(source, FaultKind.PEER_LOSS, "appends", PeerRequest::hasAppend);
+    faults.failStoreRequests(
+        source,
+        FaultKind.STORE_REQUEST_LOSS,
+        "segments and marks",
+        request ->
+            (request instanceof StoreRequest.Create write && write.key().startsWith("logs/"))
+                || (request instanceof StoreRequest.Replace mark && mark.key().startsWith("marks/")));
+    replaceProcess(source);
+    fleet.getProcesses().forEach(process -> clients.sendWriteBurst(process, 0, lossNanos));
+    world.queue().runFor(world.random().nextLong(lossNanos));
+    crashProcess(source, Nanos.SECOND);
+    world.queue().runFor(10 * Nanos.SECOND);
   }
 
   /** Forwarded commands arrive after the idempotency records of their retries have expired. */
