@@ -1,5 +1,8 @@
 package io.cellfleet.core.shard.handoff;
 
+import java.util.HashMap;
+import java.util.Optional;
+
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Lists;
@@ -44,14 +47,21 @@ public final class HandoffReceiver {
   private static final int MAX_RESERVATIONS = 12;
   private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(8);
 
+  /** If the source has not reported the record of a logged handoff by then, the target writes it. */
+  private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(1);
+
+  /** A logged handoff whose transfer may not be committed yet. */
+  private record Staging(HandoffCompletion completion, CellCache cache) {}
+
   private static final class Reservation {
     final ShardId shard;
     final MemoryPool.Reservation memory;
     final Map<CellId, CellState> states = new LinkedHashMap<>();
     final Map<CellId, Long> accessNanos = new LinkedHashMap<>();
     long activityNanos;
+ @Nullable Staging staging;
 
-    Reservation(ShardId shard, MemoryPool.Reservation memory, long activityNanos) {
+ Reservation(ShardId shard, MemoryPool.Reservation memory, long activityNanos) {
       this.shard = shard;
       this.memory = memory;
       this.activityNanos = activityNanos;
@@ -66,6 +76,10 @@ public final class HandoffReceiver {
   private final BooleanSupplier acceptingShards;
   private final Function<ShardId, CompletableFuture<Void>> resolveShard;
   private final Map<Long, Reservation> reservations = new LinkedHashMap<>();
+
+  /** By handoff id, for the shards that are served before their record is known to be stored. */
+  private final Map<Long, CompletableFuture<Optional<Versioned<OwnershipRecord>>>> recordNotices =
+      new HashMap<>();
 
   public HandoffReceiver(
       TaskScope scope,
@@ -161,24 +175,72 @@ public final class HandoffReceiver {
         false);
   }
 
+  /** Prepares to serve as soon as the transfer commits. Returns false without a reservation. */
+  boolean handleStaging(HandoffCompletion completion) {
+    Reservation reservation = reservations.get(completion.getHandoffId());
+    if (reservation == null) {
+      return false;
+    }
+    reservation.staging = new Staging(completion, buildCache(reservation, completion));
+    reservation.activityNanos = scope.readNanos();
+    return true;
+  }
+
+  /** Serves a staged shard. Returns false if the handoff has expired or is already complete. */
+  boolean handleActivation(long handoffId) {
+    Reservation reservation = removeReservation(handoffId);
+    Staging staging = reservation == null ? null : reservation.staging;
+    if (staging == null) {
+      return false;
+    }
+    advanceClock(staging.completion());
+    var notice = new CompletableFuture<Optional<Versioned<OwnershipRecord>>>();
+    recordNotices.put(handoffId, notice);
+    scope.spawn(
+        shards
+            .activateBeforeRecord(
+                getRecord(staging.completion()),
+                staging.cache(),
+                scope.limitWait(notice, RECORD_TIMEOUT, Optional.empty()))
+            .thenRun(() -> recordNotices.remove(handoffId)));
+    return true;
+  }
+
   public void handleCompletion(HandoffCompletion completion) {
+    var notice = recordNotices.get(completion.getHandoffId());
+    if (notice != null) {
+      notice.complete(Optional.of(getRecord(completion)).filter(_ -> completion.hasRecord()));
+      return;
+    }
     Reservation reservation = removeReservation(completion.getHandoffId());
     if (!completion.hasRecord()) {
       return;
     }
-    // Advance the clock to the source's date, so that this node refuses as expired any attempt
-    // whose idempotency record the source has dropped. Skip an outdated completion: its date is not
-    // needed, and the store may have corrected that date since.
+    advanceClock(completion);
+    if (reservation == null) {
+      shards.activateUnloaded(getRecord(completion));
+    } else {
+      shards.activateShard(getRecord(completion), buildCache(reservation, completion));
+    }
+  }
+
+  private static Versioned<OwnershipRecord> getRecord(HandoffCompletion completion) {
+    return new Versioned<>(completion.getRecord(), completion.getEtag());
+  }
+
+  /**
+   * Advances the clock to the source's date, so that this node refuses as expired any attempt whose
+   * idempotency record the source has dropped. Skips an outdated completion: its date is not needed,
+   * and the store may have corrected that date since.
+   */
+  private void advanceClock(HandoffCompletion completion) {
     if (!isOutdated(completion.getRecord())) {
       clock.advanceTo(completion.getDateSeconds());
     }
-    var record = new Versioned<>(completion.getRecord(), completion.getEtag());
-    if (reservation == null) {
-      shards.activateUnloaded(record);
-      return;
-    }
-    var cache =
-        new CellCache(
+  }
+
+  private static CellCache buildCache(Reservation reservation, HandoffCompletion completion) {
+    var cache = new CellCache(
             reservation.shard,
             Lists.transform(
                 completion.getUnloadedList(),
@@ -190,7 +252,7 @@ public final class HandoffReceiver {
         cell.recordAccess(accessNanos);
       }
     });
-    shards.activateShard(record, cache);
+    return cache;
   }
 
   /**

@@ -38,17 +38,9 @@ import java.util.concurrent.CompletableFuture;
  *   <li>The target reserves memory, or refuses.
  *   <li>The source streams a snapshot of the resident cells, and goes on serving. Meanwhile the
  *       target loads the filters of the idempotency keys.
- *   <li>It freezes the shard and makes one conditional write: the new owner, the next generation,
- *       and every change since the checkpoint, committed or not. The record alone now restores the
- *       shard.
- *   <li>The target replays those changes on the snapshot, and the waiting requests are redirected.
+ *   <li>{@link HandoffCommitter} changes the owner, and the target replays the latest changes on the
+ *       snapshot.
  * </ol>
- *
- * <p>Changes that are too large for the record are merged first, and spilled into a layer if
- * necessary. The target cannot replay those, so it discards the snapshot and loads cells on demand.
- *
- * <p>Invariant: a frozen shard never serves again, so a delayed write cannot leave it with two
- * owners.
  */
 public final class HandoffSender {
   /** How a handoff ended. */
@@ -60,7 +52,7 @@ public final class HandoffSender {
     record Refused(double targetShare) implements Outcome {}
   }
 
-  private static final int MAX_RECORDED_MOVES = 4;
+  
 
   /**
    * After this many failed transfers of its resident cells, as on a slow link, a shard moves
@@ -78,36 +70,32 @@ public final class HandoffSender {
   private static final long LARGE_FILTER_BYTES = 32 << 20;
 
   private final TaskScope scope;
-  private final StoreClock clock;
-  private final OwnedShards shards;
+  private final HandoffCommitter committer;
   private final Checkpointer checkpointer;
-  private final TransferBuilder transfers;
+  
   private final MemoryBudget memory;
   private final PeerClient peers;
   private final KeyFilterPreloader preloader;
-  private final MoveHistory moves;
+  
   private final long checkpointBytes;
 
-  public HandoffSender(
+  HandoffSender(
       TaskScope scope,
       Tuning tuning,
-      StoreClock clock,
-      OwnedShards shards,
+      HandoffCommitter committer,
       Checkpointer checkpointer,
-      TransferBuilder transfers,
+      
       MemoryBudget memory,
       PeerClient peers,
-      KeyIndex keys,
-      MoveHistory moves) {
+      KeyIndex keys) {
     this.scope = scope;
-    this.clock = clock;
-    this.shards = shards;
+    this.committer = committer;
     this.checkpointer = checkpointer;
-    this.transfers = transfers;
+    
     this.memory = memory;
     this.peers = peers;
     this.preloader = new KeyFilterPreloader(scope, peers, keys);
-    this.moves = moves;
+    
     this.checkpointBytes = tuning.checkpointBytes();
   }
 
@@ -150,13 +138,7 @@ public final class HandoffSender {
 
   /** Gives {@code shard} up without a successor. Any node can then claim it. */
   public CompletableFuture<Void> releaseShard(Shard shard) {
-    return shard.runExclusively(() ->
-        freezeAndWriteOwner(shard, new ShardOwner.None())
-            .thenAccept(result -> {
-              moves.recordRelease(shard.getId());
-              shards.removeShard(shard, OwnershipStore.toRoute(result.current().value()));
-            }));
-  }
+    return shard.runExclusively(() -> committer.releaseShard(shard)); }
 
   private CompletableFuture<Void> checkpointIfLarge(Shard shard) {
     return shard.getUncheckpointedBytes() > checkpointBytes
@@ -188,91 +170,15 @@ public final class HandoffSender {
         .thenCombine(
             preloader.preloadFilters(shard, target, offer.getHandoffId(), stateDeadlineNanos),
             (streamed, _) -> streamed)
-        .thenCompose(streamed ->
-            streamed
-                ? commitHandoff(shard, target, offer, snapshot)
-                : cancelHandoff(shard, target, offer));
-  }
-
-  private CompletableFuture<Outcome> cancelHandoff(Shard shard, Member target, HandoffOffer offer) {
-    shard.countFailedTransfer();
-    cancelReservation(target, offer);
-    return completedFuture(new Outcome.Refused(0));
-  }
-
-  /** A completion without a record releases the target's reservation. */
-  private void cancelReservation(Member target, HandoffOffer offer) {
-    scope.spawn(sendCompletion(target, offer.getHandoffId(), HandoffCompletion.newBuilder()));
-  }
-
-  private CompletableFuture<Outcome> commitHandoff(
-      Shard shard, Member target, HandoffOffer offer, ShardSnapshot snapshot) {
-    boolean replayable = transfers.fitsInline(shard.listUncheckpointedChanges(Long.MAX_VALUE));
-    // A completion that matches no reservation makes the target start without resident cells.
-    long handoffId = replayable ? offer.getHandoffId() : scope.getRandom().nextLong();
-    return freezeAndWriteOwner(shard, new ShardOwner.Assigned(target.getIncarnation()))
-        .thenCompose(result -> {
-          ShardMove move =
-              moves.buildHandoff(shard.getId(), target.getLease().getNodeId(), offer.getReason());
-          return sendCompletion(target, handoffId, buildCompletion(result, snapshot).setMove(move))
-              .thenApply(_ -> {
-                if (!replayable) {
-                  cancelReservation(target, offer);
-                }
-                shards.removeShard(shard, OwnershipStore.toRoute(result.current().value()));
-                moves.recordHandoff(move);
-                return new Outcome.Moved();
-              });
+        .thenCombine(committer.prepareHandoff(shard, target), (streamed, _) -> streamed)
+        .thenCompose(streamed -> {
+          if (streamed && target.isReachable()) {
+            return committer
+                .commitHandoff(shard, target, offer, snapshot)
+                .thenApply(_ -> new Outcome.Moved());
+          }
+          shard.countFailedTransfer();
+          return committer.cancelHandoff(shard, target, offer).thenApply(_ -> new Outcome.Refused(0));
         });
-  }
-
-  /**
-   * Includes the ownership record only if {@code result} is {@code Applied}. After a conflict the
-   * stored record is a later one, whose layers may not match {@code snapshot}.
-   */
-  private HandoffCompletion.Builder buildCompletion(
-      CasResult<OwnershipRecord> result, ShardSnapshot snapshot) {
-    HandoffCompletion.Builder completion = HandoffCompletion.newBuilder();
-    if (result instanceof CasResult.Applied<OwnershipRecord>(Versioned<OwnershipRecord> record)) {
-      completion
-          .setRecord(record.value())
-          .setEtag(record.etag())
-          .setDateSeconds(clock.getDateSecondsForPeers())
-          .addAllUnloaded(snapshot.unloadedHashes());
-    }
-    return completion;
-  }
-
-  private CompletableFuture<?> sendCompletion(
-      Member target, long handoffId, HandoffCompletion.Builder completion) {
-    completion.setHandoffId(handoffId);
-    return peers.sendControl(target, PeerRequest.newBuilder().setHandoffCompletion(completion));
-  }
-
-  private CompletableFuture<CasResult<OwnershipRecord>> freezeAndWriteOwner(
-      Shard shard, ShardOwner newOwner) {
-    shard.freeze();
-    OwnershipRecord current = shard.getRecord().value();
-    List<CellChange> changes = shard.listUncheckpointedChanges(Long.MAX_VALUE);
-    CompletableFuture<OwnershipRecord.Builder> transfer =
-        transfers.fitsInline(changes)
-            ? completedFuture(OwnershipStore.buildTransfer(current, newOwner, changes))
-            : transfers.buildTransfer(
-                current,
-                newOwner,
-                changes.stream()
-                    .skip(current.getInlineChangesCount())
-                    .map(LogRecords::wrapChange)
-                    .toList());
-    return transfer.thenCompose(transferred -> {
-      transferred.addMoves(
-          Move.newBuilder()
-              .setSourceIncarnation(current.getOwner())
-              .setDateSeconds(clock.getDateSecondsForPeers()));
-      if (transferred.getMovesCount() > MAX_RECORDED_MOVES) {
-        transferred.removeMoves(0);
-      }
-      return shards.writeRecord(shard, transferred, Priority.OWNERSHIP);
-    });
   }
 }

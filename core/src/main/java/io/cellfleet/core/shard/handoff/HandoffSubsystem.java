@@ -1,5 +1,7 @@
 package io.cellfleet.core.shard.handoff;
 
+import io.cellfleet.core.log.LogSubsystem;
+
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.lifecycle.IncarnationContext;
 import io.cellfleet.core.base.lifecycle.Lifecycle;
@@ -26,7 +28,7 @@ public final class HandoffSubsystem {
   public HandoffSubsystem(
       IncarnationContext context,
       ClusterSubsystem cluster,
-      OwnershipSubsystem ownership,
+      OwnershipSubsystem ownership, LogSubsystem log,
       ActivitySubsystem activity,
       ShardStateSubsystem shardState,
       RecoverySubsystem recovery) {
@@ -46,14 +48,11 @@ public final class HandoffSubsystem {
         new HandoffSender(
             scope,
             context.config().tuning(),
-            context.clock(),
-            ownership.shards,
-            shardState.checkpointer,
-            shardState.transfers,
+            new HandoffCommitter(scope, context.clock(), ownership.shards, shardState.transfers, log.commitLog, cluster.peers, moves),
+shardState.checkpointer,
             shardState.memory,
             cluster.peers,
-            shardState.keyIndex,
-            activity.moves);
+            shardState.keyIndex);
 
     lifecycle.runAfterJoin(receiver::startTimers);
     lifecycle.addDrainedCondition(() -> !receiver.hasReservations());
@@ -70,6 +69,12 @@ public final class HandoffSubsystem {
             receiver
                 .handleKeyFilterPreload(request.getKeyFilterPreload())
                 .thenApply(response::setConfirmed));
+    registry.addPeerHandler(
+        BodyCase.HANDOFF_STAGING,
+        (request, response) -> response.setConfirmed(receiver.handleStaging(request.getHandoffStaging())));
+    registry.addPeerHandler(
+        BodyCase.HANDOFF_ACTIVATION,
+        (request, response) -> response.setConfirmed(receiver.handleActivation(request.getHandoffActivation())));
     registry.addPeerHandler(BodyCase.HANDOFF_COMPLETION, this::handleCompletion);
   }
 
