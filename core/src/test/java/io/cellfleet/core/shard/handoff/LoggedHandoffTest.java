@@ -179,7 +179,7 @@ class LoggedHandoffTest {
   }
 
   private CellId getCellId() {
-    return CellId.of("type", cellId);
+    return new CellId(CellId.computeHash("type", cellId), "type", cellId);
   }
 
   private BucketReader.StoredShard readShard() {
