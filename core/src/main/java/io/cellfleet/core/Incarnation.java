@@ -86,7 +86,8 @@ final class Incarnation {
     var shardState = new ShardStateSubsystem(context, storage, cluster, ownership, log);
     var recovery =
         new RecoverySubsystem(context, storage, cluster, ownership, activity, log, shardState);
-    var handoff = new HandoffSubsystem(context, cluster, ownership, log, activity, shardState, recovery);
+    var handoff =
+        new HandoffSubsystem(context, cluster, ownership, log, activity, shardState, recovery);
     cells =
         new CellSubsystem(
             context,

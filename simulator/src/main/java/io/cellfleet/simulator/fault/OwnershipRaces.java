@@ -6,9 +6,9 @@ import static io.cellfleet.simulator.environment.Choice.ISOLATION_WITH_WRONG_CLO
 import static io.cellfleet.simulator.environment.Choice.REPEATS_ACROSS_HANDOFF;
 import static io.cellfleet.simulator.environment.Choice.RETURNED_SHARD;
 import static io.cellfleet.simulator.environment.Choice.STALLED_HANDOFF_RECORD;
-import static io.cellfleet.simulator.environment.Choice.UNCOMMITTED_TRANSFER;
 import static io.cellfleet.simulator.environment.Choice.STALLED_RECOVERY;
 import static io.cellfleet.simulator.environment.Choice.SUCCESSIVE_DRAINS;
+import static io.cellfleet.simulator.environment.Choice.UNCOMMITTED_TRANSFER;
 
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.PeerRequest;
@@ -50,7 +50,11 @@ public record OwnershipRaces(
             RETURNED_SHARD,
             DELAYED_FORWARDS,
             REPEATS_ACROSS_HANDOFF,
-            EXHAUSTED_LOG_WINDOWS, STALLED_HANDOFF_RECORD, STALLED_HANDOFF_RECORD, UNCOMMITTED_TRANSFER, ISOLATION_WITH_WRONG_CLOCK,
+            EXHAUSTED_LOG_WINDOWS,
+            STALLED_HANDOFF_RECORD,
+            STALLED_HANDOFF_RECORD,
+            UNCOMMITTED_TRANSFER,
+            ISOLATION_WITH_WRONG_CLOCK,
             SUCCESSIVE_DRAINS,
             SUCCESSIVE_DRAINS,
             SUCCESSIVE_DRAINS,
@@ -62,8 +66,8 @@ public record OwnershipRaces(
       case REPEATS_ACROSS_HANDOFF -> repeatCommandsAcrossHandoff(target);
       case EXHAUSTED_LOG_WINDOWS -> exhaustLogWindows(target);
       case STALLED_HANDOFF_RECORD -> stallHandoffRecord(target);
-case UNCOMMITTED_TRANSFER -> loseTransfer(target);
-case ISOLATION_WITH_WRONG_CLOCK -> {
+      case UNCOMMITTED_TRANSFER -> loseTransfer(target);
+      case ISOLATION_WITH_WRONG_CLOCK -> {
         injector.injectFault(FaultKind.CLOCK_RATE, target, 5 * Nanos.SECOND);
         injector.injectFault(FaultKind.ISOLATION, target, 5 * Nanos.SECOND);
       }
@@ -165,7 +169,9 @@ case ISOLATION_WITH_WRONG_CLOCK -> {
               FaultKind.STORE_REQUEST_LOSS,
               "records without a successor",
               request ->
-                  findWrittenRecord(request).filter(record -> record.getSuccessor().isEmpty()).isPresent());
+                  findWrittenRecord(request)
+                      .filter(record -> record.getSuccessor().isEmpty())
+                      .isPresent());
     }
     clients.sendWriteBurst(source, 0, Nanos.SECOND / 2);
     world.queue().runFor(Nanos.SECOND / 2);
@@ -194,7 +200,8 @@ case ISOLATION_WITH_WRONG_CLOCK -> {
         "segments and marks",
         request ->
             (request instanceof StoreRequest.Create write && write.key().startsWith("logs/"))
-                || (request instanceof StoreRequest.Replace mark && mark.key().startsWith("marks/")));
+                || (request instanceof StoreRequest.Replace mark
+                    && mark.key().startsWith("marks/")));
     replaceProcess(source);
     fleet.getProcesses().forEach(process -> clients.sendWriteBurst(process, 0, lossNanos));
     world.queue().runFor(world.random().nextLong(lossNanos));

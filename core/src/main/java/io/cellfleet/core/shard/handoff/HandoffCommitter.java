@@ -1,5 +1,7 @@
 package io.cellfleet.core.shard.handoff;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.cluster.membership.Member;
@@ -28,7 +30,6 @@ import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardOwner;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 /**
  * Changes a shard's owner, once {@link HandoffSender} has found a target and sent it a snapshot.
@@ -36,7 +37,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
  * <p>A <em>logged</em> handoff pauses the shard for one commit:
  *
  * <ol>
- *   <li>While it still serves, the source names the target as the successor in the ownership record.
+ *   <li>While it still serves, the source names the target as the successor in the ownership
+ *       record.
  *   <li>It freezes the shard and logs a {@link ShardTransfer}. Meanwhile the target stages the next
  *       record: the new owner, the next generation, and every change since the checkpoint.
  *   <li>Once the transfer is committed, the target serves, and the waiting requests are redirected.
@@ -153,7 +155,8 @@ final class HandoffCommitter {
     CompletableFuture<Void> committed = commitLog.awaitCommit(sequence);
     PeerRequest.Builder staging =
         PeerRequest.newBuilder()
-            .setHandoffStaging(addRecord(completion, new Versioned<>(record, shard.getRecord().etag())));
+            .setHandoffStaging(
+                addRecord(completion, new Versioned<>(record, shard.getRecord().etag())));
     PeerRequest.Builder activation =
         PeerRequest.newBuilder().setHandoffActivation(completion.getHandoffId());
     CompletableFuture<PeerResponse> activated =
@@ -161,9 +164,12 @@ final class HandoffCommitter {
             .sendControl(target, staging)
             .thenCombine(committed, (staged, _) -> staged)
             .thenCompose(staged ->
-                staged.getConfirmed() ? peers.sendControl(target, activation) : completedFuture(staged));
+                staged.getConfirmed()
+                    ? peers.sendControl(target, activation)
+                    : completedFuture(staged));
     CompletableFuture<CasResult<OwnershipRecord>> stored =
-        committed.thenCompose(_ -> shards.writeRecord(shard, record.toBuilder(), Priority.OWNERSHIP));
+        committed.thenCompose(
+            _ -> shards.writeRecord(shard, record.toBuilder(), Priority.OWNERSHIP));
     scope.spawn(shards.retainRecords(shard, sequence, stored));
     CompletableFuture<Route> completed =
         stored.thenCompose(result -> sendCompletion(target, completion, result));
@@ -213,7 +219,9 @@ final class HandoffCommitter {
   }
 
   private CompletableFuture<Void> updateRecord(Shard shard, OwnershipRecord.Builder record) {
-    return shards.updateRecord(shard, record, Priority.OWNERSHIP).thenAccept(shard::adoptCheckpoint);
+    return shards
+        .updateRecord(shard, record, Priority.OWNERSHIP)
+        .thenAccept(shard::adoptCheckpoint);
   }
 
   /** {@code changes} are all that the shard's layers lack, committed or not. */
@@ -235,7 +243,9 @@ final class HandoffCommitter {
           Move.newBuilder()
               .setSourceIncarnation(current.getOwner())
               .setDateSeconds(clock.getDateSecondsForPeers()));
-      return transferred.getMovesCount() > MAX_RECORDED_MOVES ? transferred.removeMoves(0) : transferred;
+      return transferred.getMovesCount() > MAX_RECORDED_MOVES
+          ? transferred.removeMoves(0)
+          : transferred;
     });
   }
 }

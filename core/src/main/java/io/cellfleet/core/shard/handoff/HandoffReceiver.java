@@ -1,8 +1,5 @@
 package io.cellfleet.core.shard.handoff;
 
-import java.util.HashMap;
-import java.util.Optional;
-
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Lists;
@@ -29,8 +26,10 @@ import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -47,7 +46,9 @@ public final class HandoffReceiver {
   private static final int MAX_RESERVATIONS = 12;
   private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(8);
 
-  /** If the source has not reported the record of a logged handoff by then, the target writes it. */
+  /**
+   * If the source has not reported the record of a logged handoff by then, the target writes it.
+   */
   private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(1);
 
   /** A logged handoff whose transfer may not be committed yet. */
@@ -59,9 +60,9 @@ public final class HandoffReceiver {
     final Map<CellId, CellState> states = new LinkedHashMap<>();
     final Map<CellId, Long> accessNanos = new LinkedHashMap<>();
     long activityNanos;
- @Nullable Staging staging;
+    @Nullable Staging staging;
 
- Reservation(ShardId shard, MemoryPool.Reservation memory, long activityNanos) {
+    Reservation(ShardId shard, MemoryPool.Reservation memory, long activityNanos) {
       this.shard = shard;
       this.memory = memory;
       this.activityNanos = activityNanos;
@@ -230,8 +231,8 @@ public final class HandoffReceiver {
 
   /**
    * Advances the clock to the source's date, so that this node refuses as expired any attempt whose
-   * idempotency record the source has dropped. Skips an outdated completion: its date is not needed,
-   * and the store may have corrected that date since.
+   * idempotency record the source has dropped. Skips an outdated completion: its date is not
+   * needed, and the store may have corrected that date since.
    */
   private void advanceClock(HandoffCompletion completion) {
     if (!isOutdated(completion.getRecord())) {
@@ -240,7 +241,8 @@ public final class HandoffReceiver {
   }
 
   private static CellCache buildCache(Reservation reservation, HandoffCompletion completion) {
-    var cache = new CellCache(
+    var cache =
+        new CellCache(
             reservation.shard,
             Lists.transform(
                 completion.getUnloadedList(),

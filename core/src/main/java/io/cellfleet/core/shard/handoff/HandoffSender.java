@@ -4,31 +4,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.config.Tuning;
-import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.PeerClient;
-import io.cellfleet.core.proto.CellChange;
-import io.cellfleet.core.proto.HandoffCompletion;
 import io.cellfleet.core.proto.HandoffOffer;
-import io.cellfleet.core.proto.Move;
-import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.PeerRequest;
-import io.cellfleet.core.proto.ShardMove;
-import io.cellfleet.core.shard.activity.MoveHistory;
 import io.cellfleet.core.shard.checkpoint.Checkpointer;
-import io.cellfleet.core.shard.checkpoint.TransferBuilder;
 import io.cellfleet.core.shard.keys.KeyIndex;
 import io.cellfleet.core.shard.memory.MemoryBudget;
-import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.Shard;
-import io.cellfleet.core.storage.bucket.CasResult;
-import io.cellfleet.core.storage.bucket.Priority;
-import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.layer.CompactionPolicy;
-import io.cellfleet.core.storage.layer.LogRecords;
-import io.cellfleet.core.storage.ownership.OwnershipStore;
-import io.cellfleet.core.storage.ownership.ShardOwner;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -38,8 +22,8 @@ import java.util.concurrent.CompletableFuture;
  *   <li>The target reserves memory, or refuses.
  *   <li>The source streams a snapshot of the resident cells, and goes on serving. Meanwhile the
  *       target loads the filters of the idempotency keys.
- *   <li>{@link HandoffCommitter} changes the owner, and the target replays the latest changes on the
- *       snapshot.
+ *   <li>{@link HandoffCommitter} changes the owner, and the target replays the latest changes on
+ *       the snapshot.
  * </ol>
  */
 public final class HandoffSender {
@@ -51,8 +35,6 @@ public final class HandoffSender {
     /** The shard stays here. {@code targetShare} is the share that the target reported, or 0. */
     record Refused(double targetShare) implements Outcome {}
   }
-
-  
 
   /**
    * After this many failed transfers of its resident cells, as on a slow link, a shard moves
@@ -72,11 +54,11 @@ public final class HandoffSender {
   private final TaskScope scope;
   private final HandoffCommitter committer;
   private final Checkpointer checkpointer;
-  
+
   private final MemoryBudget memory;
   private final PeerClient peers;
   private final KeyFilterPreloader preloader;
-  
+
   private final long checkpointBytes;
 
   HandoffSender(
@@ -84,18 +66,17 @@ public final class HandoffSender {
       Tuning tuning,
       HandoffCommitter committer,
       Checkpointer checkpointer,
-      
       MemoryBudget memory,
       PeerClient peers,
       KeyIndex keys) {
     this.scope = scope;
     this.committer = committer;
     this.checkpointer = checkpointer;
-    
+
     this.memory = memory;
     this.peers = peers;
     this.preloader = new KeyFilterPreloader(scope, peers, keys);
-    
+
     this.checkpointBytes = tuning.checkpointBytes();
   }
 
@@ -138,7 +119,8 @@ public final class HandoffSender {
 
   /** Gives {@code shard} up without a successor. Any node can then claim it. */
   public CompletableFuture<Void> releaseShard(Shard shard) {
-    return shard.runExclusively(() -> committer.releaseShard(shard)); }
+    return shard.runExclusively(() -> committer.releaseShard(shard));
+  }
 
   private CompletableFuture<Void> checkpointIfLarge(Shard shard) {
     return shard.getUncheckpointedBytes() > checkpointBytes
@@ -178,7 +160,9 @@ public final class HandoffSender {
                 .thenApply(_ -> new Outcome.Moved());
           }
           shard.countFailedTransfer();
-          return committer.cancelHandoff(shard, target, offer).thenApply(_ -> new Outcome.Refused(0));
+          return committer
+              .cancelHandoff(shard, target, offer)
+              .thenApply(_ -> new Outcome.Refused(0));
         });
   }
 }

@@ -1,12 +1,11 @@
 package io.cellfleet.core.shard.handoff;
 
-import io.cellfleet.core.log.LogSubsystem;
-
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.lifecycle.IncarnationContext;
 import io.cellfleet.core.base.lifecycle.Lifecycle;
 import io.cellfleet.core.base.lifecycle.Registry;
 import io.cellfleet.core.cluster.ClusterSubsystem;
+import io.cellfleet.core.log.LogSubsystem;
 import io.cellfleet.core.proto.HandoffCompletion;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.PeerRequest.BodyCase;
@@ -28,7 +27,8 @@ public final class HandoffSubsystem {
   public HandoffSubsystem(
       IncarnationContext context,
       ClusterSubsystem cluster,
-      OwnershipSubsystem ownership, LogSubsystem log,
+      OwnershipSubsystem ownership,
+      LogSubsystem log,
       ActivitySubsystem activity,
       ShardStateSubsystem shardState,
       RecoverySubsystem recovery) {
@@ -48,8 +48,15 @@ public final class HandoffSubsystem {
         new HandoffSender(
             scope,
             context.config().tuning(),
-            new HandoffCommitter(scope, context.clock(), ownership.shards, shardState.transfers, log.commitLog, cluster.peers, moves),
-shardState.checkpointer,
+            new HandoffCommitter(
+                scope,
+                context.clock(),
+                ownership.shards,
+                shardState.transfers,
+                log.commitLog,
+                cluster.peers,
+                moves),
+            shardState.checkpointer,
             shardState.memory,
             cluster.peers,
             shardState.keyIndex);
@@ -71,10 +78,12 @@ shardState.checkpointer,
                 .thenApply(response::setConfirmed));
     registry.addPeerHandler(
         BodyCase.HANDOFF_STAGING,
-        (request, response) -> response.setConfirmed(receiver.handleStaging(request.getHandoffStaging())));
+        (request, response) ->
+            response.setConfirmed(receiver.handleStaging(request.getHandoffStaging())));
     registry.addPeerHandler(
         BodyCase.HANDOFF_ACTIVATION,
-        (request, response) -> response.setConfirmed(receiver.handleActivation(request.getHandoffActivation())));
+        (request, response) ->
+            response.setConfirmed(receiver.handleActivation(request.getHandoffActivation())));
     registry.addPeerHandler(BodyCase.HANDOFF_COMPLETION, this::handleCompletion);
   }
 

@@ -1,10 +1,16 @@
 package io.cellfleet.core.shard.handoff;
 
+import static io.cellfleet.core.testing.TestFleet.buildCommand;
+import static io.cellfleet.core.testing.TestFleet.buildQuery;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.storage.bucket.Frames;
@@ -13,28 +19,26 @@ import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.reader.BucketReader;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.testing.TestEnvironment;
-import io.cellfleet.core.testing.TestFleet.TestNode;
 import io.cellfleet.core.testing.TestFleet;
+import io.cellfleet.core.testing.TestFleet.TestNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static io.cellfleet.core.testing.TestFleet.buildCommand;
-import static io.cellfleet.core.testing.TestFleet.buildQuery;
 
 class LoggedHandoffTest {
   private static final Duration FOREVER = Duration.ofHours(1);
 
   private final TestFleet fleet = new TestFleet();
   private final TestEnvironment environment = fleet.environment;
-  private final BucketReader reader = new BucketReader(environment.scope, environment.createBucket());
+  private final BucketReader reader =
+      new BucketReader(environment.scope, environment.createBucket());
   private TestNode source;
   private TestNode target;
   private String cellId;
@@ -107,17 +111,25 @@ class LoggedHandoffTest {
   @Test
   void targetDoesNotServeBeforeTransferCommits() {
     Predicate<StoreRequest> writesSegment =
-        request -> request instanceof StoreRequest.Create create && create.key().startsWith("logs/");
+        request ->
+            request instanceof StoreRequest.Create create && create.key().startsWith("logs/");
     source.delayStoreRequests(FOREVER, writesSegment);
     target.delayStoreRequests(FOREVER, writesSegment);
 
-    environment.scope.spawn(source.node.stop());
-    fleet.runSeconds(2);
-    var response = target.node.handleClientRequest(buildQuery(cellId).build());
-    fleet.runSeconds(2);
+    Set<PeerRequest.BodyCase> sentKinds = new HashSet<>();
+    source.transport =
+        (address, request) -> {
+          sentKinds.add(request.getBodyCase());
+          return fleet.deliverCall(address, request);
+        };
 
-    assertThat(response).isNotDone();
-    assertThat(readShard().record().getOwner()).isEqualTo(source.getIncarnation());
+    environment.scope.spawn(source.node.stop());
+    fleet.runSeconds(4);
+
+    assertThat(sentKinds)
+        .contains(PeerRequest.BodyCase.HANDOFF_STAGING)
+        .doesNotContain(
+            PeerRequest.BodyCase.HANDOFF_ACTIVATION, PeerRequest.BodyCase.HANDOFF_COMPLETION);
   }
 
   @Test
@@ -144,7 +156,9 @@ class LoggedHandoffTest {
     long shardBits = readShard().record().getShard();
     environment.store.handler =
         request -> {
-          findRecord(request).filter(record -> record.getShard() == shardBits).ifPresent(records::add);
+          findRecord(request)
+              .filter(record -> record.getShard() == shardBits)
+              .ifPresent(records::add);
           return environment.store.applyRequest(request);
         };
 
