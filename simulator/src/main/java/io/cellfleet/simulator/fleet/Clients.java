@@ -76,7 +76,15 @@ public final class Clients {
 
   /** Makes every node hold subscriptions from now on. */
   public void startSubscriptions() {
-    invariants.add(new SubscriptionWorkload(world, scenario, generator, history));
+    invariants.add(
+        new SubscriptionWorkload(
+            world,
+            scenario,
+            generator,
+            history,
+            (process, cell) ->
+                sendAttempt(
+                    process, generator.createOperation(cell, Operation.Kind.WRITE), _ -> {})));
   }
 
   /** Calls {@code listener} in the task in which a node receives an attempt. */

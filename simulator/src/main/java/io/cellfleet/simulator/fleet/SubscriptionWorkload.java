@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /**
  * Holds subscriptions on every node beside the ordinary traffic, and checks their events.
@@ -43,6 +44,7 @@ final class SubscriptionWorkload implements FleetInvariant {
   private final boolean isFaultFree;
   private final OperationGenerator generator;
   private final HistoryChecker history;
+  private final BiConsumer<NodeProcess, CellName> writeSender;
 
   /** One query for each cell, so that subscribers share it. */
   private final Map<CellName, Operation> queries = new HashMap<>();
@@ -52,7 +54,12 @@ final class SubscriptionWorkload implements FleetInvariant {
   private final Map<NodeProcess, List<EventStream>> streamsByProcess = new HashMap<>();
 
   SubscriptionWorkload(
-      World world, Scenario scenario, OperationGenerator generator, HistoryChecker history) {
+      World world,
+      Scenario scenario,
+      OperationGenerator generator,
+      HistoryChecker history,
+      BiConsumer<NodeProcess, CellName> writeSender) {
+    this.writeSender = writeSender;
     this.world = world;
     this.isFaultFree = scenario.faultKinds().isEmpty();
     this.generator = generator;
@@ -89,9 +96,19 @@ final class SubscriptionWorkload implements FleetInvariant {
   }
 
   private void openStream(NodeProcess process, List<EventStream> streams) {
+    // On an idle cell, no later write hides that one was missed around the registration.
+    boolean addsWrites = world.random().nextBoolean(0.3);
+    CellName cell =
+        addsWrites ? world.random().pickElement(generator.getCells()) : generator.drawCell();
+    for (int index = 0; addsWrites && index < 2; index++) {
+      world
+          .queue()
+          .schedule(
+              world.random().nextLong(world.maxStoreLatencyNanos()),
+              () -> writeSender.accept(process, cell));
+    }
     Operation query =
-        queries.computeIfAbsent(
-            generator.drawCell(), cell -> generator.createOperation(cell, Operation.Kind.QUERY));
+        queries.computeIfAbsent(cell, _ -> generator.createOperation(cell, Operation.Kind.QUERY));
     var stream = new EventStream(process, streams, history.startAttempt(query));
     streams.add(stream);
     world.trace().recordEvent(process.toString(), query.id(), () -> "subscribe " + stream.attempt);
