@@ -79,7 +79,7 @@ final class JoinSequence {
                 : prepareHeap())
         .thenCompose(_ ->
             ownership.routes.getUnownedShare() > 0
-                ? recovery.claimer.discoverShards()
+                ? recovery.shardDirectory.discoverShards()
                 : completedFuture(null))
         .thenCompose(_ -> log.selector.startSelecting())
         .thenCompose(

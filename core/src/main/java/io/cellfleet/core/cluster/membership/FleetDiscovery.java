@@ -65,9 +65,7 @@ public final class FleetDiscovery {
 
   /** Learns the lease of a node that has called this one, if that lease is in the bucket. */
   CompletableFuture<Void> discoverCaller(String incarnation) {
-    if (membership.isKnown(incarnation)
-        || membership.getMembers().size() <= FIRST_READ_COUNT
-        || findLowerDirectory().isEmpty()) {
+    if (membership.isKnown(incarnation) || findLowerDirectory().isEmpty()) {
       return membership.discoverIncarnation(incarnation);
     }
     pendingCallers.add(incarnation);
@@ -188,11 +186,13 @@ public final class FleetDiscovery {
   }
 
   /**
-   * The directory may itself have to look up this node. It asks only a lower id in turn, so no two
-   * lookups wait for each other.
+   * Returns the directory, unless the fleet is small or this node has a lower id. The directory may
+   * itself have to look up this node. It asks only a lower id in turn, so no two lookups wait for
+   * each other.
    */
-  private Optional<Member> findLowerDirectory() {
+  public Optional<Member> findLowerDirectory() {
     return findDirectory()
+        .filter(_ -> membership.getMembers().size() > FIRST_READ_COUNT)
         .filter(member -> member.getIncarnation().compareTo(membership.getOwnIncarnation()) < 0);
   }
 

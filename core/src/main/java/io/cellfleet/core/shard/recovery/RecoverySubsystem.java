@@ -31,6 +31,7 @@ public final class RecoverySubsystem {
   public final ShardClaimer claimer;
   public final OrphanScanner orphans;
   public final ColdStart coldStart;
+  public final ShardDirectory shardDirectory;
 
   public RecoverySubsystem(
       IncarnationContext context,
@@ -89,6 +90,7 @@ public final class RecoverySubsystem {
     orphans =
         new OrphanScanner(
             scope, routes, membership, ownership.shards, claimer, detector, cluster.statuses);
+    shardDirectory = new ShardDirectory(scope, ownershipRecords, routes, cluster.discovery, peers);
     coldStart = new ColdStart(scope, membership, cluster.statuses, routes, shardState.loader);
     var heartbeats =
         new HeartbeatMonitor(scope, membership, cluster.observer, logRecovery, context.counters());
@@ -113,6 +115,9 @@ public final class RecoverySubsystem {
           prefetcher.prefetchResult(request.getPendingRecovery());
           response.setConfirmed(true);
         });
+    registry.addAsyncPeerHandler(
+        BodyCase.LIST_SHARDS,
+        (_, response, _) -> shardDirectory.listShards().thenApply(response::setShards));
     registry.addStatusFields(status ->
         status
             .setRestoring(coldStart.isRestoring())
