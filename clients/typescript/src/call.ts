@@ -41,6 +41,7 @@ export class Call {
   #backoffMs = INITIAL_BACKOFF_MS;
   #deadlineDateSeconds?: number;
   #isDeadlineFixed: boolean;
+  #followsOverloadRefusal = false;
 
   constructor(
     private readonly context: CallContext,
@@ -69,6 +70,7 @@ export class Call {
         throw error;
       }
       mayBeApplied ||= outcome.mayBeApplied;
+      this.#followsOverloadRefusal = error.status === 429;
       this.#updateDeadline(outcome);
       if (!outcome.isRetryable || !(await this.#waitForRetry(outcome.retryAfterMs))) {
         throw idempotencyKey !== undefined && (mayBeApplied || mayBeRepeat)
@@ -92,6 +94,9 @@ export class Call {
     if (idempotencyKey !== undefined) {
       headers["Idempotency-Key"] = idempotencyKey;
       headers["Cell-Deadline"] = String(this.#deadlineDateSeconds);
+    }
+    if (this.#followsOverloadRefusal) {
+      headers["Cell-Retry"] = "true";
     }
     const response = await this.context.transport.sendRequest({ target, headers, body }, signal);
     // A proxy's own page can have status 200 too.

@@ -59,6 +59,7 @@ class Call:
         self._backoff_seconds = INITIAL_BACKOFF_SECONDS
         self._deadline_date_seconds: int | None = None
         self._is_deadline_fixed = request.may_be_repeat
+        self._follows_overload_refusal = False
 
     def run_attempts(self) -> BaseHTTPResponse:
         """Returns a node's response with status 200, or raises a `CellError`."""
@@ -73,6 +74,7 @@ class Call:
             if outcome.is_recorded:
                 raise error
             may_be_applied |= outcome.may_be_applied
+            self._follows_overload_refusal = error.status == 429
             self._update_deadline(outcome)
             if not outcome.is_retryable or not self._wait_for_retry(outcome.retry_after_seconds):
                 if key is not None and (may_be_applied or self._request.may_be_repeat):
@@ -105,6 +107,8 @@ class Call:
             headers["Content-Type"] = "application/json"
             headers["Idempotency-Key"] = request.idempotency_key
             headers["Cell-Deadline"] = str(self._deadline_date_seconds)
+        if self._follows_overload_refusal:
+            headers["Cell-Retry"] = "true"
         response = self._context.transport.send_request(request.target, headers, request.body)
         # A proxy's own page can have status 200 too.
         if isinstance(response, AttemptFailure) or (response.status == 200 and "Cell-Version" in response.headers):

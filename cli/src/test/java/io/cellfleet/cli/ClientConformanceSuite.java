@@ -20,6 +20,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
@@ -274,6 +275,19 @@ abstract class ClientConformanceSuite {
         .allSatisfy(attempt ->
             assertThat(Long.parseLong(attempt.request.getHeader("Cell-Deadline")))
                 .isBetween(1_000_000L, 1_000_120L));
+  }
+
+  @Test
+  void marksOnlyAttemptAfter429AsRetry() throws IOException {
+    proxy.nextFaults.add(sendPage(429, ""));
+    proxy.nextFaults.add(sendPage(503, ""));
+
+    expectOutcome(Kind.SUCCESS);
+
+    assertThat(proxy.attempts.subList(0, 3))
+        .extracting(
+            attempt -> attempt.request.head().toLowerCase(Locale.ROOT).contains("cell-retry: true"))
+        .containsExactly(false, true, false);
   }
 
   @Test

@@ -63,6 +63,7 @@ final class Call {
   private long backoffMs = INITIAL_BACKOFF_MS;
   private int attemptCount;
   private boolean isBudgetedRetry;
+  private boolean followsOverloadRefusal;
 
   Call(
       ClientOptions options,
@@ -132,13 +133,19 @@ final class Call {
 
   private Map<String, String> createHeaders() {
     OptionalLong dateSeconds = selector.estimateDateSeconds();
-    if (request.idempotencyKey == null || dateSeconds.isEmpty()) {
+    boolean hasDeadline = request.idempotencyKey != null && dateSeconds.isPresent();
+    if (!hasDeadline && !followsOverloadRefusal) {
       return selector.getHeaders();
     }
     var headers = new HashMap<>(selector.getHeaders());
-    headers.put(
-        "Cell-Deadline",
-        Long.toString(deadline.computeDeadlineDateSeconds(dateSeconds.getAsLong())));
+    if (hasDeadline) {
+      headers.put(
+          "Cell-Deadline",
+          Long.toString(deadline.computeDeadlineDateSeconds(dateSeconds.getAsLong())));
+    }
+    if (followsOverloadRefusal) {
+      headers.put("Cell-Retry", "true");
+    }
     return headers;
   }
 
@@ -267,6 +274,7 @@ final class Call {
       completeCall(lastOutcome);
       return;
     }
+    followsOverloadRefusal = lastOutcome instanceof Response response && response.status() == 429;
     isBudgetedRetry = retryBudget != null && indicatesOverload(lastOutcome);
     if (retryBudget != null && isBudgetedRetry && !retryBudget.tryAcquireRetry()) {
       scheduleRetry(lastOutcome);

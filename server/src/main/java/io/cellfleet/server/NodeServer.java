@@ -213,6 +213,7 @@ public final class NodeServer implements AutoCloseable {
                     loop,
                     config.apiToken(),
                     browsers.cors(),
+                    config.tenants(),
                     streams,
                     tracer)),
             config.apiToken(),

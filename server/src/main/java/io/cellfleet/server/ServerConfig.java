@@ -1,5 +1,6 @@
 package io.cellfleet.server;
 
+import io.cellfleet.core.base.tenant.Tenants;
 import io.cellfleet.server.http.ApiCertificate;
 import io.cellfleet.server.http.BearerToken;
 import io.cellfleet.server.http.BrowserApi;
@@ -31,6 +32,7 @@ public record ServerConfig(
     @Nullable Duration shutdownDelay,
     Duration pauseThreshold,
     boolean shedsLoad,
+    Tenants tenants,
     @Nullable ApiCertificate certificate,
     Dashboard dashboard,
     BrowserApi.Settings browsers) {
@@ -64,6 +66,7 @@ public record ServerConfig(
         shutdownDelay,
         pauseThreshold,
         shedsLoad,
+        Tenants.PER_CELL,
         null,
         new Dashboard(List.of()),
         BrowserApi.Settings.DEFAULT);

@@ -1,5 +1,6 @@
 package io.cellfleet.cli.node;
 
+import io.cellfleet.core.base.tenant.Tenants;
 import io.cellfleet.server.ServerConfig;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.http.ApiCertificate;
@@ -81,6 +82,14 @@ final class ListenerOptions extends OptionGroup {
       description = "The unencrypted PEM private key of --tls-certificate, RSA or EC.")
   @Nullable Path keyFile;
 
+  @Option(
+      names = "--tenant-separator",
+      paramLabel = "TEXT",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Cells whose ids are equal up to this text are one tenant, such as a merchant. Tenants share a node's capacity fairly. Default: each cell is a tenant.")
+  String tenantSeparator = "";
+
   /** For tests whose subject is not an overload, which a saturated machine would otherwise fail. */
   @Option(names = "--no-load-shedding", hidden = true)
   boolean isLoadSheddingDisabled;
@@ -106,6 +115,7 @@ final class ListenerOptions extends OptionGroup {
         shutdownDelay,
         PauseDetector.DEFAULT_THRESHOLD,
         !isLoadSheddingDisabled,
+        new Tenants(tenantSeparator),
         certificate,
         new Dashboard(dashboardOrigins),
         browsers);

@@ -80,6 +80,11 @@ public final class AdmissionQueue {
   /** How often the queue checks whether the requests in progress have fallen below their limit. */
   private static final Duration PERMIT_POLL_INTERVAL = Duration.ofMillis(2);
 
+  /** A backlog of fewer tenants does not exclude the retries of the others. */
+  private static final int MIN_GENERAL_OVERLOAD_TENANTS = 8;
+
+  private static final IntPredicate NO_TENANT = _ -> false;
+
   private record Entry(Request request, Source source, int tenantHash, long submitNanos) {}
 
   /**
@@ -89,7 +94,7 @@ public final class AdmissionQueue {
    * @param isAffected tests a tenant's hash
    */
   private record Forecast(int length, IntPredicate isAffected) {
-    static final Forecast NONE = new Forecast(Integer.MAX_VALUE, _ -> false);
+    static final Forecast NONE = new Forecast(Integer.MAX_VALUE, NO_TENANT);
   }
 
   private final Scheduler scheduler;
@@ -110,8 +115,8 @@ public final class AdmissionQueue {
   private int windowStartedCount;
   private volatile Forecast forecast = Forecast.NONE;
 
-  /** Whether the latest slice has left requests waiting in an overload. */
-  private volatile boolean refusesRetries;
+  /** Tests whether a tenant's retry would delay requests that the latest slice has left waiting. */
+  private volatile IntPredicate refusesRetry = NO_TENANT;
 
   /**
    * Creates an empty queue.
@@ -143,7 +148,7 @@ public final class AdmissionQueue {
   public boolean isFull(int tenantHash, boolean isRetry) {
     Forecast latest = forecast;
     return shedsLoad
-        && ((isRetry && refusesRetries)
+        && ((isRetry && refusesRetry.test(tenantHash))
             || (length.get() >= latest.length() && latest.isAffected().test(tenantHash)));
   }
 
@@ -180,7 +185,10 @@ public final class AdmissionQueue {
           processEntries(Math.clamp(waitNanos / WAIT_PER_SLICE, MIN_SLICE_NANOS, MAX_SLICE_NANOS));
     }
     hasBacklog = !clientEntries.isEmpty() || !peerEntries.isEmpty();
-    refusesRetries = hasBacklog && (isStanding(nowNanos) || shedder.isAtLimit());
+    refusesRetry =
+        hasBacklog && (isStanding(nowNanos) || shedder.isAtLimit())
+            ? selectTenants(/* minSize= */ 1, /* minCountForAll= */ MIN_GENERAL_OVERLOAD_TENANTS)
+            : NO_TENANT;
     if (hasBacklog && isSliceExhausted) {
       scheduler.schedule(NodeEventLoop.AFTER_NEXT_POLL, this::runSlice);
       return;
@@ -269,15 +277,20 @@ public final class AdmissionQueue {
       int fullLength = (int) Math.max(MIN_OVERLOAD_LENGTH, startedCount);
       // Half of the length, because the queue shrinks as soon as the forecast refuses requests.
       int minSize = fullLength / 2;
-      forecast =
-          new Forecast(
-              fullLength,
-              clientEntries.getTenantCount() + peerEntries.getTenantCount() >= minSize
-                  ? _ -> true
-                  : clientEntries.findLargeTenants(minSize)::contains);
+      forecast = new Forecast(fullLength, selectTenants(minSize, /* minCountForAll= */ minSize));
     }
     windowStartNanos = nowNanos;
     windowStartedCount = 0;
+  }
+
+  /**
+   * Selects every tenant if at least {@code minCountForAll} are waiting, and otherwise those whose
+   * clients compete with {@code minSize} requests.
+   */
+  private IntPredicate selectTenants(int minSize, int minCountForAll) {
+    return clientEntries.getTenantCount() + peerEntries.getTenantCount() >= minCountForAll
+        ? _ -> true
+        : clientEntries.findLargeTenants(minSize)::contains;
   }
 
   private boolean isStanding(long nowNanos) {

@@ -2,6 +2,7 @@ package io.cellfleet.server.http;
 
 import com.google.common.base.Suppliers;
 import io.cellfleet.core.Node;
+import io.cellfleet.core.base.tenant.Tenants;
 import io.cellfleet.core.spi.Scheduler;
 import io.cellfleet.executor.Application;
 import io.cellfleet.server.trace.RequestTracer;
@@ -42,6 +43,7 @@ public final class CellApi implements HttpApi {
       Scheduler scheduler,
       BearerToken token,
       CorsPolicy cors,
+      Tenants tenants,
       EventStreams streams,
       RequestTracer tracer) {
     this.node = node;
@@ -52,7 +54,11 @@ public final class CellApi implements HttpApi {
     this.routes = new RoutesEndpoint(node);
     this.methods =
         new MethodRouter(
-            node, application, new CellCalls(node, tracer, application.getTracer()), streams);
+            node,
+            application,
+            new CellCalls(node, tracer, application.getTracer()),
+            tenants,
+            streams);
   }
 
   @Override

@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.Node;
+import io.cellfleet.core.base.tenant.Tenants;
 import io.cellfleet.core.cell.routing.ClientRequest;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.executor.Application;
@@ -76,10 +77,13 @@ final class MethodRouter {
 
   private final Application application;
   private final CellCalls calls;
+  private final Tenants tenants;
   private final EventStreams streams;
   private final MethodRefusals refusals;
 
-  MethodRouter(Node node, Application application, CellCalls calls, EventStreams streams) {
+  MethodRouter(
+      Node node, Application application, CellCalls calls, Tenants tenants, EventStreams streams) {
+    this.tenants = tenants;
     this.streams = streams;
 
     this.application = application;
@@ -140,6 +144,7 @@ final class MethodRouter {
   }
 
   private Route routeMethod(HttpRequest request, CellRequest.Builder cellRequest, String query) {
+    cellRequest.setTenantHash(tenants.computeDeclaredHash(cellRequest.getId()));
     String type = cellRequest.getType();
     String method = cellRequest.getMethod();
     cellRequest.setCommand(request.method().equals(HttpMethod.POST));

@@ -160,6 +160,7 @@ final class AdmissionQueueTest {
 
     assertThat(refusedTenants).containsExactly(NOISY_TENANT);
     assertThat(Collections.max(startDelaysNanos)).isLessThan(10 * MILLISECOND);
+    assertThat(queue.isFull(/* tenantHash= */ 0, /* isRetry= */ true)).isFalse();
     assertThat(permits.size()).isBetween(29_900, 30_100);
   }
 

@@ -22,6 +22,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class CellApiTest extends HttpServerFixture {
   @Test
+  void assignsIdsWithEqualPrefixToOneTenant() throws IOException {
+    for (String id : List.of("shop::a", "shop::b::c", "other::a", "shop")) {
+      fetchResponse("POST /v1/cells/cart/%s/add".formatted(id), "");
+    }
+
+    List<Integer> hashes = node.clientRequests.stream().map(CellRequest::getTenantHash).toList();
+    assertThat(hashes.get(0)).isNotZero().isEqualTo(hashes.get(1)).isNotEqualTo(hashes.get(2));
+    assertThat(hashes.get(3)).isZero();
+  }
+
+  @Test
   void passesCommandToNodeAndReturnsItsReply() throws IOException {
     Response response =
         fetchResponse(COMMAND + "/", "{\"a\":1}", "Idempotency-Key: k1", "Content-Type: text/x");

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.cellfleet.core.base.tenant.Tenants;
 import io.cellfleet.core.spi.Scheduler;
+import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.server.eventloop.LagProbe;
 import io.cellfleet.server.eventloop.OverloadShedder;
 import io.cellfleet.server.eventloop.OverloadShedder.Permit;
@@ -18,6 +20,8 @@ import org.junit.jupiter.api.Test;
 
 final class HttpOverloadTest extends HttpServerFixture {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  private static final int TENANT_HASH = Tenants.selectHash(0, CellId.computeHash("cart", "c1"));
 
   @Test
   void refusesRetryAtSocketWhileFirstAttemptWaitsForRequestsInProgress() throws IOException {
@@ -34,7 +38,9 @@ final class HttpOverloadTest extends HttpServerFixture {
     loop.execute(stalls::cancel);
 
     client.sendRequest(COMMAND, "first");
-    await().atMost(TIMEOUT).until(() -> server.admissionQueue.isFull(0, /* isRetry= */ true));
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> server.admissionQueue.isFull(TENANT_HASH, /* isRetry= */ true));
     Response refusal = fetchResponse(COMMAND, "retry", "Cell-Retry: 1");
 
     assertProblem(refusal, 429, "overloaded");

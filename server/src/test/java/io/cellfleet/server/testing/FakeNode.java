@@ -12,6 +12,7 @@ import io.cellfleet.api.Range;
 import io.cellfleet.core.Node;
 import io.cellfleet.core.NodeReport;
 import io.cellfleet.core.OwnerRoutes;
+import io.cellfleet.core.base.tenant.Tenants;
 import io.cellfleet.core.cell.routing.ClientRequest;
 import io.cellfleet.core.cell.routing.ClientResponse;
 import io.cellfleet.core.cell.subscription.Subscriber;
@@ -53,6 +54,8 @@ public final class FakeNode implements Node {
   public final Set<Subscriber> subscribers = ConcurrentHashMap.newKeySet();
 
   public static final long DATE_SECONDS = 1_800_000_000;
+
+  public static final String TENANT_SEPARATOR = "::";
 
   public static final Application APPLICATION = Application.fromClasses(List.of(Cart.class));
 
@@ -108,6 +111,7 @@ public final class FakeNode implements Node {
         scheduler,
         token,
         CorsPolicy.NONE,
+        new Tenants(TENANT_SEPARATOR),
         streams,
         new RequestTracer(scheduler, JvmMonitor.NONE, (_, _) -> {}));
   }
