@@ -33,6 +33,12 @@ public record PurgeSchedule(ExpiryHorizon horizon, SettingsPoller settings) {
   /** Deletions within one period share a purge. */
   private static final long PERIOD_SECONDS = 300;
 
+  /**
+   * A multiple of the epochs by which {@link IdempotencyRecords} expire. If a period ended within
+   * an epoch, its purge would keep the records of that epoch.
+   */
+  private static final long OFFSET_STEP_SECONDS = 30;
+
   /** More hashes touch most layers of any shard, so a record then keeps only their dates. */
   private static final int MAX_LISTED_HASHES = 256;
 
@@ -136,7 +142,7 @@ public record PurgeSchedule(ExpiryHorizon horizon, SettingsPoller settings) {
   }
 
   private static long getOffsetSeconds(OwnershipRecordOrBuilder record) {
-    return Hashing.murmur3_32_fixed().hashLong(record.getShard()).asInt();
+    return OFFSET_STEP_SECONDS * Hashing.murmur3_32_fixed().hashLong(record.getShard()).asInt();
   }
 
   private static SetMultimap<Long, Long> listHashesByDate(OwnershipRecord.Builder record) {

@@ -101,7 +101,7 @@ class CompactionTest {
   }
 
   @Test
-  void spreadsPurgesOfShardsOverThePeriod() {
+  void spreadsPurgesOfShardsOverThePeriodAtEndsOfEpochs() {
     var environment = new TestEnvironment(1);
     var horizon = new ExpiryHorizon(environment.scope, environment.storeClock, _ -> {});
     List<CellChange> deletion =
@@ -111,6 +111,7 @@ class CompactionTest {
     for (long bits = 1_024; bits < 2_048; bits++) {
       OwnershipRecord.Builder record = OwnershipRecord.newBuilder().setShard(bits);
       PurgeSchedule.addDates(record, deletion, horizon);
+      assertThat(record.getPurgeDatesSeconds(0) % 30).isZero();
       shardsByMinute.add((record.getPurgeDatesSeconds(0) - horizon.getStampSeconds() - 1) / 60);
     }
 
