@@ -17,7 +17,8 @@ ERROR_KINDS: dict[type[Exception], str] = {
 }
 
 
-def invoke_method(invocation: dict[str, Any]) -> cellfleet.Reply[object]:
+def invoke_method(invocation: dict[str, Any], events: list[object]) -> dict[str, object]:
+    """Appends the events of a subscription to `events`."""
     with cellfleet.FleetClient(
         invocation["url"],
         api_token=invocation["apiToken"],
@@ -29,15 +30,21 @@ def invoke_method(invocation: dict[str, Any]) -> cellfleet.Reply[object]:
             cell = cell.with_expected_version(invocation["expectedVersion"])
         elif invocation["expectsAbsence"]:
             cell = cell.with_expected_absence()
+        if invocation["lastEventVersion"] >= 0:
+            for event in cell.subscribe_to_query(invocation["method"], invocation["argument"]):
+                content = {"code": event.rejection.code} if event.rejection else {"value": event.value}
+                events.append({"version": event.version, **content})
+                if event.version >= invocation["lastEventVersion"]:
+                    return {}
         if not invocation["isCommand"]:
-            return cell.send_query(invocation["method"], invocation["argument"])
+            return vars(cell.send_query(invocation["method"], invocation["argument"]))
         key = invocation["idempotencyKey"] or None
-        return cell.send_command(invocation["method"], invocation["argument"], idempotency_key=key)
+        return vars(cell.send_command(invocation["method"], invocation["argument"], idempotency_key=key))
 
 
-def describe_outcome(invocation: dict[str, Any]) -> dict[str, object]:
+def describe_outcome(invocation: dict[str, Any], events: list[object]) -> dict[str, object]:
     try:
-        return {"kind": "SUCCESS", **vars(invoke_method(invocation))}
+        return {"kind": "SUCCESS", **invoke_method(invocation, events)}
     except cellfleet.CellError as error:
         key = error.idempotency_key if isinstance(error, cellfleet.OutcomeUnknownError) else ""
         return {"kind": ERROR_KINDS[type(error)], "code": error.code, "idempotencyKey": key, "message": str(error)}
@@ -46,4 +53,5 @@ def describe_outcome(invocation: dict[str, Any]) -> dict[str, object]:
 
 
 for line in sys.stdin.buffer:
-    print(json.dumps(describe_outcome(json.loads(line))), flush=True)
+    received_events: list[object] = []
+    print(json.dumps({**describe_outcome(json.loads(line), received_events), "events": received_events}), flush=True)

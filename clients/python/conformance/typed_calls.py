@@ -12,6 +12,12 @@ with cellfleet.FleetClient(sys.argv[1], api_token=sys.argv[2]) as client:
     assert assert_type(cell.increment_count().value["count"], int) == 1
     assert cell.with_expected_version(1).get_count().value["count"] == 1
 
+    events = cell.subscribe_to_get_count()
+    assert assert_type(next(events).value["count"], int) == 1
+    cell.increment_count()
+    assert next(events).value["count"] == 2
+    events.close()
+
     scalars = cell.echo_scalars(
         {"integer": 2**63 - 1, "decimal": "19.90", "real": 0.5, "flag": True, "text": "a"}
     ).value

@@ -15,6 +15,7 @@ interface Invocation {
   idempotencyKey: string;
   expectedVersion: bigint;
   expectsAbsence: boolean;
+  lastEventVersion: bigint;
 }
 
 // A subclass precedes its base class.
@@ -29,7 +30,8 @@ const ERROR_KINDS = [
   ["ILLEGAL_ARGUMENT", TypeError],
 ] as const;
 
-async function invokeMethod(invocation: Invocation): Promise<cellfleet.Reply<unknown>> {
+/** Appends the events of a subscription to `events`. */
+async function invokeMethod(invocation: Invocation, events: object[]): Promise<object> {
   const client = new cellfleet.FleetClient(invocation.url, {
     apiToken: invocation.apiToken,
     retryTimeoutMs: Number(invocation.retryTimeoutMs),
@@ -40,6 +42,14 @@ async function invokeMethod(invocation: Invocation): Promise<cellfleet.Reply<unk
     cell = cell.withExpectedVersion(Number(invocation.expectedVersion));
   } else if (invocation.expectsAbsence) {
     cell = cell.withExpectedAbsence();
+  }
+  if (invocation.lastEventVersion >= 0) {
+    for await (const { version, value, rejection } of cell.subscribeToQuery(invocation.method, invocation.argument)) {
+      events.push(rejection ? { version, code: rejection.code } : { version, value });
+      if (version >= invocation.lastEventVersion) {
+        return {};
+      }
+    }
   }
   return invocation.isCommand
     ? cell.sendCommand(invocation.method, invocation.argument, {
@@ -56,7 +66,10 @@ function describeError(error: cellfleet.CellError): object {
 
 for await (const line of createInterface({ input: process.stdin })) {
   const invocation = parse(line, null, (text) => (isInteger(text) ? BigInt(text) : Number(text))) as Invocation;
-  console.log(
-    stringify(await invokeMethod(invocation).then((reply) => ({ kind: "SUCCESS", ...reply }), describeError)),
+  const events: object[] = [];
+  const outcome = await invokeMethod(invocation, events).then(
+    (reply) => ({ kind: "SUCCESS", ...reply }),
+    describeError,
   );
+  console.log(stringify({ ...outcome, events }));
 }

@@ -11,6 +11,15 @@ const count: number = (await cell.sendCommand("incrementCount")).value.count;
 assert.equal(count, 1);
 assert.equal((await cell.withExpectedVersion(1).sendQuery("getCount")).value.count, 1);
 
+const counts: (number | undefined)[] = [];
+for await (const event of cell.subscribeToQuery("getCount")) {
+  if (counts.push(event.value?.count) === 2) {
+    break;
+  }
+  await cell.sendCommand("incrementCount");
+}
+assert.deepEqual(counts, [1, 2]);
+
 const forest = await cell.withBigIntegers().sendCommand("echoForest", { trees: [{ "@type": "Leaf", scalars }] });
 assert.deepEqual(forest.value.trees[0]["@type"] === "Leaf" && forest.value.trees[0].scalars, scalars);
 

@@ -2,6 +2,7 @@ import { Call, type CallContext, type CellRequest } from "./call.js";
 import { decodeJson, encodeJson, encodeQuery, encodeSegment } from "./encoding.js";
 import { ResultUnavailableError } from "./errors.js";
 import type { CallParameters, CallResult } from "./openapi.js";
+import { Subscription, type SubscriptionEvent } from "./subscription.js";
 
 export interface Reply<Value> {
   readonly value: Value;
@@ -80,6 +81,23 @@ export class Cell<Commands, Queries, AllowsBigIntegers extends boolean = false> 
       mayBeRepeat: false,
       signal: options?.signal,
     });
+  }
+
+  /**
+   * Yields a query's current result, and then each change. It reconnects by itself, and ends when the loop is left or
+   * the signal is aborted.
+   */
+  subscribeToQuery<Name extends keyof Queries & string>(
+    method: Name,
+    ...[argument, options]: CallParameters<Queries[Name], QueryOptions>
+  ): AsyncGenerator<SubscriptionEvent<CallResult<Queries[Name], AllowsBigIntegers>>, void> {
+    const request = {
+      target: `${this.path}/${encodeSegment("method", method)}${encodeQuery(argument ?? {})}`,
+      headers: { ...this.precondition, "Cell-Decimals": "string" },
+    };
+    const decodeValue = (json: string) =>
+      decodeJson(json, this.allowsBigIntegers) as CallResult<Queries[Name], AllowsBigIntegers>;
+    return new Subscription(this.context, request, decodeValue, options?.signal).streamEvents();
   }
 
   async #sendRequest<Value>(request: Omit<CellRequest, "hasPrecondition">): Promise<Reply<Value>> {

@@ -4,6 +4,7 @@ import { encodeSegment } from "./encoding.js";
 import { FleetStatusCache } from "./fleet-status.js";
 import type { CellType, Methods } from "./openapi.js";
 import { RetryBudget } from "./retry-budget.js";
+import { type TokenProvider, TokenSource } from "./token-source.js";
 import { Transport } from "./transport.js";
 
 const MAX_ATTEMPT_TIMEOUT_MS = 3_600_000;
@@ -11,6 +12,8 @@ const MAX_ATTEMPT_TIMEOUT_MS = 3_600_000;
 export interface ClientOptions {
   /** The fleet's `CELLFLEET_API_TOKEN`. It gives access to every cell, so never send it to a browser. */
   readonly apiToken?: string;
+  /** Replaces `apiToken` in a browser. It is called for the first request, and whenever the token has expired. */
+  readonly fetchToken?: TokenProvider;
   /** No retry starts later. 30,000 by default, and at most 90,000. 0 disables retries. */
   readonly retryTimeoutMs?: number;
   /** The wait for one response. 12,000 by default. */
@@ -28,8 +31,12 @@ export class FleetClient<Paths = unknown> {
     const { retryTimeoutMs = 30_000, attemptTimeoutMs = 12_000 } = options;
     checkRange("retryTimeoutMs", retryTimeoutMs, 0, MAX_RETRY_TIMEOUT_MS);
     checkRange("attemptTimeoutMs", attemptTimeoutMs, 1, MAX_ATTEMPT_TIMEOUT_MS);
-    const headers = createAuthorization(options.apiToken?.trim());
-    const transport = new Transport(parseBaseUrl(url), headers, attemptTimeoutMs, options.fetch ?? fetch);
+    const transport = new Transport(
+      parseBaseUrl(url),
+      createTokenSource(options),
+      attemptTimeoutMs,
+      options.fetch ?? fetch,
+    );
     const statusCache = new FleetStatusCache(transport);
     this.#context = { transport, statusCache, retryBudget: new RetryBudget(), retryTimeoutMs };
   }
@@ -48,14 +55,14 @@ function checkRange(name: string, value: number, min: number, max: number): void
   }
 }
 
-function createAuthorization(apiToken?: string): Record<string, string> {
-  if (!apiToken) {
-    return {};
+function createTokenSource({ apiToken = "", fetchToken }: ClientOptions): TokenSource {
+  if (apiToken && fetchToken) {
+    throw new TypeError("Expected either apiToken or fetchToken, got both");
   }
-  if (!/^[ -~]+$/.test(apiToken)) {
+  if (!/^[ -~]*$/.test(apiToken.trim())) {
     throw new TypeError("apiToken must consist of printable ASCII characters");
   }
-  return { Authorization: `Bearer ${apiToken}` };
+  return new TokenSource(fetchToken ?? apiToken);
 }
 
 function parseBaseUrl(url: string | URL): string {

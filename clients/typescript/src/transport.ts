@@ -6,6 +6,8 @@ import {
   type NotAppliedError,
   PreconditionFailedError,
 } from "./errors.js";
+import { RequestTimer } from "./request-timer.js";
+import type { TokenSource } from "./token-source.js";
 
 export interface HttpRequest {
   /** The encoded path and query. */
@@ -54,48 +56,89 @@ const MALFORMED_REQUEST_CODES = new Set([
 /** The codes with which Node.js reports that it had no connection. Browsers report no cause. */
 const UNSENT_ERROR_CODES = new Set(["EAI_AGAIN", "ECONNREFUSED", "ENOTFOUND", "UND_ERR_CONNECT_TIMEOUT"]);
 
+/** A node sends a comment on an event stream after at most this silence. */
+const COMMENT_INTERVAL_MS = 16_000;
+
 /** Sends single HTTP requests, and follows no redirect. */
 export class Transport {
   readonly #baseUrl: string;
-  readonly #headers: Record<string, string>;
+  readonly #tokens: TokenSource;
   readonly #timeoutMs: number;
   readonly #fetch: typeof fetch;
 
-  constructor(baseUrl: string, headers: Record<string, string>, timeoutMs: number, fetchFunction: typeof fetch) {
+  constructor(baseUrl: string, tokens: TokenSource, timeoutMs: number, fetchFunction: typeof fetch) {
     this.#baseUrl = baseUrl;
-    this.#headers = headers;
+    this.#tokens = tokens;
     this.#timeoutMs = timeoutMs;
     this.#fetch = fetchFunction;
   }
 
   async sendRequest(request: HttpRequest, signal?: AbortSignal): Promise<HttpResponse | AttemptFailure> {
-    const controller = new AbortController();
-    const abortRequest = () => controller.abort(signal?.reason);
-    const timer = setTimeout(
-      () => controller.abort(new Error(`no response within attemptTimeoutMs=${this.#timeoutMs}`)),
-      this.#timeoutMs,
-    );
-    signal?.addEventListener("abort", abortRequest);
+    const timer = new RequestTimer(signal);
     try {
-      // A browser's fetch throws if it is called as a method of another object.
-      const response = await this.#fetch.call(undefined, this.#baseUrl + request.target, {
-        method: request.body === undefined ? "GET" : "POST",
-        headers: { ...this.#headers, ...request.headers },
-        body: request.body,
-        redirect: "manual",
-        signal: controller.signal,
-      });
-      return { status: response.status, headers: response.headers, body: await response.text() };
+      const response = await timer.limitWait(this.#startRequest(request, timer).then(readResponse), this.#timeoutMs);
+      return response.status === 401 ? this.recoverFromExpiry(classifyResponse(request.target, response)) : response;
     } catch (cause) {
-      const detail = (cause as { cause?: { code?: string; message?: string } } | undefined)?.cause;
-      const message = `${request.target} failed at ${this.#baseUrl}: ${detail?.message || detail?.code || String(cause)}`;
-      const failure = new AttemptFailure(new FleetUnavailableError(message, 0, "", { cause }));
-      return UNSENT_ERROR_CODES.has(detail?.code ?? "") ? failure.markUnsent() : failure;
+      return this.#describeFailure(request, cause);
     } finally {
-      clearTimeout(timer);
-      signal?.removeEventListener("abort", abortRequest);
+      timer.close();
     }
   }
+
+  /** Yields the text of an event stream as it arrives. A failure is the last element. */
+  async *streamResponse(request: HttpRequest, signal?: AbortSignal): AsyncGenerator<string | AttemptFailure, void> {
+    const timer = new RequestTimer(signal);
+    try {
+      const headers = { ...request.headers, Accept: "text/event-stream" };
+      const response = await timer.limitWait(this.#startRequest({ ...request, headers }, timer), this.#timeoutMs);
+      if (response.status !== 200 || !response.headers.get("Content-Type")?.startsWith(headers.Accept)) {
+        const refusal = await timer.limitWait(readResponse(response), this.#timeoutMs);
+        yield this.recoverFromExpiry(classifyResponse(request.target, refusal));
+        return;
+      }
+      const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+      while (reader) {
+        const { value } = await timer.limitWait(reader.read(), COMMENT_INTERVAL_MS + this.#timeoutMs);
+        if (value === undefined) {
+          return;
+        }
+        yield value;
+      }
+    } catch (cause) {
+      yield this.#describeFailure(request, cause);
+    } finally {
+      timer.close();
+    }
+  }
+
+  /** Makes `failure` retryable if its cause is an expired token that can be replaced. */
+  recoverFromExpiry(failure: AttemptFailure): AttemptFailure {
+    failure.isRetryable ||= failure.error.code === "token_expired" && this.#tokens.discardToken();
+    return failure;
+  }
+
+  async #startRequest(request: HttpRequest, timer: RequestTimer): Promise<Response> {
+    const authorization = await this.#tokens.createHeaders();
+    // A browser's fetch throws if it is called as a method of another object.
+    return this.#fetch.call(undefined, this.#baseUrl + request.target, {
+      method: request.body === undefined ? "GET" : "POST",
+      headers: { ...authorization, ...request.headers },
+      body: request.body,
+      redirect: "manual",
+      signal: timer.controller.signal,
+    });
+  }
+
+  #describeFailure(request: HttpRequest, cause: unknown): AttemptFailure {
+    const detail = (cause as { cause?: { code?: string; message?: string } } | undefined)?.cause;
+    const message = `${request.target} failed at ${this.#baseUrl}: ${detail?.message || detail?.code || String(cause)}`;
+    const failure = new AttemptFailure(new FleetUnavailableError(message, 0, "", { cause }));
+    return UNSENT_ERROR_CODES.has(detail?.code ?? "") ? failure.markUnsent() : failure;
+  }
+}
+
+async function readResponse(response: Response): Promise<HttpResponse> {
+  return { status: response.status, headers: response.headers, body: await response.text() };
 }
 
 /** Returns an empty object if `body` is no JSON object. */

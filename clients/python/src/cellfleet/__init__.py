@@ -12,6 +12,7 @@ from ._errors import (
     PreconditionFailedError,
     ResultUnavailableError,
 )
+from ._subscription import SubscriptionEvent
 
 __all__ = [
     "Cell",
@@ -26,4 +27,5 @@ __all__ = [
     "PreconditionFailedError",
     "Reply",
     "ResultUnavailableError",
+    "SubscriptionEvent",
 ]

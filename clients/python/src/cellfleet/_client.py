@@ -3,7 +3,7 @@ import json
 import re
 import ssl
 import uuid
-from collections.abc import Mapping
+from collections.abc import Generator, Mapping
 from dataclasses import dataclass
 from typing import Any, Generic, Self, TypeVar
 
@@ -12,6 +12,7 @@ from ._encoding import encode_json, encode_query, encode_segment
 from ._errors import ResultUnavailableError
 from ._fleet_status import FleetStatusCache
 from ._retry_budget import RetryBudget
+from ._subscription import SubscriptionEvent, stream_events
 from ._transport import Transport
 
 Value_co = TypeVar("Value_co", covariant=True)
@@ -106,8 +107,17 @@ class Cell:
 
     def send_query(self, method: str, argument: Mapping[str, object] | None = None) -> Reply[Any]:
         """Runs a query, which sees every command that was acknowledged before this call."""
-        target = f"{self._path}/{encode_segment('method', method)}{encode_query(argument or {})}"
-        return self._send_request(CellRequest(target, self._precondition))
+        return self._send_request(CellRequest(self._format_query(method, argument), self._precondition))
+
+    def subscribe_to_query(
+        self, method: str, argument: Mapping[str, object] | None = None
+    ) -> Generator[SubscriptionEvent[Any], None, None]:
+        """Yields a query's current result, and then each change. It reconnects by itself until it is closed."""
+        headers = {**self._precondition, "Cell-Decimals": "string"}
+        return stream_events(self._context, self._format_query(method, argument), headers)
+
+    def _format_query(self, method: str, argument: Mapping[str, object] | None) -> str:
+        return f"{self._path}/{encode_segment('method', method)}{encode_query(argument or {})}"
 
     def _copy_with_precondition(self, precondition: Mapping[str, str]) -> Self:
         cell = copy.copy(self)

@@ -106,6 +106,13 @@ class ModuleGenerator:
             members.append(
                 f"    def {name}({parameters}) -> cellfleet.Reply[{result_type}]:\n        return self.{call}"
             )
+            if "get" in path_item:
+                name = method_namespace.allocate_name("subscribe_to_" + name)
+                events_type = f"typing.Generator[cellfleet.SubscriptionEvent[{result_type}], None, None]"
+                members.append(
+                    f"    def {name}({parameters}) -> {events_type}:\n"
+                    f"        return self.subscribe_to_query({arguments})"
+                )
         class_name = self._namespace.allocate_name(type_prefix + "Cell")
         self._definitions.append(f"class {class_name}(cellfleet.Cell):\n" + "\n\n".join(members))
 

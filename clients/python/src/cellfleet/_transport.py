@@ -1,7 +1,7 @@
 import json
 import re
 import ssl
-from collections.abc import Mapping
+from collections.abc import Generator, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -18,6 +18,9 @@ from ._errors import (
 )
 
 MAX_IDLE_CONNECTIONS = 256
+# A node sends a comment on an event stream after at most this silence.
+COMMENT_INTERVAL_SECONDS = 16
+MAX_CHUNK_BYTES = 64 << 10
 RETRYABLE_STATUSES = {200, 421, 429, 502, 503, 504}
 ERROR_CLASSES: dict[int, type[NotAppliedError]] = {
     409: CellRejectedError,
@@ -67,10 +70,11 @@ class Transport:
             ssl_context=ssl_context,
             timeout=urllib3.Timeout(total=timeout_seconds),
         ).connection_from_url(url)
+        self._stream_timeout = urllib3.Timeout(timeout_seconds, read=COMMENT_INTERVAL_SECONDS + timeout_seconds)
         self._is_closed = False
 
     def send_request(
-        self, target: str, headers: Mapping[str, str], body: bytes | None = None
+        self, target: str, headers: Mapping[str, str], body: bytes | None = None, **urlopen_options: Any
     ) -> urllib3.BaseHTTPResponse | AttemptFailure:
         if self._is_closed:
             error = FleetUnavailableError(f"{target} was not sent, because the client is closed")
@@ -78,13 +82,40 @@ class Transport:
         method = "GET" if body is None else "POST"
         try:
             return self._pool.urlopen(
-                method, self._path_prefix + target, body, {**self._headers, **headers}, redirect=False
+                method,
+                self._path_prefix + target,
+                body,
+                {**self._headers, **headers},
+                redirect=False,
+                **urlopen_options,
             )
         except HTTPError as cause:
-            error = FleetUnavailableError(f"{target} failed at {self._url}: {cause}")
-            error.__cause__ = cause
-            # ConnectTimeoutError is also the base class for a refused connection and an unknown host.
-            return AttemptFailure(error, may_be_applied=not isinstance(cause, ConnectTimeoutError))
+            return self._describe_failure(target, cause)
+
+    def stream_response(self, target: str, headers: Mapping[str, str]) -> Generator[bytes | AttemptFailure, None, None]:
+        """Yields the bytes of an event stream as they arrive. A failure is the last element."""
+        headers = {**headers, "Accept": "text/event-stream"}
+        response = self.send_request(target, headers, preload_content=False, timeout=self._stream_timeout)
+        if isinstance(response, AttemptFailure):
+            yield response
+            return
+        try:
+            if response.status != 200 or not response.headers.get("Content-Type", "").startswith(headers["Accept"]):
+                yield classify_response(target, response)
+                return
+            while not self._is_closed and (chunk := response.read1(MAX_CHUNK_BYTES)):
+                yield chunk
+        except HTTPError as cause:
+            yield self._describe_failure(target, cause)
+        finally:
+            response.close()
+            response.release_conn()
+
+    def _describe_failure(self, target: str, cause: HTTPError) -> AttemptFailure:
+        error = FleetUnavailableError(f"{target} failed at {self._url}: {cause}")
+        error.__cause__ = cause
+        # ConnectTimeoutError is also the base class for a refused connection and an unknown host.
+        return AttemptFailure(error, may_be_applied=not isinstance(cause, ConnectTimeoutError))
 
     def close(self) -> None:
         self._is_closed = True
@@ -101,13 +132,16 @@ def parse_object(body: bytes) -> dict[str, Any]:
 
 
 def classify_response(target: str, response: urllib3.BaseHTTPResponse) -> AttemptFailure:
+    return classify_problem(target, response.status, response.headers, response.data)
+
+
+def classify_problem(target: str, status: int, headers: Mapping[str, str], body: bytes) -> AttemptFailure:
     """Classifies a response that has no result.
 
     The URL may name a proxy that repeats requests by itself, so a response describes only the last of its tries, unless
     the fleet has recorded the outcome.
     """
-    status, headers = response.status, response.headers
-    problem = parse_object(response.data)
+    problem = parse_object(body)
     is_from_node = isinstance(problem.get("retryable"), bool)
     is_retryable = status in RETRYABLE_STATUSES
     code = str(problem.get("code")) if is_from_node else ""

@@ -45,6 +45,13 @@ class ClientConformanceIT {
   }
 
   @Nested
+  class JavaSubscriptions extends SubscriptionConformanceSuite {
+    JavaSubscriptions() {
+      super(new JavaClientDriver(), nodeUrl);
+    }
+  }
+
+  @Nested
   @EnabledIfSystemProperty(
       named = "cellfleet.clients",
       matches = "true",
@@ -76,6 +83,20 @@ class ClientConformanceIT {
     class PythonClient extends ClientConformanceSuite {
       PythonClient() {
         super(Language.PYTHON, pythonDriver, nodeUrl);
+      }
+    }
+
+    @Nested
+    class TypeScriptSubscriptions extends SubscriptionConformanceSuite {
+      TypeScriptSubscriptions() {
+        super(typeScriptDriver, nodeUrl);
+      }
+    }
+
+    @Nested
+    class PythonSubscriptions extends SubscriptionConformanceSuite {
+      PythonSubscriptions() {
+        super(pythonDriver, nodeUrl);
       }
     }
   }

@@ -41,6 +41,9 @@ interface ClientDriver {
 
     public boolean expectsAbsence;
 
+    /** If not negative, the driver subscribes until it has got an event with this version. */
+    public long lastEventVersion = -1;
+
     Invocation(String url) {
       this.url = url;
     }
@@ -62,7 +65,8 @@ interface ClientDriver {
   /**
    * A driver's answer. It has {@code kind}, and then either {@code value}, {@code version} and
    * {@code replayed}, or {@code code}, {@code message} and an unknown outcome's {@code
-   * idempotencyKey}.
+   * idempotencyKey}. A subscription has {@code events}, each with {@code version}, and either
+   * {@code value} or a rejection's {@code code}.
    */
   record Outcome(JsonNode json) {
     Kind getKind() {

@@ -64,6 +64,22 @@ final class FaultyProxy implements AutoCloseable {
       }
     }
 
+    /** Passes on the node's event stream, and runs {@code eventListener} after each event. */
+    void forwardEvents(Fault eventListener) throws IOException {
+      try (var nodeSocket = new Socket(InetAddress.getLoopbackAddress(), nodePort)) {
+        writeMessage(nodeSocket, request);
+        var input = new BufferedInputStream(nodeSocket.getInputStream());
+        sendResponse(readMessage(input));
+        for (int previous = 0, next; (next = input.read()) >= 0; previous = next) {
+          clientSocket.getOutputStream().write(next);
+          if (previous == '\n' && next == '\n') {
+            eventListener.handleRequest(this);
+          }
+        }
+      }
+      closeConnection();
+    }
+
     void sendResponse(Message response) throws IOException {
       writeMessage(clientSocket, response);
     }

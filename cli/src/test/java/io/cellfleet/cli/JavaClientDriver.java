@@ -4,6 +4,7 @@ import io.cellfleet.client.CellException;
 import io.cellfleet.client.CellFailedException;
 import io.cellfleet.client.CellReference;
 import io.cellfleet.client.CellRejectedException;
+import io.cellfleet.client.CellSubscription;
 import io.cellfleet.client.FleetClient;
 import io.cellfleet.client.FleetUnavailableException;
 import io.cellfleet.client.InvalidRequestException;
@@ -11,8 +12,10 @@ import io.cellfleet.client.OutcomeUnknownException;
 import io.cellfleet.client.PreconditionFailedException;
 import io.cellfleet.client.Reply;
 import io.cellfleet.client.ResultExpiredException;
+import io.cellfleet.client.SubscriptionEvent;
 import java.time.Duration;
 import java.util.Map;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Drives the Java client in this process. */
@@ -30,7 +33,12 @@ final class JavaClientDriver implements ClientDriver {
             .attemptTimeout(attemptTimeout)
             .hedgeDelay(attemptTimeout)
             .build()) {
-      Reply<?> reply = sendRequest(client.getCell("conformance", invocation.cellId), invocation);
+      CellReference cell = client.getCell("conformance", invocation.cellId);
+      if (invocation.lastEventVersion >= 0) {
+        collectEvents(cell, invocation, json.putArray("events"));
+        return new Outcome(json.put("kind", Kind.SUCCESS.name()));
+      }
+      Reply<?> reply = sendRequest(cell, invocation);
       json.put("kind", Kind.SUCCESS.name())
           .put("version", reply.version())
           .put("replayed", reply.replayed())
@@ -44,8 +52,27 @@ final class JavaClientDriver implements ClientDriver {
       }
     } catch (IllegalArgumentException e) {
       json.put("kind", Kind.ILLEGAL_ARGUMENT.name()).put("message", e.getMessage());
+    } catch (InterruptedException e) {
+      throw new IllegalStateException("The test was interrupted", e);
     }
     return new Outcome(json);
+  }
+
+  private static void collectEvents(CellReference cell, Invocation invocation, ArrayNode events)
+      throws InterruptedException {
+    try (CellSubscription<?> subscription =
+        cell.subscribeToQuery(invocation.method, invocation.argument, Map.class)) {
+      SubscriptionEvent<?> event;
+      do {
+        event = subscription.awaitEvent().orElseThrow();
+        ObjectNode json = events.addObject().put("version", event.getVersion());
+        if (event.getRejection().isPresent()) {
+          json.put("code", event.getRejection().get().getCode());
+        } else {
+          json.set("value", MAPPER.valueToTree(event.getValue()));
+        }
+      } while (event.getVersion() < invocation.lastEventVersion);
+    }
   }
 
   private static Reply<?> sendRequest(CellReference cell, Invocation invocation) {

@@ -80,6 +80,22 @@ final class ProxyFaults {
         exchange.sendResponse(Message.createResponse(410, "Cell-Outcome-Recorded: true\r\n", body));
   }
 
+  /** Sends {@code text} as an event stream, and closes the connection. */
+  static Fault sendEvents(String text) {
+    return exchange -> {
+      exchange.sendResponse(
+          new Message(
+              "HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nConnection: close\r\n\r\n",
+              text));
+      exchange.closeConnection();
+    };
+  }
+
+  static String formatProblemEvent(int status, String code, long retryMs) {
+    return "event: problem\nretry: %d\ndata: %s\n\n"
+        .formatted(retryMs, formatProblem(status, code));
+  }
+
   static Fault editRoutes(Consumer<ObjectNode> editor) {
     return exchange -> {
       var routes = (ObjectNode) ClientDriver.MAPPER.readTree(exchange.forwardRequest().body());

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ public final class CellClient implements AutoCloseable {
   private final @Nullable RetryBudget retryBudget;
   private final EventLoopGroup eventLoops;
   private final List<ConnectionPools> poolsByEventLoop = new ArrayList<>();
-  private final Set<Call> pendingCalls = ConcurrentHashMap.newKeySet();
+  private final Set<CompletableFuture<?>> pendingCalls = ConcurrentHashMap.newKeySet();
 
   /** Creates a client without a {@link RetryBudget}, so that a load test's retries are all sent. */
   public CellClient(ClientOptions options) {
@@ -72,16 +73,34 @@ public final class CellClient implements AutoCloseable {
     var deadline = new CallDeadline(request, options.retryTimeout(), wallClock);
     var call =
         new Call(options, hedgeBudget, retryBudget, pools, request, deadline, selector, listener);
-    pendingCalls.add(call);
-    var unused = call.result.whenComplete((outcome, error) -> pendingCalls.remove(call));
+    trackCall(call.result);
     call.submitRequest();
     return call.result;
+  }
+
+  /**
+   * Subscribes to {@code query} on a connection of its own, and reconnects when that ends. The
+   * result completes after the final disconnection. Cancel it to end the subscription.
+   */
+  public CompletableFuture<Void> subscribe(
+      CellRequest query, EndpointSelector selector, EventStreamListener listener) {
+    ConnectionPools pools =
+        poolsByEventLoop.get(ThreadLocalRandom.current().nextInt(poolsByEventLoop.size()));
+    var call = new EventStreamCall(options, pools, query, selector, listener);
+    trackCall(call.completion);
+    call.submitRequest();
+    return call.completion;
+  }
+
+  private void trackCall(CompletableFuture<?> call) {
+    pendingCalls.add(call);
+    var unused = call.whenComplete((outcome, error) -> pendingCalls.remove(call));
   }
 
   /** Closes all connections and cancels the requests in flight, whose outcome is then unknown. */
   @Override
   public void close() {
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(10_000);
-    pendingCalls.forEach(call -> call.result.cancel(false));
+    pendingCalls.forEach(call -> call.cancel(false));
   }
 }

@@ -93,6 +93,17 @@ public final class CellReference {
     return client.sendRequestAsync(this, createQuery(method, argument), resultType);
   }
 
+  /** Subscribes to a query without a parameter. */
+  public <T> CellSubscription<T> subscribeToQuery(String method, Class<T> resultType) {
+    return subscribeToQuery(method, Map.of(), resultType);
+  }
+
+  /** Starts to follow a query's result, and returns without waiting for it. */
+  public <T> CellSubscription<T> subscribeToQuery(
+      String method, Object argument, Class<T> resultType) {
+    return client.subscribe(createQuery(method, argument), resultType);
+  }
+
   EndpointSelector createSelector(OwnerRouter router) {
     return router.createSelector(type, id);
   }

@@ -4,6 +4,9 @@ import io.cellfleet.client.Outcome.Failure;
 import io.cellfleet.client.Outcome.FailureKind;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.pool.AbstractChannelPoolHandler;
@@ -83,41 +86,57 @@ final class ConnectionPools {
     });
   }
 
+  /** Connects a channel in which {@code responseDecoder} sees each part of a response first. */
+  ChannelFuture openUnpooledChannel(InetSocketAddress endpoint, ChannelHandler responseDecoder) {
+    return createBootstrap(endpoint)
+        .handler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                addHandlers(channel, endpoint, responseDecoder);
+              }
+            })
+        .connect();
+  }
+
+  private Bootstrap createBootstrap(InetSocketAddress endpoint) {
+    return new Bootstrap()
+        .group(eventLoop)
+        .channel(NioSocketChannel.class)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+        // A failed write then shuts down only the output.
+        .option(ChannelOption.AUTO_CLOSE, false)
+        .resolver(RandomAddressResolvers.INSTANCE)
+        .remoteAddress(endpoint);
+  }
+
+  private void addHandlers(
+      Channel channel, InetSocketAddress endpoint, ChannelHandler... responseDecoders) {
+    SslContext tlsContext = options.tlsContext();
+    if (tlsContext != null) {
+      SslHandler tls =
+          tlsContext.newHandler(channel.alloc(), endpoint.getHostString(), endpoint.getPort());
+      tls.setHandshakeTimeoutMillis(
+          Math.max(1, Math.min(options.attemptTimeout().toMillis(), MAX_HANDSHAKE_TIMEOUT_MS)));
+      channel.pipeline().addLast(tls);
+    }
+    channel
+        .pipeline()
+        .addLast(new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS), new HttpClientCodec())
+        .addLast(responseDecoders)
+        .addLast(new HttpObjectAggregator(MAX_RESPONSE_BYTES), new ConnectionHandler(channel));
+  }
+
   private ChannelPool createPool(InetSocketAddress endpoint) {
-    Bootstrap bootstrap =
-        new Bootstrap()
-            .group(eventLoop)
-            .channel(NioSocketChannel.class)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-            // A failed write then shuts down only the output.
-            .option(ChannelOption.AUTO_CLOSE, false)
-            .resolver(RandomAddressResolvers.INSTANCE)
-            .remoteAddress(endpoint);
     var initializer =
         new AbstractChannelPoolHandler() {
           @Override
           public void channelCreated(Channel channel) {
-            SslContext tlsContext = options.tlsContext();
-            if (tlsContext != null) {
-              SslHandler tls =
-                  tlsContext.newHandler(
-                      channel.alloc(), endpoint.getHostString(), endpoint.getPort());
-              tls.setHandshakeTimeoutMillis(
-                  Math.max(
-                      1, Math.min(options.attemptTimeout().toMillis(), MAX_HANDSHAKE_TIMEOUT_MS)));
-              channel.pipeline().addLast(tls);
-            }
-            channel
-                .pipeline()
-                .addLast(
-                    new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
-                    new HttpClientCodec(),
-                    new HttpObjectAggregator(MAX_RESPONSE_BYTES),
-                    new ConnectionHandler(channel));
+            addHandlers(channel, endpoint);
           }
         };
     return new FixedChannelPool(
-        bootstrap,
+        createBootstrap(endpoint),
         initializer,
         ChannelHealthChecker.ACTIVE,
         FixedChannelPool.AcquireTimeoutAction.FAIL,

@@ -109,14 +109,27 @@ public final class FleetClient implements AutoCloseable {
 
   private CompletableFuture<Outcome> startCall(
       CellReference cell, CellRequest request, Class<?> resultType, ReplyDecoder<?> decoder) {
-    if (closed) {
-      throw new IllegalStateException(
-          "Cannot send %s: %s".formatted(request.target, CLOSED_REASON));
-    }
+    checkOpen(request);
     return transport.sendRequest(
         request.copyWithHeaders(ResultMembers.selectHeaders(resultType)),
         cell.createSelector(router),
         decoder::recordAttempt);
+  }
+
+  <T> CellSubscription<T> subscribe(CellRequest query, Class<T> resultType) {
+    checkOpen(query);
+    CellRequest request = query.copyWithHeaders(ResultMembers.selectHeaders(resultType));
+    return new CellSubscription<>(
+        request,
+        resultType,
+        listener -> transport.subscribe(request, router.createEntrySelector(), listener));
+  }
+
+  private void checkOpen(CellRequest request) {
+    if (closed) {
+      throw new IllegalStateException(
+          "Cannot send %s: %s".formatted(request.target, CLOSED_REASON));
+    }
   }
 
   private String describeFailure(Throwable failure) {

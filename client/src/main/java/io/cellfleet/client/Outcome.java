@@ -32,6 +32,27 @@ public sealed interface Outcome {
       String serverTiming,
       String body)
       implements Outcome {
+    /**
+     * Returns the response that an event stands for. A node with subscriptions has explicit nulls.
+     */
+    static Response fromEvent(int status, long version, String json) {
+      return new Response(
+          status,
+          version,
+          /* generation= */ -1,
+          /* owner= */ "",
+          /* metHandoff= */ false,
+          /* replayed= */ false,
+          /* outcomeRecorded= */ false,
+          /* hasExplicitNulls= */ true,
+          /* serverTiming= */ "",
+          json);
+    }
+
+    static Response fromProblem(String json) {
+      return fromEvent(Json.MAPPER.readTree(json).path("status").asInt(0), /* version= */ -1, json);
+    }
+
     @Override
     public boolean isRetryable() {
       // A load balancer answers 502 when its connection to a node fails.

@@ -42,6 +42,11 @@ public final class OwnerRouter implements AutoCloseable {
     return new RequestSelector(RouteTable.computeCellHash(type, id));
   }
 
+  /** Returns a selector that ignores owners, so that a cell's subscribers spread over all nodes. */
+  EndpointSelector createEntrySelector() {
+    return new RequestSelector(/* cellHash= */ -1);
+  }
+
   /** Returns false for an address that may be a proxy's. */
   boolean isNodeAddress(InetSocketAddress address) {
     return directory.getRoutes().table().nodes().stream()

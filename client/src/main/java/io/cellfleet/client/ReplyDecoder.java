@@ -97,7 +97,8 @@ final class ReplyDecoder<T> {
     }
   }
 
-  private CellException createException(Outcome outcome) {
+  /** Describes {@code outcome}, which is that of the last recorded attempt. */
+  CellException createException(Outcome outcome) {
     InetSocketAddress endpoint = attempts.get(attempts.size() - 1).endpoint();
     String prefix =
         "%s failed in attempt %d at %s: "

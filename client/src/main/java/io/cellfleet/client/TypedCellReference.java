@@ -141,6 +141,25 @@ public final class TypedCellReference<C> {
     return sendRequestAsync(method, Map.of());
   }
 
+  /** Starts to follow a query's result, and returns without waiting for it. */
+  public <A extends Record, R> CellSubscription<R> subscribeToQuery(
+      ResultReference<C, A, R> query, A argument) {
+    return subscribe(query, argument);
+  }
+
+  public <R> CellSubscription<R> subscribeToQuery(ResultReference.WithoutArgument<C, R> query) {
+    return subscribe(query, Map.of());
+  }
+
+  private <R> CellSubscription<R> subscribe(Serializable reference, Object argument) {
+    RemoteMethod method = RemoteMethod.resolveReference(reference);
+    if (method.isCommand()) {
+      throw new IllegalArgumentException(
+          "query=%s is a @Command, expected a @Query".formatted(method.name()));
+    }
+    return cell.subscribeToQuery(method.name(), argument, getResultType(method));
+  }
+
   private <R> Reply<R> sendRequest(Serializable reference, Object argument) {
     RemoteMethod method = RemoteMethod.resolveReference(reference);
     Class<R> resultType = getResultType(method);

@@ -25,6 +25,7 @@ import io.cellfleet.cli.rollout.DrainCommand;
 import io.cellfleet.cli.rollout.FinalizeCommand;
 import io.cellfleet.cli.rollout.RolloutCommand;
 import io.cellfleet.cli.rollout.StatusCommand;
+import io.cellfleet.cli.token.TokenCommand;
 import io.cellfleet.server.eventloop.HostResolver;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -75,6 +76,7 @@ public final class Main {
           ExportCommand.class,
           ImportCommand.class,
           CallCommand.class,
+          TokenCommand.class,
           StoreCommand.class,
           BenchCommand.class,
           CheckCommand.class,

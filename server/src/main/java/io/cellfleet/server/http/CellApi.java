@@ -75,7 +75,10 @@ public final class CellApi implements HttpApi {
           request, target, new Route.Ping("{\"fleetId\":\"%s\"}".formatted(node.getFleetId())));
     }
     if (request instanceof ScopedRequest) {
-      return methods.routeCell(request, target);
+      return target.path().equals(RoutesEndpoint.FLEET_PATH)
+          ? routeGet(
+              request, target, (Route.Endpoint) _ -> encodeInBackground(routes.describeDate()))
+          : methods.routeCell(request, target);
     }
     Optional<Problem> refusal = token.findRefusal(request, corsOrigins);
     if (refusal.isPresent()) {

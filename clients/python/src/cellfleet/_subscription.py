@@ -1,0 +1,99 @@
+import json
+import random
+import time
+from collections.abc import Generator, Iterator, Mapping
+from contextlib import closing
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar
+
+from ._call import CallContext
+from ._errors import FleetUnavailableError, NotAppliedError, ResultUnavailableError
+from ._stopwatch import Stopwatch
+from ._transport import AttemptFailure, classify_problem, parse_object
+
+INITIAL_BACKOFF_SECONDS = 0.1
+MAX_BACKOFF_SECONDS = 5
+
+Value_co = TypeVar("Value_co", covariant=True)
+
+
+@dataclass(frozen=True)
+class SubscriptionEvent(Generic[Value_co]):
+    """The query's result or rejection at `version`, the number of writes to the cell."""
+
+    version: int
+    _outcome: Value_co | NotAppliedError
+
+    @property
+    def rejection(self) -> NotAppliedError | None:
+        return self._outcome if isinstance(self._outcome, NotAppliedError) else None
+
+    @property
+    def value(self) -> Value_co:
+        """Raises the `CellRejectedError` of a rejection."""
+        if isinstance(self._outcome, NotAppliedError):
+            raise self._outcome
+        return self._outcome
+
+
+def stream_events(
+    context: CallContext, target: str, headers: Mapping[str, str]
+) -> Generator[SubscriptionEvent[Any], None, None]:
+    """Reconnects until a permanent error, or until no connection has delivered a result for the retry timeout."""
+    outage: Stopwatch | None = Stopwatch()
+    backoff_seconds = INITIAL_BACKOFF_SECONDS
+    previous_content = None
+    while True:
+        failure = AttemptFailure(FleetUnavailableError(f"The event stream of {target} has ended"), may_be_applied=False)
+        retry_seconds = 0.0
+        with closing(context.transport.stream_response(target, headers)) as chunks:
+            for fields in parse_events(chunks):
+                if isinstance(fields, AttemptFailure):
+                    failure, retry_seconds = fields, fields.retry_after_seconds
+                elif fields.get(b"event") == b"problem":
+                    failure, retry_seconds = classify_event(target, fields), int(fields.get(b"retry", 0)) / 1000
+                    break
+                elif b"id" in fields:
+                    outage, backoff_seconds = None, INITIAL_BACKOFF_SECONDS
+                    # The first event of a further connection usually repeats the last result.
+                    if (content := (fields.get(b"event"), fields.get(b"data"))) != previous_content:
+                        previous_content = content
+                        yield decode_event(target, fields)
+        outage = outage or Stopwatch()
+        delay_seconds = retry_seconds or backoff_seconds * random.uniform(0.5, 1)
+        backoff_seconds = min(backoff_seconds * 2, MAX_BACKOFF_SECONDS)
+        if (
+            not failure.is_retryable
+            or outage.measure_elapsed_seconds() + delay_seconds >= context.retry_timeout_seconds
+        ):
+            raise failure.error
+        time.sleep(delay_seconds)
+
+
+def parse_events(chunks: Iterator[bytes | AttemptFailure]) -> Iterator[dict[bytes, bytes] | AttemptFailure]:
+    """Yields the fields of each complete event. A node writes each field on one line."""
+    unparsed = b""
+    for chunk in chunks:
+        if isinstance(chunk, AttemptFailure):
+            yield chunk
+            return
+        *events, unparsed = (unparsed + chunk).split(b"\n\n")
+        for event in events:
+            yield {name: value for name, _, value in (line.partition(b": ") for line in event.split(b"\n"))}
+
+
+def classify_event(target: str, fields: Mapping[bytes, bytes]) -> AttemptFailure:
+    body = fields.get(b"data", b"")
+    return classify_problem(target, parse_object(body).get("status", 0), {}, body)
+
+
+def decode_event(target: str, fields: Mapping[bytes, bytes]) -> SubscriptionEvent[Any]:
+    try:
+        version = int(fields[b"id"])
+        if fields.get(b"event") == b"rejection":
+            return SubscriptionEvent(version, classify_event(target, fields).error)
+        return SubscriptionEvent(version, json.loads(fields.get(b"data", b"")))
+    except ValueError as cause:
+        raise ResultUnavailableError(
+            f"A result of {target} is unreadable: {cause}", 200, "unreadable_result"
+        ) from cause

@@ -1,0 +1,67 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { FleetClient } from "../src/index.js";
+
+const EXPIRED = { status: 401, code: "token_expired", detail: "", retryable: false };
+
+/** Returns an event stream that stays open after `text`, until its request is aborted. */
+function createStream(text: string, request?: RequestInit): Response {
+  const body = new ReadableStream<Uint8Array>({
+    start(controller) {
+      controller.enqueue(new TextEncoder().encode(text));
+      request?.signal?.addEventListener("abort", () => controller.error(request.signal?.reason));
+    },
+  });
+  return new Response(body, { headers: { "Content-Type": "text/event-stream" } });
+}
+
+await test("fetches a new token when that of a stream or a query has expired", async () => {
+  let tokenCount = 0;
+  const responses = [
+    (request?: RequestInit) => createStream(`event: problem\ndata: ${JSON.stringify(EXPIRED)}\n\n`, request),
+    (request?: RequestInit) => createStream("id: 1\ndata: 7\n\n", request),
+    () => Response.json(EXPIRED, { status: 401 }),
+    () => Response.json(8, { headers: { "Cell-Version": "2" } }),
+  ];
+  const tokens: (string | null)[] = [];
+  const cell = new FleetClient("http://127.0.0.1:1", {
+    fetchToken: () => Promise.resolve(`token${++tokenCount}`),
+    fetch: (_, request) => {
+      tokens.push(new Headers(request?.headers).get("Authorization"));
+      return Promise.resolve(responses.shift()?.(request) ?? Response.error());
+    },
+  }).getCell("cart", "alice");
+
+  for await (const event of cell.subscribeToQuery("getTotal")) {
+    assert.deepEqual(event, { version: 1, value: 7 });
+    break;
+  }
+  assert.equal((await cell.sendQuery("getTotal")).value, 8);
+  assert.deepEqual(tokens, ["Bearer token1", "Bearer token2", "Bearer token2", "Bearer token3"]);
+});
+
+for (const ending of ["an abort", "leaving the loop"]) {
+  await test(`closes the connection and ends without an error after ${ending}`, async () => {
+    const signals: (AbortSignal | null | undefined)[] = [];
+    const controller = new AbortController();
+    const cell = new FleetClient("http://127.0.0.1:1", {
+      fetch: (_, request) => {
+        signals.push(request?.signal);
+        return Promise.resolve(createStream("id: 1\ndata: 7\n\n", request));
+      },
+    }).getCell("cart", "alice");
+
+    for await (const event of cell.subscribeToQuery("getTotal", {}, { signal: controller.signal })) {
+      assert.equal(event.value, 7);
+      if (ending === "leaving the loop") {
+        break;
+      }
+      setTimeout(() => controller.abort());
+    }
+
+    assert.deepEqual(
+      signals.map((signal) => signal?.aborted),
+      [true],
+    );
+  });
+}
