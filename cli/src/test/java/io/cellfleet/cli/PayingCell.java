@@ -12,6 +12,7 @@ import io.cellfleet.api.TaskContext;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 
 /** The application of {@link PendingWorkIT}. */
@@ -53,7 +54,11 @@ public record PayingCell(CellContext context) {
   public static Text chargeCard(Text call, TaskContext task) throws IOException {
     URI url =
         URI.create(
-            task.getConfig("provider") + "/" + task.getCellId() + "/" + task.getIdempotencyKey());
+            task.getConfig("provider")
+                + "/"
+                + URLEncoder.encode(task.getCellId(), StandardCharsets.UTF_8)
+                + "/"
+                + task.getIdempotencyKey());
     try (InputStream response = url.toURL().openStream()) {
       return new Text(new String(response.readAllBytes(), StandardCharsets.UTF_8));
     }

@@ -129,6 +129,8 @@ class PendingWorkIT {
     await().atMost(TIMEOUT).until(() -> listEntries().toString().contains("tasks_paused"));
     assertThat(readEvents("slow")).doesNotContain("paid");
     assertThat(runSuccessfully("tasks", "status")).contains("paused");
+    assertThat(runSuccessfully("inspect", "payer/slow"))
+        .contains("task: chargeCard", "continuation: finishPayment");
     runSuccessfully("tasks", "resume");
     await().atMost(TIMEOUT).until(() -> readEvents("slow").contains("\"paid;\""));
     assertThat(Set.copyOf(charges)).hasSize(1);

@@ -117,7 +117,8 @@ class TracingIT {
         .extracting(Span::getTraceId)
         .containsOnly(request.getTraceId(), failure.getTraceId());
     assertThat(exports.toString())
-        .contains("\"cellfleet\"", "node-1")
+        .contains("\"cellfleet\"")
+        .containsPattern("service.instance.id\"\\s+value \\{\\s+string_value: \"node-1\"")
         .doesNotContain("private text");
   }
 

@@ -28,7 +28,7 @@ record ExportLineParser(SchemaChecker schema) {
   /** Throws a {@link RuntimeException} that names the invalid member. */
   ExportedCell parseLine(String line) {
     JsonNode json = StoredJson.parseValue(line);
-    checkMemberNames(json, "the line", "cell", "values", "maps", "alarms", "outbox");
+    checkMemberNames(json, "the line", "cell", "values", "maps", "alarms", "outbox", "pending");
     JsonNode cell = json.path("cell");
     String type = readString(cell, "type", "cell");
     String id = readString(cell, "id", "cell");
@@ -53,9 +53,10 @@ record ExportLineParser(SchemaChecker schema) {
             ? OptionalLong.of(cell.path("version").longValue())
             : OptionalLong.empty(),
         ApplicationState.extractRun(state.buildState()),
-        readEntries(json, "outbox")
-            .valueStream()
-            .anyMatch(message -> !message.path("delivered").asBoolean(false)));
+        !readEntries(json, "pending").isEmpty()
+            || readEntries(json, "outbox")
+                .valueStream()
+                .anyMatch(message -> !message.path("delivered").asBoolean(false)));
   }
 
   private void addMapEntry(StateBuilder state, String type, String name, JsonNode entry) {

@@ -83,7 +83,9 @@ public final class ImportCommand implements Runnable {
           "Overwrite each cell that still has its line's version. Only for an export of this fleet.")
   private boolean update;
 
-  @Option(names = "--drop-messages", description = "Import cells without their pending messages.")
+  @Option(
+      names = "--drop-messages",
+      description = "Import cells without their pending messages, tasks and outcome handlers.")
   private boolean dropMessages;
 
   @Option(names = "--dry-run", description = "Only check the file.")
@@ -186,7 +188,7 @@ public final class ImportCommand implements Runnable {
     // The export lacks the receipts that tell whether a message has taken effect.
     checkArgument(
         update || dropMessages || !cell.hasPendingMessages(),
-        "the cell has pending messages, which only 'restore' sends again; or pass --drop-messages");
+        "the cell has pending messages, tasks or outcome handlers, which only 'restore' brings back; or pass --drop-messages");
     return CellRequest.newBuilder()
         .setType(cell.type())
         .setId(cell.id())

@@ -1,14 +1,18 @@
 package io.cellfleet.cli.inspection;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import io.cellfleet.cli.TextTable;
 import io.cellfleet.cli.operator.Output;
 import io.cellfleet.core.proto.Alarm;
+import io.cellfleet.core.proto.ContinuationWithOutcomes;
 import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.storage.state.Alarms;
+import io.cellfleet.core.storage.state.Continuations;
 import io.cellfleet.core.storage.state.Outbox;
+import io.cellfleet.core.storage.state.Tasks;
 import io.cellfleet.executor.StateKeys;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -18,6 +22,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** A cell with its decoded state. Stored values are JSON, so decoding needs no application code. */
@@ -26,7 +31,8 @@ record CellDetails(
     Map<String, JsonNode> values,
     Map<String, Excerpt<MapEntry>> maps,
     Excerpt<ScheduledAlarm> alarms,
-    Excerpt<Message> outbox) {
+    Excerpt<Message> outbox,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Excerpt<PendingStep> pending) {
   private static final int MAX_TEXT_VALUE_LENGTH = 200;
 
   /** The first {@code entries} of a collection with {@code size} elements. */
@@ -52,7 +58,13 @@ record CellDetails(
   record Message(
       long sequence, String type, String id, String method, JsonNode argument, boolean delivered) {}
 
-  /** Decodes up to {@code limit} entries of each map, of the alarms and of the outbox. */
+  /** A task, or the handler of an outcome. */
+  record PendingStep(long sequence, String kind, String method, JsonNode argument) {}
+
+  /**
+   * Decodes up to {@code limit} entries of each map, of the alarms, the outbox and the pending
+   * steps.
+   */
   static CellDetails decodeState(CellSummary cell, StateSnapshot state, int limit) {
     Map<String, JsonNode> values = new TreeMap<>();
     Map<String, List<Map.Entry<Object, ByteString>>> encodedMaps = new TreeMap<>();
@@ -86,7 +98,30 @@ record CellDetails(
             Alarms.listDueAlarms(state, Long.MAX_VALUE, Integer.MAX_VALUE).stream(),
             limit,
             CellDetails::decodeAlarm),
-        Excerpt.of(Outbox.streamEntries(state), limit, CellDetails::decodeMessage));
+        Excerpt.of(Outbox.streamEntries(state), limit, CellDetails::decodeMessage),
+        decodePendingSteps(state, limit));
+  }
+
+  /** Returns null if the cell has none. */
+  private static @Nullable Excerpt<PendingStep> decodePendingSteps(StateSnapshot state, int limit) {
+    Stream<PendingStep> tasks =
+        Tasks.streamTasks(state)
+            .map(task ->
+                new PendingStep(
+                    task.getSequence(), "task", task.getMethod(), parseJson(task.getArgument())));
+    Stream<PendingStep> continuations =
+        Continuations.streamContinuations(state)
+            .map(ContinuationWithOutcomes::getContinuation)
+            .filter(continuation -> !continuation.getDiscarded())
+            .map(continuation ->
+                new PendingStep(
+                    continuation.getSequence(),
+                    "continuation",
+                    continuation.getMethod(),
+                    parseJson(continuation.getArgument())));
+    Excerpt<PendingStep> steps =
+        Excerpt.of(Stream.concat(tasks, continuations), limit, step -> step);
+    return steps.size() == 0 ? null : steps;
   }
 
   String formatText() {
@@ -136,6 +171,16 @@ record CellDetails(
                     Output.escapeText(message.id()),
                     message.method(),
                     message.delivered() ? "(delivered)" : formatValue(message.argument())));
+    if (pending != null) {
+      appendSection(
+          text,
+          "Tasks and handlers",
+          pending,
+          step ->
+              "#%d %s: %s %s"
+                  .formatted(
+                      step.sequence(), step.kind(), step.method(), formatValue(step.argument())));
+    }
     return text.toString();
   }
 

@@ -22,6 +22,7 @@ import io.opentelemetry.context.Context;
 import io.opentelemetry.context.propagation.TextMapGetter;
 import io.opentelemetry.sdk.OpenTelemetrySdk;
 import io.opentelemetry.sdk.autoconfigure.AutoConfiguredOpenTelemetrySdk;
+import io.opentelemetry.sdk.autoconfigure.spi.ConfigProperties;
 import io.opentelemetry.sdk.autoconfigure.spi.ConfigurationException;
 import io.opentelemetry.sdk.resources.Resource;
 import java.time.Instant;
@@ -78,7 +79,7 @@ final class OpenTelemetryTracer implements CallTracer {
   static CallTracer configureTracer(String nodeId) {
     SDK_LOGGER.setUseParentHandlers(false);
     SDK_LOGGER.addHandler(new SLF4JBridgeHandler());
-    Resource defaults = Resource.builder().put("service.instance.id", nodeId).build();
+
     try {
       return new OpenTelemetryTracer(
           AutoConfiguredOpenTelemetrySdk.builder()
@@ -88,7 +89,8 @@ final class OpenTelemetryTracer implements CallTracer {
                       "otel.metrics.exporter", "none",
                       "otel.logs.exporter", "none",
                       "otel.propagators", "none"))
-              .addResourceCustomizer((resource, _) -> defaults.merge(setDefaultName(resource)))
+              .addResourceCustomizer((resource, config) ->
+                  setDefaultInstanceId(setDefaultName(resource), config, nodeId))
               .disableShutdownHook()
               .build()
               .getOpenTelemetrySdk());
@@ -97,6 +99,15 @@ final class OpenTelemetryTracer implements CallTracer {
           .error("Tracing is off, because an OTEL_* variable is invalid: {}", failure.getMessage());
       return CallTracer.NONE;
     }
+  }
+
+  /** Replaces the random id that the SDK generates unless a variable sets one. */
+  private static Resource setDefaultInstanceId(
+      Resource resource, ConfigProperties config, String nodeId) {
+    String key = "service.instance.id";
+    return config.getMap("otel.resource.attributes").containsKey(key)
+        ? resource
+        : resource.toBuilder().put(key, nodeId).build();
   }
 
   private static Resource setDefaultName(Resource resource) {

@@ -32,6 +32,11 @@ public final class RoutingTimer {
     }
   }
 
+  /** Notes that an owner has answered that the command's reply is deferred. */
+  public void recordPendingReply() {
+    waitStage = Stage.DEFERRED_REPLY;
+  }
+
   /** Notes that the owner is unreachable, or that an attempt has ended without an answer. */
   public void recordFailure() {
     waitStage = Stage.RECOVERY;

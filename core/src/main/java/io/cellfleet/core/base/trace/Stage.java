@@ -33,7 +33,9 @@ public enum Stage {
   /** The cell's load from the bucket. */
   LOAD,
   /** The upload of a large change. */
-  UPLOAD;
+  UPLOAD,
+  /** The wait for the calls, tasks and handlers of a deferred reply. */
+  DEFERRED_REPLY;
 
   public static final ImmutableList<Stage> ALL = ImmutableList.copyOf(values());
 

@@ -8,11 +8,14 @@ import io.cellfleet.core.base.async.CoalescingTask;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.base.trace.OwnerTimer;
+import io.cellfleet.core.base.trace.Stage;
+import io.cellfleet.core.base.trace.StageDurations;
 import io.cellfleet.core.log.CommitLog;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ForwardRequest;
 import io.cellfleet.core.proto.ForwardResponse;
+import io.cellfleet.core.proto.RequestStages;
 import io.cellfleet.core.proto.StoredReply;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.ResidentCell;
@@ -145,6 +148,9 @@ public final class ReplyWaiters {
 
   private void sendReply(Waiter waiter, StoredReply reply) {
     Invocation invocation = waiter.invocation();
+    RequestStages commandStages = waiter.pendingAnswer().getStages();
+    StageDurations durations = StageDurations.decodeStages(commandStages);
+    durations.addNanos(Stage.DEFERRED_REPLY, scope.readNanos() - invocation.arrivalNanos());
     invocation
         .response()
         .complete(
@@ -152,7 +158,10 @@ public final class ReplyWaiters {
                 .buildReplay(config.nodeId(), reply)
                 .setRecorded(true)
                 .setGeneration(invocation.attempt().getGeneration())
-                .setStages(waiter.pendingAnswer().getStages())
+                .setStages(
+                    commandStages.toBuilder()
+                        .clearMicros()
+                        .mergeFrom(durations.encodeStages().build()))
                 .build());
   }
 

@@ -148,6 +148,7 @@ final class PendingRequest {
   void recordPendingReply() {
     endAttempt(false);
     replyPending = true;
+    timer.recordPendingReply();
   }
 
   void recordRedirect(ForwardResponse redirect) {
