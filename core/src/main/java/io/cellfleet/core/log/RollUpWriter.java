@@ -39,6 +39,8 @@ public final class RollUpWriter {
    */
   private static final Duration MAX_INTERVAL = Duration.ofSeconds(4);
 
+  private static final Duration EARLY_CHECK_INTERVAL = Duration.ofMillis(100);
+
   private final TaskScope scope;
   private final LayerStore layers;
   private final LeaseKeeper lease;
@@ -58,6 +60,12 @@ public final class RollUpWriter {
   /** The size of the published roll-ups and of the one that is being written. */
   private long rollUpBytes;
 
+  private CompletableFuture<Void> latestRollUp = completedFuture(null);
+  private long earlyCheckNanos;
+
+  /** Whether the roll-up in progress only waits for the periodic renewal of the lease. */
+  private boolean awaitsRenewal;
+
   RollUpWriter(
       TaskScope scope,
       LayerStore layers,
@@ -75,8 +83,28 @@ public final class RollUpWriter {
 
   public void startTimers() {
     scope.repeatSequentially(
-        () -> Comparators.min(membership.scaleInterval(INTERVAL), MAX_INTERVAL), this::writeRollUp);
+        () -> Comparators.min(membership.scaleInterval(INTERVAL), MAX_INTERVAL), this::startRollUp);
     objects.startTimers(membership);
+  }
+
+  /**
+   * Starts or publishes the next roll-up early if the retained bytes would otherwise reach {@code
+   * limitBytes}. The lease drops a roll-up only when checkpoints cover all of it, so none may be
+   * large.
+   */
+  public void limitRetainedBytes(long limitBytes) {
+    boolean isLarge = newRecordBytes > limitBytes / 8;
+    if (!(isLarge || getRetainedBytes() > limitBytes / 2)
+        || !scope.hasElapsed(earlyCheckNanos, EARLY_CHECK_INTERVAL)) {
+      return;
+    }
+    earlyCheckNanos = scope.readNanos();
+    if (awaitsRenewal) {
+      awaitsRenewal = false;
+      scope.spawn(lease.updateLeaseNow(_ -> {}));
+    } else if (isLarge || computeBaseSequence() > lease.getPublishedLease().getBaseSequence()) {
+      scope.spawn(startRollUp());
+    }
   }
 
   /** Returns the bytes of committed records that a recovery would read, large changes aside. */
@@ -105,9 +133,21 @@ public final class RollUpWriter {
     }
   }
 
+  private long computeBaseSequence() {
+    return Math.min(committedSequence, firstUncheckpointedSequence.getAsLong() - 1);
+  }
+
+  /** Returns the roll-up in progress, or a new one. */
+  private CompletableFuture<Void> startRollUp() {
+    if (latestRollUp.isDone()) {
+      latestRollUp = writeRollUp();
+    }
+    return latestRollUp;
+  }
+
   private CompletableFuture<Void> writeRollUp() {
     long lastSequence = committedSequence;
-    long baseSequence = Math.min(lastSequence, firstUncheckpointedSequence.getAsLong() - 1);
+    long baseSequence = computeBaseSequence();
     List<LogRecord> records =
         newRecords.stream().filter(record -> record.getSequence() > baseSequence).toList();
     newRecords.clear();
@@ -128,6 +168,7 @@ public final class RollUpWriter {
     List<RollUp> obsolete =
         published.stream().takeWhile(rollUp -> rollUp.getLastSequence() <= baseSequence).toList();
     List<RollUp> retained = published.subList(obsolete.size(), published.size());
+    awaitsRenewal = true;
     return lease
         .updateLease(draft ->
             draft
@@ -136,6 +177,7 @@ public final class RollUpWriter {
                 .addAllRollUps(retained)
                 .addAllRollUps(added))
         .thenRun(() -> {
+          awaitsRenewal = false;
           rollUpBytes =
               Stream.concat(retained.stream(), added.stream())
                   .mapToLong(rollUp -> LayerStore.countBytes(rollUp.getLayer()))

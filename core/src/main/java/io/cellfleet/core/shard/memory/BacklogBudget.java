@@ -79,6 +79,7 @@ public final class BacklogBudget {
    * if any.
    */
   public @Nullable String findExhaustedResource(int tenantHash, long changeBytes) {
+    rollUps.limitRetainedBytes(budgetBytes);
     double share =
         (double) recentBytes.estimateAmount(tenantHash) / Math.max(1, recentBytes.getTotalAmount());
     long pendingBytes = commitLog.getPendingBytes();

@@ -12,6 +12,7 @@ import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.testing.TestFleet;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -26,7 +27,7 @@ class NoisyTenantTest {
   private static final Tenants TENANTS = new Tenants(":");
 
   private final TestFleet fleet = new TestFleet();
-  private final TestFleet.TestNode node = fleet.createNode("a", 64 << 20).start();
+  private final TestFleet.TestNode node = fleet.createNode("a", 108 << 20).start();
 
   @AfterEach
   void checkInvariants() {
@@ -57,6 +58,25 @@ class NoisyTenantTest {
                   .getDetail())
           .isEmpty();
     }
+  }
+
+  /** The budget is 27 MiB, which these writes fill faster than the interval of roll-ups. */
+  @Test
+  void refusesNoWriteWhileCheckpointsKeepUp() {
+    fleet.cellMethod = TestFleet::writeZeros;
+    fleet.runSeconds(10); // Until the shards have split.
+    List<CompletableFuture<CellResponse>> responses = new ArrayList<>();
+
+    for (int index = 0; index < 2_000; index++) {
+      responses.add(
+          node.node.handleClientRequest(buildWrite("cell" + index % 100, 20_000 + index).build()));
+      fleet.environment.loop.runFor(Duration.ofMillis(3));
+    }
+    fleet.runSeconds(1);
+
+    assertThat(responses)
+        .extracting(response -> response.resultNow().getError().getDetail())
+        .containsOnly("");
   }
 
   @Test
