@@ -14,12 +14,15 @@ import io.cellfleet.bench.fleet.FleetOptions;
 import io.cellfleet.bench.fleet.LaunchPlan;
 import io.cellfleet.bench.fleet.LocalProcesses;
 import io.cellfleet.bench.fleet.NodeMonitor;
+import io.cellfleet.bench.fleet.StoreControl;
 import io.cellfleet.bench.history.EventLog;
 import io.cellfleet.bench.history.EventType;
 import io.cellfleet.bench.history.HistoryReader;
 import io.cellfleet.bench.history.HistoryWriter;
 import io.cellfleet.bench.load.BulkTransfer;
 import io.cellfleet.bench.load.CellPopulation;
+import io.cellfleet.bench.load.ColdLoad;
+import io.cellfleet.bench.load.ColdWorkload;
 import io.cellfleet.bench.load.LoadGenerator;
 import io.cellfleet.bench.load.NetworkProbe;
 import io.cellfleet.bench.load.Partition;
@@ -52,6 +55,7 @@ import java.util.stream.Collectors;
  */
 public record Benchmark(
     Workload workload,
+    ColdWorkload coldWorkload,
     List<Step> steps,
     FleetOptions fleetOptions,
     Partition partition,
@@ -86,7 +90,8 @@ public record Benchmark(
                 fleet,
                 history,
                 getToken("CELLFLEET_API_TOKEN"),
-                routeToOwner)) {
+                routeToOwner);
+        var coldLoad = new ColdLoad(coldWorkload, fleet, seed)) {
       if (fleetOptions instanceof FleetOptions.Local) {
         fleet.waitUntilReady(fleet.getNodes());
       } else if (partition.isPrimary()) {
@@ -94,7 +99,7 @@ public record Benchmark(
       }
       barrier.waitForPartitions(Barrier.Phase.FLEET_READY);
       try {
-        runPhases(population, fleet, barrier, client, history, random, probeSamples);
+        runPhases(population, fleet, barrier, client, coldLoad, history, random, probeSamples);
       } catch (IOException | IllegalStateException e) {
         // The history up to a failure is the best evidence of its cause, so it is still checked.
         failure =
@@ -148,9 +153,22 @@ public record Benchmark(
                 population.getTotalBytes(),
                 workload.memoryFill(),
                 outputDirectory.resolve("logs"));
-        yield Fleet.startLocal(new LocalProcesses(plan, history), adminToken, history);
+        yield Fleet.startLocal(
+            new LocalProcesses(plan, history),
+            adminToken,
+            history,
+            store -> seedBucket(store, history));
       }
     };
+  }
+
+  private void seedBucket(StoreControl store, HistoryWriter history)
+      throws IOException, InterruptedException {
+    if (coldWorkload.isEnabled()) {
+      reportProgress(
+          history, "Seeding %,d dormant cells".formatted(coldWorkload.dormantCellCount()));
+      store.runSeeder(coldWorkload.listSeedArguments(), outputDirectory.resolve("logs/seed.log"));
+    }
   }
 
   private Barrier openBarrier(Fleet fleet, HistoryWriter history) throws IOException {
@@ -188,6 +206,7 @@ public record Benchmark(
       Fleet fleet,
       Barrier barrier,
       RecordingClient client,
+      ColdLoad coldLoad,
       HistoryWriter history,
       SplittableRandom random,
       List<NetworkProbe.Sample> probeSamples)
@@ -214,16 +233,19 @@ public record Benchmark(
     try (var load =
             new LoadGenerator(workload, population, client, history, partition, random.nextLong());
         var probe = new NetworkProbe(workload, partition, client, history)) {
+      load.setHotCellWriteFraction(workload.computeHotCellWriteFraction());
       var runner = new ScenarioRunner(fleet, load, history, outputDirectory);
       for (Step step : steps) {
         reportProgress(history, "Step " + step.text());
+        coldLoad.beginStep(step.text());
         if (barrier instanceof Follower follower) {
           runner.followStep(step, follower);
         } else {
           runner.runStep(step);
         }
       }
-      stepFailures = runner.getFailures();
+      coldLoad.stopLoad();
+      stepFailures = new ArrayList<>(runner.getFailures());
       probeSamples.addAll(probe.listSamples());
       if (fleetOptions instanceof FleetOptions.Local) {
         // Writes are still in flight, so an acknowledgement that precedes durability is exposed.
@@ -238,6 +260,11 @@ public record Benchmark(
     barrier.waitForPartitions(Barrier.Phase.LOAD_ENDED);
     reportProgress(history, "Reading back every cell");
     bulkTransfer.readBackCells();
+    stepFailures.addAll(coldLoad.readBackCells());
+    if (coldWorkload.isEnabled()) {
+      Files.writeString(outputDirectory.resolve("cold-cells.txt"), coldLoad.formatReport());
+      progress.accept(coldLoad.formatReport());
+    }
     history.recordEvent(EventType.READ_BACK_COMPLETED, "");
     ExternalFault.recordFaults(
         outputDirectory, fleet.getNodes().stream().map(NodeMonitor::getNodeId).toList(), history);

@@ -28,6 +28,11 @@ import tools.jackson.databind.JsonNode;
 
 /** The load balancer's and the operator's view of a fleet, local or remote. Thread-safe. */
 public final class Fleet implements AutoCloseable {
+  /** Writes the initial content of a local fleet's bucket. */
+  public interface Seeder {
+    void seedBucket(StoreControl store) throws IOException, InterruptedException;
+  }
+
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration FULL_FLEET_TIMEOUT = Duration.ofMinutes(1);
 
@@ -84,8 +89,16 @@ public final class Fleet implements AutoCloseable {
   /** Starts the store and all nodes. Closing the fleet kills them. */
   public static Fleet startLocal(LocalProcesses processes, String adminToken, HistoryWriter history)
       throws IOException, InterruptedException {
+    return startLocal(processes, adminToken, history, _ -> {});
+  }
+
+  /** Runs {@code seeder} once the store answers, and before any node starts. */
+  public static Fleet startLocal(
+      LocalProcesses processes, String adminToken, HistoryWriter history, Seeder seeder)
+      throws IOException, InterruptedException {
     try {
       StoreControl store = processes.startStore();
+      seeder.seedBucket(store);
       List<NodeAddress> addresses = processes.startAllNodes();
       return new Fleet(addresses, adminToken, history, store, processes, true);
     } catch (IOException | InterruptedException | RuntimeException e) {

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -52,22 +54,48 @@ public final class StoreControl {
 
   /** Runs {@code cellfleet backup} from {@code sourcePath} to a new prefix below it. */
   public void runBackup(String sourcePath, Path logFile) throws IOException, InterruptedException {
-    var builder =
-        new ProcessBuilder(
+    runCommand(
+        "backup",
+        sourcePath,
+        List.of("--to=s3://" + sourcePath + "/backups/" + UUID.randomUUID()),
+        logFile);
+  }
+
+  /** Runs {@code cellfleet seed} on the bucket of a local fleet. */
+  public void runSeeder(List<String> arguments, Path logFile)
+      throws IOException, InterruptedException {
+    checkState(bucketPath != null, "Dormant cells cannot be seeded with --upstream");
+    runCommand("seed", bucketPath, arguments, logFile);
+  }
+
+  /**
+   * Returns the counters of the keys under {@code layers/}, or none if the store does not answer.
+   */
+  public JsonNode fetchLayerCounters() throws InterruptedException {
+    return fetchCounters().orElseGet(Json::createObject).path("prefixes").path("layers");
+  }
+
+  private void runCommand(String name, String path, List<String> arguments, Path logFile)
+      throws IOException, InterruptedException {
+    var command =
+        new ArrayList<>(
+            List.of(
                 FleetOptions.findOwnLauncher().toString(),
-                "backup",
+                name,
                 "--endpoint=" + url,
-                "--bucket=s3://" + sourcePath,
-                "--to=s3://" + sourcePath + "/backups/" + UUID.randomUUID())
+                "--bucket=s3://" + path));
+    command.addAll(arguments);
+    var builder =
+        new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(logFile.toFile()));
-    builder.environment().putIfAbsent("AWS_ACCESS_KEY_ID", "backup");
+    builder.environment().putIfAbsent("AWS_ACCESS_KEY_ID", name);
     builder.environment().putIfAbsent("AWS_SECRET_ACCESS_KEY", "unused");
     builder.environment().putIfAbsent("AWS_REGION", "us-east-1");
     Process process = builder.start();
     try {
       int exitCode = process.waitFor();
-      checkState(exitCode == 0, "backup exited with code=%s; see %s", exitCode, logFile);
+      checkState(exitCode == 0, "%s exited with code=%s; see %s", name, exitCode, logFile);
     } finally {
       process.destroyForcibly();
     }

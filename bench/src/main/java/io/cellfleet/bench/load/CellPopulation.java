@@ -72,7 +72,7 @@ public final class CellPopulation {
     return quantile < 0.6 ? CellType.CART : quantile < 0.9 ? CellType.INVENTORY : CellType.CALENDAR;
   }
 
-  private static double sampleSize(RandomGenerator random) {
+  static double sampleSize(RandomGenerator random) {
     double quantile = random.nextDouble();
     if (quantile < 0.9) {
       return sampleLogUniform(random, KIB, 4 * KIB);

@@ -68,6 +68,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final Thread thread;
   private volatile long nextScheduledUs;
   private volatile double rateMultiplier = 1;
+  private volatile double hotCellWriteFraction;
   private volatile @Nullable NodeAddress directTarget;
   private volatile @Nullable Throwable failure;
   private volatile boolean stopped;
@@ -82,6 +83,7 @@ public final class LoadGenerator implements AutoCloseable {
       Partition partition,
       long seed) {
     writeFraction = workload.writeFraction();
+    hotCellWriteFraction = writeFraction;
     requestRate = workload.sumRates() / partition.countSenders();
     hasCells = partition.hasCells();
     this.client = client;
@@ -96,6 +98,11 @@ public final class LoadGenerator implements AutoCloseable {
             .daemon()
             .uncaughtExceptionHandler((_, e) -> failure = e)
             .start(this::runSchedule);
+  }
+
+  /** Sets the share of commands for the cell that receives {@link Workload#hotCellRate}. */
+  public void setHotCellWriteFraction(double fraction) {
+    hotCellWriteFraction = fraction;
   }
 
   public void setRateMultiplier(double multiplier) {
@@ -162,7 +169,7 @@ public final class LoadGenerator implements AutoCloseable {
   }
 
   private Request createRequest(int cellIndex) {
-    return random.nextDouble() < writeFraction
+    return random.nextDouble() < (cellIndex == 0 ? hotCellWriteFraction : writeFraction)
         ? requests.createWrite(cellIndex)
         : requests.createRead(cellIndex);
   }

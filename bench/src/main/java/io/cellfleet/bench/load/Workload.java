@@ -36,7 +36,8 @@ public record Workload(
           new Workload("throttled", 60, 400_000, 30_000, 0, 0, 0.5, 1, 0, 0, 500, 1_000),
           new Workload("heavy", 6, 42_000, 3_000, 0, 0, 0.5, 1, 96, 0.5, 3_500, 5_500),
           new Workload("memory", 12, 84_000, 6_000, 0, 0, 0.5, 1, 0, 0.95, 3_500, 5_500),
-          new Workload("growth", 600, 4_000_000, 300_000, 3_000, 0, 0.5, 1, 0, 0, 3_500, 5_500));
+          new Workload("growth", 600, 4_000_000, 300_000, 3_000, 0, 0.5, 1, 0, 0, 3_500, 5_500),
+          new Workload("sale-three", 3, 21_000, 2_374, 0, 50_000, 0.5, 1, 0, 0, 900, 1_500));
 
   public Workload {
     checkArgument(
@@ -55,6 +56,15 @@ public record Workload(
         writeFraction);
     checkArgument(sizeScale > 0, "size-scale=%s must be positive", sizeScale);
     checkArgument(memoryFill >= 0, "memory-fill=%s must not be negative", memoryFill);
+  }
+
+  public boolean isSale() {
+    return name.startsWith("sale");
+  }
+
+  /** Returns the share of commands among the requests of {@code hotCellRate}. */
+  public double computeHotCellWriteFraction() {
+    return isSale() ? 0.05 : writeFraction;
   }
 
   /** Returns the requests per second of all cells together. */

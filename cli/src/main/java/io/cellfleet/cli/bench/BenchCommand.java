@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.cellfleet.bench.Benchmark;
 import io.cellfleet.bench.fleet.FleetOptions;
 import io.cellfleet.bench.load.BulkTransfer;
+import io.cellfleet.bench.load.ColdWorkload;
 import io.cellfleet.bench.load.Partition;
 import io.cellfleet.bench.load.Workload;
 import io.cellfleet.bench.report.Report;
@@ -110,6 +111,10 @@ public final class BenchCommand implements Callable<Integer> {
         preloadConcurrency == null || preloadConcurrency > 0,
         "--preload-concurrency=%s must be positive",
         preloadConcurrency);
+    ColdWorkload coldWorkload = workloadOptions.createColdWorkload(workload);
+    checkArgument(
+        !coldWorkload.isEnabled() || fleet instanceof FleetOptions.Local,
+        "Dormant cells need a local fleet; pass --dormant-cells=0 with --node-urls");
     Partition partition = Partition.parsePartition(partitionText);
     checkArgument(
         partition.count() == 1 || (seed != null && fleetOptions.coordinatorUrl != null),
@@ -122,6 +127,7 @@ public final class BenchCommand implements Callable<Integer> {
     }
     return new Benchmark(
         workload,
+        coldWorkload,
         steps,
         fleet,
         partition,

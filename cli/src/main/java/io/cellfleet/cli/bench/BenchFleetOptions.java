@@ -21,6 +21,7 @@ import picocli.CommandLine.Spec;
 /** The options of {@code bench} that describe a local or a remote fleet. */
 final class BenchFleetOptions {
   private static final int DENSE_CORE_COUNT = 8;
+  private static final long SALE_MEMORY_LIMIT_BYTES = 2L << 30;
   private static final List<String> LOCAL_FLEET_OPTIONS =
       List.of(
           "--target",
@@ -99,7 +100,7 @@ final class BenchFleetOptions {
       names = "--node-cores",
       paramLabel = "COUNT",
       description =
-          "Pin each node to this many cores of its own. 8 for dense, otherwise 0, which pins none.")
+          "Pin each node to this many cores of its own. 8 for dense and sale-three, otherwise 0, which pins none.")
   @Nullable Integer nodeCoreCount;
 
   @Option(
@@ -186,7 +187,9 @@ final class BenchFleetOptions {
                 "--read-rate=" + workload.storeReadRate()));
     arguments.addAll(storeArguments);
     int coreCount =
-        requireNonNullElse(nodeCoreCount, workload.name().equals("dense") ? DENSE_CORE_COUNT : 0);
+        requireNonNullElse(
+            nodeCoreCount,
+            workload.name().equals("dense") || workload.isSale() ? DENSE_CORE_COUNT : 0);
     int maxCoreCount = Runtime.getRuntime().availableProcessors() / workload.nodeCount();
     checkArgument(
         coreCount >= 0 && coreCount <= maxCoreCount,
@@ -202,7 +205,7 @@ final class BenchFleetOptions {
         basePort,
         arguments,
         upstream,
-        requireNonNullElse(memoryLimitBytes, 0L),
+        requireNonNullElse(memoryLimitBytes, workload.isSale() ? SALE_MEMORY_LIMIT_BYTES : 0L),
         nodeJavaOptions,
         nodeArguments,
         target == Target.WORKERD ? workerdBinary : null,

@@ -3,7 +3,9 @@ package io.cellfleet.cli.bench;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import io.cellfleet.bench.load.ColdWorkload;
 import io.cellfleet.bench.load.Workload;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -14,7 +16,7 @@ final class BenchWorkloadOptions {
   @Option(
       names = "--workload",
       paramLabel = "NAME",
-      description = "tenth, rumbold, dense, throttled, heavy, memory or growth.")
+      description = "tenth, rumbold, dense, throttled, heavy, memory, growth or sale-three.")
   String workloadName = "tenth";
 
   @Option(names = "--nodes", paramLabel = "COUNT", description = "Number of nodes.")
@@ -67,6 +69,54 @@ final class BenchWorkloadOptions {
       paramLabel = "RATE",
       description = "The most requests per second to one cell; 0 is unlimited.")
   @Nullable Double maxCellRate;
+
+  @Option(
+      names = "--dormant-cells",
+      paramLabel = "COUNT",
+      description =
+          "Further carts of about 10 KB, which are seeded in the bucket of a local fleet.")
+  @Nullable Integer dormantCellCount;
+
+  @Option(
+      names = "--seed-format",
+      paramLabel = "VERSION",
+      description = "The storage format of the dormant cells. Release 60a4fa4 needs 1.")
+  @Nullable Integer seedFormat;
+
+  @Option(
+      names = "--erasure-period",
+      paramLabel = "DURATION",
+      description = "The erasure period of a bucket with dormant cells.")
+  @Nullable Duration erasurePeriod;
+
+  @Option(
+      names = "--dormant-rate",
+      paramLabel = "RATE",
+      description = "First requests to dormant cells per second.")
+  @Nullable Double dormantRate;
+
+  @Option(
+      names = "--new-cell-rate",
+      paramLabel = "RATE",
+      description = "Cells that are created among the dormant ones per second.")
+  @Nullable Double newCellRate;
+
+  @Option(
+      names = "--deletion-rate",
+      paramLabel = "RATE",
+      description = "Deletions of dormant cells per second.")
+  @Nullable Double deletionRate;
+
+  ColdWorkload createColdWorkload(Workload workload) {
+    ColdWorkload preset = ColdWorkload.getPreset(workload);
+    return new ColdWorkload(
+        requireNonNullElse(dormantCellCount, preset.dormantCellCount()),
+        requireNonNullElse(seedFormat, preset.seedFormat()),
+        requireNonNullElse(erasurePeriod, preset.erasurePeriod()),
+        requireNonNullElse(dormantRate, preset.dormantRate()),
+        requireNonNullElse(newCellRate, preset.newCellRate()),
+        requireNonNullElse(deletionRate, preset.deletionRate()));
+  }
 
   /** {@code nodeUrlCount} is 0 for a local fleet. */
   Workload createWorkload(int nodeUrlCount) {

@@ -154,7 +154,7 @@ public final class BucketConnection implements AutoCloseable {
         .map(Versioned::value);
   }
 
-  <T> T callBucket(BiFunction<TaskScope, Bucket, CompletableFuture<T>> operation) {
+  public <T> T callBucket(BiFunction<TaskScope, Bucket, CompletableFuture<T>> operation) {
     return callOnLoop(() -> operation.apply(scope, createBucket()));
   }
 

@@ -8,6 +8,7 @@ import io.cellfleet.cli.backup.RestoreCommand;
 import io.cellfleet.cli.bench.BenchCommand;
 import io.cellfleet.cli.bench.CheckCommand;
 import io.cellfleet.cli.bench.ReportCommand;
+import io.cellfleet.cli.bench.SeedCommand;
 import io.cellfleet.cli.bulk.CallCommand;
 import io.cellfleet.cli.bulk.ImportCommand;
 import io.cellfleet.cli.converter.DurationConverter;
@@ -81,6 +82,7 @@ public final class Main {
           BenchCommand.class,
           CheckCommand.class,
           ReportCommand.class,
+          SeedCommand.class,
           AotCacheCommand.class,
           CommandLine.HelpCommand.class);
 
