@@ -205,12 +205,12 @@ public final class ColdLoad implements AutoCloseable {
       return new ColdRequest(
           isWrite ? Kind.DORMANT_WRITE : Kind.DORMANT_READ,
           cart.formatId(),
-          item.put("quantity", cart.getQuantity() + (isWrite ? 1 : 0))
+          item.put("quantity", cart.getQuantity() + (isWrite ? 1L : 0L))
               .put("note", cart.createNote(0)));
     }
     return ratePosition < workload.dormantRate() + workload.newCellRate()
-        ? new ColdRequest(Kind.NEW_CELL, "new-" + index, item.put("quantity", 1))
-        : new ColdRequest(Kind.DELETION, cart.formatId(), item.put("quantity", 0));
+        ? new ColdRequest(Kind.NEW_CELL, "new-" + index, item.put("quantity", 1L))
+        : new ColdRequest(Kind.DELETION, cart.formatId(), item.put("quantity", 0L));
   }
 
   private void measureRequest(ColdRequest request, StepFigures step, long scheduledNanos) {
