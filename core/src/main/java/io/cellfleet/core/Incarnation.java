@@ -8,6 +8,7 @@ import io.cellfleet.core.base.lifecycle.Registry;
 import io.cellfleet.core.cell.CellSubsystem;
 import io.cellfleet.core.cluster.ClusterSubsystem;
 import io.cellfleet.core.cluster.health.StoreMonitor;
+import io.cellfleet.core.cluster.health.SuspendableStore;
 import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.cluster.membership.Releases;
@@ -75,9 +76,11 @@ final class Incarnation {
             LeaseStore.getKey(context.incarnation()));
     var routes = new RouteTable();
 
-    storage = new StorageSubsystem(context, storeMonitor, initialLease);
+    var store = new SuspendableStore(storeMonitor);
+    storage = new StorageSubsystem(context, store, initialLease);
     cluster =
-        new ClusterSubsystem(context, storage, storeMonitor, initialLease, routes::updateRoute);
+        new ClusterSubsystem(
+            context, storage, storeMonitor, store, initialLease, routes::updateRoute);
     var ownership = new OwnershipSubsystem(context, storage, cluster, routes);
     var activity = new ActivitySubsystem(context, cluster, history, initialLease);
     var log =

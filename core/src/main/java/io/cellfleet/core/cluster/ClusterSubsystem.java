@@ -11,6 +11,7 @@ import io.cellfleet.core.cluster.health.QuorumMonitor;
 import io.cellfleet.core.cluster.health.ReadinessProbe;
 import io.cellfleet.core.cluster.health.RejoinCheck;
 import io.cellfleet.core.cluster.health.StoreMonitor;
+import io.cellfleet.core.cluster.health.SuspendableStore;
 import io.cellfleet.core.cluster.membership.BucketChallenger;
 import io.cellfleet.core.cluster.membership.FleetDiscovery;
 import io.cellfleet.core.cluster.membership.IsolationDetector;
@@ -55,6 +56,7 @@ public final class ClusterSubsystem {
       IncarnationContext context,
       StorageSubsystem storage,
       StoreMonitor storeMonitor,
+      SuspendableStore store,
       Lease initialLease,
       Consumer<Route> routeListener) {
     TaskScope scope = context.scope();
@@ -84,7 +86,7 @@ public final class ClusterSubsystem {
             lifecycle::isDraining);
     eventLoop = new EventLoopMonitor(scope);
     observer = new PeerObserver(scope, membership, peers, eventLoop, storeMonitor, lease);
-    quorum = new QuorumMonitor(scope, membership, observer, lease);
+    quorum = new QuorumMonitor(scope, membership, observer, lease, store);
     rejoinCheck = new RejoinCheck(scope, membership, observer, address, isolation);
     barrier =
         new BucketBarrier(

@@ -21,6 +21,10 @@ final class Totals {
     sums.clear();
   }
 
+  long getSum(String name) {
+    return sums.getOrDefault(name, new long[1])[0];
+  }
+
   long getSum() {
     return sums.values().stream().mapToLong(sum -> sum[0]).sum();
   }

@@ -6,6 +6,7 @@ import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.proto.Heartbeat;
 import io.cellfleet.core.proto.HeartbeatRequest;
+import io.cellfleet.core.spi.Scheduler;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
 import java.time.Duration;
 import java.util.List;
@@ -15,17 +16,23 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * Decides on which side of a partition this node is.
  *
- * <p>A node that most peers do not answer sets {@code cut_off} in its lease, and renews it several
- * times a second. A peer that sees those renewals knows that the node runs, so its silence is no
- * stall. If that peer reaches a majority, it may fence the node without a {@link FailureVote}, and
- * so regardless of the vote's limit and of overloaded observers. The node must not fence itself,
+ * <p>A node that most peers do not answer first suspends its writes for a moment, because each
+ * would make a fence or a seal fail. It then sets {@code cut_off} in its lease, and renews that
+ * more often. A peer that sees those renewals knows that the node runs, so its silence is no stall.
+ * If that peer reaches a majority, it may fence the node without a {@link FailureVote}, and so
+ * regardless of the vote's limit and of overloaded observers. The node must not fence itself,
  * because its peers may all have failed.
  *
  * <p>Not thread-safe. The node's event loop owns the instance.
  */
 public final class QuorumMonitor {
   private static final int SAMPLE_SIZE = 16;
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
+
+  /** A vote normally fences the node and seals its logs within this time. */
+  private static final Duration WRITE_SUSPENSION = Duration.ofMillis(500);
+
+  private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(400);
 
   /** Peers fence the node within this time, if they can. Further renewals would gain nothing. */
   private static final Duration FAST_RENEWAL_PERIOD = Duration.ofSeconds(3);
@@ -34,19 +41,24 @@ public final class QuorumMonitor {
   private final Membership membership;
   private final PeerObserver observer;
   private final LeaseKeeper lease;
+  private final SuspendableStore store;
   private final CoalescingTask probeTask;
-  private final CoalescingTask renewalTask;
+  private Scheduler.Timer renewalTimer = () -> {};
   private boolean cutOff;
   private long changeNanos;
 
   public QuorumMonitor(
-      TaskScope scope, Membership membership, PeerObserver observer, LeaseKeeper lease) {
+      TaskScope scope,
+      Membership membership,
+      PeerObserver observer,
+      LeaseKeeper lease,
+      SuspendableStore store) {
+    this.store = store;
     this.scope = scope;
     this.membership = membership;
     this.observer = observer;
     this.lease = lease;
-    this.probeTask = new CoalescingTask(scope, CHECK_INTERVAL, this::probeSample);
-    this.renewalTask = new CoalescingTask(scope, CHECK_INTERVAL, this::renewIfCutOff);
+    this.probeTask = new CoalescingTask(scope, PROBE_INTERVAL, this::probeSample);
   }
 
   public void startTimers() {
@@ -111,15 +123,22 @@ public final class QuorumMonitor {
     if (cutOff != previous) {
       changeNanos = scope.readNanos();
       var _ = lease.updateLease(draft -> draft.setCutOff(cutOff));
-      renewalTask.requestRun();
+      renewalTimer.cancel();
+      if (cutOff) {
+        store.suspendWrites();
+        renewalTimer = scope.schedule(WRITE_SUSPENSION, this::renewLease);
+      } else {
+        store.resumeWrites();
+      }
     }
   }
 
   /** A renewal is also how this node learns that it has been fenced. */
-  private void renewIfCutOff() {
-    if (cutOff && !scope.hasElapsed(changeNanos, FAST_RENEWAL_PERIOD)) {
+  private void renewLease() {
+    store.resumeWrites();
+    if (!scope.hasElapsed(changeNanos, FAST_RENEWAL_PERIOD)) {
       var _ = lease.updateLeaseNow(_ -> {});
-      renewalTask.requestRun();
+      renewalTimer = scope.schedule(RENEWAL_INTERVAL, this::renewLease);
     }
   }
 }

@@ -51,6 +51,9 @@ public final class FailureDetector {
    */
   private static final Duration CONGESTED_TTL = LeaseKeeper.TTL.multipliedBy(2);
 
+  /** One missed renewal confirms that a process is gone, if no other node can. */
+  private static final Duration GONE_TTL = Duration.ofMillis(1_500);
+
   /**
    * A node waits this long per rendezvous rank before it recovers a fenced lease, so that the nodes
    * ranked before it can do so first.
@@ -355,6 +358,9 @@ public final class FailureDetector {
 
   /** A stalled peer's statuses have already shown its lease unchanged for {@code OVERDUE_AGE}. */
   private Duration computeExpiryDelay(Member suspect) {
+    if (suspect.isGone()) {
+      return bucket.isCongested() ? LeaseKeeper.TTL : GONE_TTL;
+    }
     if (!bucket.isCongested()) {
       return LeaseKeeper.TTL;
     }

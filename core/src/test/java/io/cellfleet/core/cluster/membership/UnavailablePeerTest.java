@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
@@ -44,6 +45,21 @@ class UnavailablePeerTest {
 
     assertThat(survivor.sendRequest(buildCommand(id)).getReply().getOwnerNodeId())
         .isEqualTo("survivor");
+  }
+
+  @Test
+  void takesOverFromOnlyPeerBeforeItsLeaseExpiresIfItsProcessIsGone() {
+    TestNode survivor = fleet.startNode("survivor");
+    TestNode peer = fleet.startNode("peer");
+    fleet.runSeconds(30);
+    String id = fleet.findCellOwnedBy("peer", survivor);
+
+    peer.kill();
+    long startNanos = environment.loop.readNanos();
+
+    assertThat(survivor.sendRequest(buildCommand(id)).hasReply()).isTrue();
+    assertThat(Duration.ofNanos(environment.loop.readNanos() - startNanos))
+        .isLessThan(LeaseKeeper.TTL);
   }
 
   @Test
