@@ -1,5 +1,11 @@
 package io.cellfleet.bench;
 
+import io.cellfleet.bench.checkout.CheckoutReport;
+import io.cellfleet.bench.checkout.CheckoutLoad;
+import io.cellfleet.bench.history.Json;
+import io.cellfleet.bench.checkout.MockPaymentProvider;
+import org.jspecify.annotations.Nullable;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -51,7 +57,8 @@ import java.util.stream.Collectors;
  * from fresh processes, and derive the verdict and all figures from the recorded history.
  *
  * @param preloadConcurrency the most requests in flight during the preload and the read-back
- * @param progress receives one line at the start of each phase
+  * @param checkoutRate the checkouts per second beside the workload, which need a local fleet
+* @param progress receives one line at the start of each phase
  */
 public record Benchmark(
     Workload workload,
@@ -61,7 +68,7 @@ public record Benchmark(
     Partition partition,
     long seed,
     int preloadConcurrency,
-    boolean routeToOwner,
+    boolean routeToOwner, double checkoutRate,
     Path outputDirectory,
     Consumer<String> progress) {
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofSeconds(60);
@@ -81,7 +88,8 @@ public record Benchmark(
     Instant historyStartTime = Instant.now();
     try (var _ = new SoftHeapLimit();
         var history = new HistoryWriter(historyDirectory);
-        Fleet fleet = openFleet(population, history);
+        var provider = checkoutRate > 0 ? new MockPaymentProvider() : null;
+Fleet fleet = openFleet(population, history, provider);
         Barrier barrier = openBarrier(fleet, history);
         var client =
             new RecordingClient(
@@ -99,7 +107,7 @@ public record Benchmark(
       }
       barrier.waitForPartitions(Barrier.Phase.FLEET_READY);
       try {
-        runPhases(population, fleet, barrier, client, coldLoad, history, random, probeSamples);
+        runPhases(population, fleet, barrier, client, coldLoad, history, random, provider, probeSamples);
       } catch (IOException | IllegalStateException e) {
         // The history up to a failure is the best evidence of its cause, so it is still checked.
         failure =
@@ -132,7 +140,7 @@ public record Benchmark(
     return summary.writeReport(outputDirectory);
   }
 
-  private Fleet openFleet(CellPopulation population, HistoryWriter history)
+  private Fleet openFleet(CellPopulation population, HistoryWriter history, @Nullable MockPaymentProvider provider)
       throws IOException, InterruptedException {
     reportProgress(
         history,
@@ -147,8 +155,7 @@ public record Benchmark(
           history.recordEvent(EventType.WORKERD_SELECTED, "");
         }
         var plan =
-            new LaunchPlan(
-                local,
+            new LaunchPlan(provider == null ? local : local.withNodeArgument(provider.getNodeArgument()),
                 workload.nodeCount(),
                 population.getTotalBytes(),
                 workload.memoryFill(),
@@ -208,8 +215,7 @@ public record Benchmark(
       RecordingClient client,
       ColdLoad coldLoad,
       HistoryWriter history,
-      SplittableRandom random,
-      List<NetworkProbe.Sample> probeSamples)
+      SplittableRandom random, @Nullable MockPaymentProvider provider, List<NetworkProbe.Sample> probeSamples)
       throws IOException, InterruptedException {
     var bulkTransfer =
         new BulkTransfer(
@@ -230,13 +236,15 @@ public record Benchmark(
     }
     barrier.waitForPartitions(Barrier.Phase.LOAD_STARTED);
     List<String> stepFailures;
-    try (var load =
+try (var checkouts = provider == null ? null : new CheckoutLoad(checkoutRate, seed, fleet, provider, getToken("CELLFLEET_API_TOKEN"));
+var load =
             new LoadGenerator(workload, population, client, history, partition, random.nextLong());
         var probe = new NetworkProbe(workload, partition, client, history)) {
       load.setHotCellWriteFraction(workload.computeHotCellWriteFraction());
       var runner = new ScenarioRunner(fleet, load, history, outputDirectory);
       for (Step step : steps) {
         reportProgress(history, "Step " + step.text());
+if (checkouts != null) { checkouts.startStep(step.text()); }
         coldLoad.beginStep(step.text());
         if (barrier instanceof Follower follower) {
           runner.followStep(step, follower);
@@ -250,11 +258,14 @@ public record Benchmark(
       if (fleetOptions instanceof FleetOptions.Local) {
         // Writes are still in flight, so an acknowledgement that precedes durability is exposed.
         reportProgress(history, "Killing and restarting every node");
+if (checkouts != null) { checkouts.startStep("restart"); }
         load.waitForEarlierRequests();
         load.stopSchedule();
+if (checkouts != null) { checkouts.stopSchedule(); }
         fleet.getProcesses().killNodes(fleet.getNodes());
         ScenarioRunner.restartNodes(fleet, fleet.getNodes());
       }
+if (checkouts != null) { stepFailures.addAll(reportCheckouts(checkouts.checkOrders(), history)); }
     }
     // The read-back must not delay the last measured requests of another partition.
     barrier.waitForPartitions(Barrier.Phase.LOAD_ENDED);
@@ -269,6 +280,13 @@ public record Benchmark(
     ExternalFault.recordFaults(
         outputDirectory, fleet.getNodes().stream().map(NodeMonitor::getNodeId).toList(), history);
     checkState(stepFailures.isEmpty(), "%s", String.join("; ", stepFailures));
+  }
+
+  /** Returns the first violations, which fail the run. */
+  private List<String> reportCheckouts(CheckoutReport report, HistoryWriter history) {
+    Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(outputDirectory.resolve("checkouts.json"), report);
+    reportProgress(history, report.formatText());
+    return report.violations().stream().limit(3).toList();
   }
 
   private static boolean waitForStableOwnership(Fleet fleet) throws InterruptedException {

@@ -34,7 +34,7 @@ class BenchCommandIT {
         "--nodes=3",
         "--cells=300",
         "--size-scale=0.2",
-        "--rate=100",
+        "--rate=100", "--checkout-rate=5",
         "--scenario=steady:2s,deploy+stutter:2s@1s,kill,pause:8s",
         "--base-port=" + basePort,
         "--output-dir=" + directory);
@@ -56,6 +56,9 @@ class BenchCommandIT {
         .extracting(fault -> fault.required("name").asString())
         .containsExactly("stutter", "kill", "pause");
     assertThat(directory.resolve("latency.svg")).isNotEmptyFile();
+    JsonNode checkouts = Json.MAPPER.readTree(directory.resolve("checkouts.json"));
+    assertThat(checkouts.required("providerRequestCount").asLong()).isPositive();
+    assertThat(checkouts.required("violations")).isEmpty();
     assertThat(arePortsFree(basePort)).as("all child processes have ended").isTrue();
     runCommand("check", directory.toString());
   }

@@ -1,5 +1,7 @@
 package io.cellfleet.bench.fleet;
 
+import java.util.stream.Stream;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.net.URI;
@@ -40,6 +42,11 @@ public sealed interface FleetOptions {
       int nodeCoreCount,
       boolean usesRelay)
       implements FleetOptions {
+    public Local withNodeArgument(String argument) {
+      return new Local(storeLauncher, nodeLauncher, deployLauncher, basePort, storeArguments, upstream, memoryLimitBytes, nodeJavaOptions,
+          Stream.concat(nodeArguments.stream(), Stream.of(argument)).toList(), workerdBinary, nodeCoreCount, usesRelay);
+    }
+
     public Local withRelay() {
       return new Local(
           storeLauncher,

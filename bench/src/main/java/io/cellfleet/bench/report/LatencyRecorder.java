@@ -8,12 +8,12 @@ import java.util.zip.DataFormatException;
 import org.HdrHistogram.AtomicHistogram;
 
 /** Collects durations in constant memory. Thread-safe. */
-final class LatencyRecorder {
+public final class LatencyRecorder {
   private static final long MAX_DURATION_US = 3_600_000_000L;
 
   private final AtomicHistogram histogram;
 
-  LatencyRecorder() {
+  public LatencyRecorder() {
     this(3);
   }
 
@@ -48,11 +48,11 @@ final class LatencyRecorder {
     return histogram.getCountBetweenValues(Math.round(thresholdMs * 1e3), MAX_DURATION_US);
   }
 
-  void recordDuration(long durationUs) {
+  public void recordDuration(long durationUs) {
     histogram.recordValue(Math.clamp(durationUs, 0, MAX_DURATION_US));
   }
 
-  Latency toLatency() {
+  public Latency toLatency() {
     return new Latency(
         histogram.getTotalCount(),
         getPercentileMs(50),

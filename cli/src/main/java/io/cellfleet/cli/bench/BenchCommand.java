@@ -68,6 +68,12 @@ public final class BenchCommand implements Callable<Integer> {
   boolean routeToOwner;
 
   @Option(
+      names = "--checkout-rate",
+      paramLabel = "RATE",
+      description = "Checkouts per second on the example cart, beside the workload. They need a local fleet.")
+  double checkoutRate;
+
+  @Option(
       names = "--seed",
       paramLabel = "NUMBER",
       description = "Determines the cells and the requests. New for each run by default.")
@@ -119,6 +125,10 @@ public final class BenchCommand implements Callable<Integer> {
     checkArgument(
         partition.count() == 1 || (seed != null && fleetOptions.coordinatorUrl != null),
         "--partition needs --node-urls, and the same --seed and --coordinator in every generator");
+    checkArgument(
+        checkoutRate == 0 || (checkoutRate > 0 && fleet instanceof FleetOptions.Local local && local.workerdBinary() == null),
+        "--checkout-rate=%s must be positive, and needs a local fleet of cellfleet nodes",
+        checkoutRate);
     String startTime = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString().replace(":", "");
     List<Step> steps =
         ScenarioParser.parseScenario(scenario, new DurationConverter()::convert, fleet);
@@ -135,8 +145,7 @@ public final class BenchCommand implements Callable<Integer> {
         requireNonNullElse(
             preloadConcurrency,
             BulkTransfer.getDefaultConcurrency(workload.nodeCount(), partition)),
-        routeToOwner,
-        requireNonNullElse(outputDirectory, Path.of("results", startTime)),
+        routeToOwner, checkoutRate, requireNonNullElse(outputDirectory, Path.of("results", startTime)),
         commandLine.getErr()::println);
   }
 }

@@ -1,0 +1,26 @@
+package io.cellfleet.bench.checkout;
+
+import tools.jackson.databind.JsonNode;
+import java.util.Set;
+import java.util.Map;
+
+/**
+ * One checkout, as the benchmark has sent it and as the fleet has answered.
+ *
+ * @param paymentToken empty for an order without a payment
+ * @param reply the result of {@code placeOrder}
+ * @param stored the result of {@code getOrder} after the run
+ * @param providerKeys the idempotency keys that the provider has seen for the order
+ */
+record PlacedOrder(
+    String cartId,
+    Map<String, Long> quantitiesBySku,
+    String paymentToken,
+    JsonNode reply,
+    JsonNode stored,
+    Set<String> providerKeys) {
+
+  boolean isConfirmed() {
+    return stored.path("status").asString("").equals("CONFIRMED");
+  }
+}
