@@ -1,17 +1,14 @@
 package io.cellfleet.bench;
 
-import io.cellfleet.bench.checkout.CheckoutReport;
-import io.cellfleet.bench.checkout.CheckoutLoad;
-import io.cellfleet.bench.history.Json;
-import io.cellfleet.bench.checkout.MockPaymentProvider;
-import org.jspecify.annotations.Nullable;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Throwables;
 import io.cellfleet.bench.check.CheckResult;
 import io.cellfleet.bench.check.HistoryChecker;
+import io.cellfleet.bench.checkout.CheckoutLoad;
+import io.cellfleet.bench.checkout.CheckoutReport;
+import io.cellfleet.bench.checkout.MockPaymentProvider;
 import io.cellfleet.bench.coordination.Barrier;
 import io.cellfleet.bench.coordination.Coordinator;
 import io.cellfleet.bench.coordination.Follower;
@@ -25,6 +22,7 @@ import io.cellfleet.bench.history.EventLog;
 import io.cellfleet.bench.history.EventType;
 import io.cellfleet.bench.history.HistoryReader;
 import io.cellfleet.bench.history.HistoryWriter;
+import io.cellfleet.bench.history.Json;
 import io.cellfleet.bench.load.BulkTransfer;
 import io.cellfleet.bench.load.CellPopulation;
 import io.cellfleet.bench.load.ColdLoad;
@@ -51,14 +49,15 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run: start or connect to a fleet, preload it, run the steps under load, read every cell back
  * from fresh processes, and derive the verdict and all figures from the recorded history.
  *
  * @param preloadConcurrency the most requests in flight during the preload and the read-back
-  * @param checkoutRate the checkouts per second beside the workload, which need a local fleet
-* @param progress receives one line at the start of each phase
+ * @param checkoutRate the checkouts per second beside the workload, which need a local fleet
+ * @param progress receives one line at the start of each phase
  */
 public record Benchmark(
     Workload workload,
@@ -68,7 +67,8 @@ public record Benchmark(
     Partition partition,
     long seed,
     int preloadConcurrency,
-    boolean routeToOwner, double checkoutRate,
+    boolean routeToOwner,
+    double checkoutRate,
     Path outputDirectory,
     Consumer<String> progress) {
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofSeconds(60);
@@ -89,7 +89,7 @@ public record Benchmark(
     try (var _ = new SoftHeapLimit();
         var history = new HistoryWriter(historyDirectory);
         var provider = checkoutRate > 0 ? new MockPaymentProvider() : null;
-Fleet fleet = openFleet(population, history, provider);
+        Fleet fleet = openFleet(population, history, provider);
         Barrier barrier = openBarrier(fleet, history);
         var client =
             new RecordingClient(
@@ -107,7 +107,8 @@ Fleet fleet = openFleet(population, history, provider);
       }
       barrier.waitForPartitions(Barrier.Phase.FLEET_READY);
       try {
-        runPhases(population, fleet, barrier, client, coldLoad, history, random, provider, probeSamples);
+        runPhases(
+            population, fleet, barrier, client, coldLoad, history, random, provider, probeSamples);
       } catch (IOException | IllegalStateException e) {
         // The history up to a failure is the best evidence of its cause, so it is still checked.
         failure =
@@ -140,7 +141,8 @@ Fleet fleet = openFleet(population, history, provider);
     return summary.writeReport(outputDirectory);
   }
 
-  private Fleet openFleet(CellPopulation population, HistoryWriter history, @Nullable MockPaymentProvider provider)
+  private Fleet openFleet(
+      CellPopulation population, HistoryWriter history, @Nullable MockPaymentProvider provider)
       throws IOException, InterruptedException {
     reportProgress(
         history,
@@ -155,7 +157,8 @@ Fleet fleet = openFleet(population, history, provider);
           history.recordEvent(EventType.WORKERD_SELECTED, "");
         }
         var plan =
-            new LaunchPlan(provider == null ? local : local.withNodeArgument(provider.getNodeArgument()),
+            new LaunchPlan(
+                provider == null ? local : local.withNodeArgument(provider.getNodeArgument()),
                 workload.nodeCount(),
                 population.getTotalBytes(),
                 workload.memoryFill(),
@@ -215,7 +218,9 @@ Fleet fleet = openFleet(population, history, provider);
       RecordingClient client,
       ColdLoad coldLoad,
       HistoryWriter history,
-      SplittableRandom random, @Nullable MockPaymentProvider provider, List<NetworkProbe.Sample> probeSamples)
+      SplittableRandom random,
+      @Nullable MockPaymentProvider provider,
+      List<NetworkProbe.Sample> probeSamples)
       throws IOException, InterruptedException {
     var bulkTransfer =
         new BulkTransfer(
@@ -236,15 +241,21 @@ Fleet fleet = openFleet(population, history, provider);
     }
     barrier.waitForPartitions(Barrier.Phase.LOAD_STARTED);
     List<String> stepFailures;
-try (var checkouts = provider == null ? null : new CheckoutLoad(checkoutRate, seed, fleet, provider, getToken("CELLFLEET_API_TOKEN"));
-var load =
+    try (var checkouts =
+            provider == null
+                ? null
+                : new CheckoutLoad(
+                    checkoutRate, seed, fleet, provider, getToken("CELLFLEET_API_TOKEN"));
+        var load =
             new LoadGenerator(workload, population, client, history, partition, random.nextLong());
         var probe = new NetworkProbe(workload, partition, client, history)) {
       load.setHotCellWriteFraction(workload.computeHotCellWriteFraction());
       var runner = new ScenarioRunner(fleet, load, history, outputDirectory);
       for (Step step : steps) {
         reportProgress(history, "Step " + step.text());
-if (checkouts != null) { checkouts.startStep(step.text()); }
+        if (checkouts != null) {
+          checkouts.startStep(step.text());
+        }
         coldLoad.beginStep(step.text());
         if (barrier instanceof Follower follower) {
           runner.followStep(step, follower);
@@ -258,14 +269,20 @@ if (checkouts != null) { checkouts.startStep(step.text()); }
       if (fleetOptions instanceof FleetOptions.Local) {
         // Writes are still in flight, so an acknowledgement that precedes durability is exposed.
         reportProgress(history, "Killing and restarting every node");
-if (checkouts != null) { checkouts.startStep("restart"); }
+        if (checkouts != null) {
+          checkouts.startStep("restart");
+        }
         load.waitForEarlierRequests();
         load.stopSchedule();
-if (checkouts != null) { checkouts.stopSchedule(); }
+        if (checkouts != null) {
+          checkouts.stopSchedule();
+        }
         fleet.getProcesses().killNodes(fleet.getNodes());
         ScenarioRunner.restartNodes(fleet, fleet.getNodes());
       }
-if (checkouts != null) { stepFailures.addAll(reportCheckouts(checkouts.checkOrders(), history)); }
+      if (checkouts != null) {
+        stepFailures.addAll(reportCheckouts(checkouts.checkOrders(), history));
+      }
     }
     // The read-back must not delay the last measured requests of another partition.
     barrier.waitForPartitions(Barrier.Phase.LOAD_ENDED);
@@ -284,7 +301,9 @@ if (checkouts != null) { stepFailures.addAll(reportCheckouts(checkouts.checkOrde
 
   /** Returns the first violations, which fail the run. */
   private List<String> reportCheckouts(CheckoutReport report, HistoryWriter history) {
-    Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(outputDirectory.resolve("checkouts.json"), report);
+    Json.MAPPER
+        .writerWithDefaultPrettyPrinter()
+        .writeValue(outputDirectory.resolve("checkouts.json"), report);
     reportProgress(history, report.formatText());
     return report.violations().stream().limit(3).toList();
   }

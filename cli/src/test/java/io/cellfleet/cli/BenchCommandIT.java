@@ -34,7 +34,8 @@ class BenchCommandIT {
         "--nodes=3",
         "--cells=300",
         "--size-scale=0.2",
-        "--rate=100", "--checkout-rate=5",
+        "--rate=100",
+        "--checkout-rate=5",
         "--scenario=steady:2s,deploy+stutter:2s@1s,kill,pause:8s",
         "--base-port=" + basePort,
         "--output-dir=" + directory);

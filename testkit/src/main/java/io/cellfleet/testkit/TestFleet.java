@@ -346,12 +346,9 @@ public final class TestFleet {
     Delivery.Builder delivery =
         Delivery.newBuilder()
             .setSenderOutboxBytes(PendingWork.countBytes(cells.getState(sender).data()));
+    ByteString reply = runHandler(SystemCommands.buildDelivery(sender, message, delivery));
     Acknowledgement.Builder acknowledgement =
-        Acknowledgement.newBuilder().addReleasedKeys(Outbox.getKey(message));
-    SystemCommands.addDelivered(
-        acknowledgement,
-        message,
-        runHandler(SystemCommands.buildDelivery(sender, message, delivery)));
+        SystemCommands.buildAcknowledgement(message, reply).addReleasedKeys(Outbox.getKey(message));
     executeRequest(
         SystemCommands.buildCommand(message.getType(), message.getId())
             .setIdempotencyKey(Inbox.getMessageKey(sender, message))

@@ -1,10 +1,10 @@
 package io.cellfleet.bench.checkout;
 
-import java.util.HashMap;
-import java.util.Optional;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Checks that stock is conserved, that every order has ended once, and that the provider has seen
@@ -20,13 +20,17 @@ final class CheckoutChecker {
     for (PlacedOrder order : orders) {
       findViolation(order).ifPresent(violation -> violations.add(violation + ": " + order));
       if (order.isConfirmed()) {
-        order.quantitiesBySku().forEach((sku, quantity) -> confirmedBySku.merge(sku, quantity, Long::sum));
+        order
+            .quantitiesBySku()
+            .forEach((sku, quantity) -> confirmedBySku.merge(sku, quantity, Long::sum));
       }
     }
     soldBySku.forEach((sku, sold) -> {
       long confirmed = confirmedBySku.getOrDefault(sku, 0L);
       if (sold != confirmed) {
-        violations.add("stock is not conserved: sku=%s has lost %d, and confirmed orders have %d".formatted(sku, sold, confirmed));
+        violations.add(
+            "stock is not conserved: sku=%s has lost %d, and confirmed orders have %d"
+                .formatted(sku, sold, confirmed));
       }
     });
     return violations;
@@ -39,14 +43,17 @@ final class CheckoutChecker {
     String rejectionCode = order.stored().path("rejectionCode").asString("");
     boolean outOfStock = rejectionCode.equals("insufficient_stock");
     boolean declined = order.paymentToken().equals(MockPaymentProvider.DECLINED_TOKEN);
-    if (!outOfStock && !(declined ? rejectionCode.equals("payment_declined") : order.isConfirmed())) {
+    if (!outOfStock
+        && !(declined ? rejectionCode.equals("payment_declined") : order.isConfirmed())) {
       return Optional.of("the order has the wrong final status");
     }
     int expectedKeyCount = outOfStock || order.paymentToken().isEmpty() ? 0 : 1;
     if (order.providerKeys().size() != expectedKeyCount) {
       return Optional.of("the provider has not seen exactly %d keys".formatted(expectedKeyCount));
     }
-    return order.isConfirmed() && expectedKeyCount == 1 && !order.providerKeys().contains(order.stored().path("paymentId").asString(""))
+    return order.isConfirmed()
+            && expectedKeyCount == 1
+            && !order.providerKeys().contains(order.stored().path("paymentId").asString(""))
         ? Optional.of("the order has another payment than the provider")
         : Optional.empty();
   }

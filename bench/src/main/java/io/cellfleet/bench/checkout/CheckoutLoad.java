@@ -1,31 +1,31 @@
 package io.cellfleet.bench.checkout;
 
-import tools.jackson.databind.JsonNode;
-import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
-import io.cellfleet.client.CellClient;
-import java.util.concurrent.CompletionException;
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.cellfleet.bench.fleet.Fleet;
+import io.cellfleet.bench.history.Json;
 import io.cellfleet.bench.report.LatencyRecorder;
+import io.cellfleet.client.CellClient;
+import io.cellfleet.client.CellRequest;
+import io.cellfleet.client.ClientOptions;
+import io.cellfleet.client.Outcome;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import io.cellfleet.client.ClientOptions;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.time.Duration;
-import io.cellfleet.bench.history.Json;
 import java.util.stream.IntStream;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import com.google.common.collect.Lists;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.TreeMap;
-import java.util.ArrayList;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.ConcurrentSkipListMap;
+import tools.jackson.databind.JsonNode;
 
-import io.cellfleet.client.CellRequest;
-import io.cellfleet.client.Outcome;
-import io.cellfleet.bench.fleet.Fleet;
 /**
  * Places orders of three products on the example cart, at Poisson arrival times. Half have a
  * payment. Each order has a cart of its own, which is filled a second earlier. A tenth of the
@@ -43,7 +43,10 @@ public final class CheckoutLoad implements AutoCloseable {
 
   /** A checkout that has been scheduled. {@code reply} fails if it gets no status 200. */
   private record Checkout(
-      String cartId, Map<String, Long> quantitiesBySku, String paymentToken, CompletableFuture<JsonNode> reply) {}
+      String cartId,
+      Map<String, Long> quantitiesBySku,
+      String paymentToken,
+      CompletableFuture<JsonNode> reply) {}
 
   private final double rate;
   private final String idPrefix;
@@ -63,14 +66,25 @@ public final class CheckoutLoad implements AutoCloseable {
   private volatile boolean stopped;
 
   /** Stocks the products, and starts {@code rate} checkouts per second. */
-  public CheckoutLoad(double rate, long seed, Fleet fleet, MockPaymentProvider provider, String apiToken) {
+  public CheckoutLoad(
+      double rate, long seed, Fleet fleet, MockPaymentProvider provider, String apiToken) {
     this.rate = rate;
     this.idPrefix = "checkout-" + Long.toHexString(seed) + "-";
     this.random = new SplittableRandom(seed);
     this.fleet = fleet;
     this.provider = provider;
-    client = new CellClient(new ClientOptions(apiToken, 1, 4_096, ATTEMPT_TIMEOUT, ClientOptions.MAX_RETRY_TIMEOUT));
-    mapInBatches(listProducts(), product -> sendCommand("inventory", getSku(product), "addStock", Map.of("quantity", getInitialStock(product))));
+    client =
+        new CellClient(
+            new ClientOptions(
+                apiToken, 1, 4_096, ATTEMPT_TIMEOUT, ClientOptions.MAX_RETRY_TIMEOUT));
+    mapInBatches(
+        listProducts(),
+        product ->
+            sendCommand(
+                "inventory",
+                getSku(product),
+                "addStock",
+                Map.of("quantity", getInitialStock(product))));
     thread = Thread.ofPlatform().name("checkout-generator").daemon().start(this::runSchedule);
   }
 
@@ -89,21 +103,44 @@ public final class CheckoutLoad implements AutoCloseable {
   public CheckoutReport checkOrders() {
     stopSchedule();
     List<PlacedOrder> orders = mapInBatches(checkouts, this::readOrder);
-    List<JsonNode> stocks = mapInBatches(listProducts(), product -> sendRequest(CellRequest.createQuery("inventory", getSku(product), "getStock", Map.of())));
+    List<JsonNode> stocks =
+        mapInBatches(
+            listProducts(),
+            product ->
+                sendRequest(
+                    CellRequest.createQuery("inventory", getSku(product), "getStock", Map.of())));
     Map<String, Long> soldBySku = new TreeMap<>();
     for (int product : listProducts()) {
-      soldBySku.put(getSku(product), getInitialStock(product) - stocks.get(product).required("available").asLong());
+      soldBySku.put(
+          getSku(product),
+          getInitialStock(product) - stocks.get(product).required("available").asLong());
     }
     List<CheckoutReport.Row> rows = new ArrayList<>();
-    latenciesByStep.forEach((step, byKind) -> byKind.forEach((kind, recorder) -> rows.add(new CheckoutReport.Row(step, kind, recorder.toLatency()))));
-    return new CheckoutReport(orders.size(), provider.getRequestCount(), rows, CheckoutChecker.listViolations(orders, soldBySku));
+    latenciesByStep.forEach((step, byKind) ->
+        byKind.forEach((kind, recorder) ->
+            rows.add(new CheckoutReport.Row(step, kind, recorder.toLatency()))));
+    return new CheckoutReport(
+        orders.size(),
+        provider.getRequestCount(),
+        rows,
+        CheckoutChecker.listViolations(orders, soldBySku));
   }
 
   private CompletableFuture<PlacedOrder> readOrder(Checkout checkout) {
-    CellRequest query = CellRequest.createQuery("cart", checkout.cartId(), "getOrder", Map.of("orderId", ORDER_ID));
-    return checkout.reply().thenCompose(reply ->
-        sendRequest(query).thenApply(stored ->
-            new PlacedOrder(checkout.cartId(), checkout.quantitiesBySku(), checkout.paymentToken(), reply, stored, provider.getKeys(checkout.cartId()))));
+    CellRequest query =
+        CellRequest.createQuery("cart", checkout.cartId(), "getOrder", Map.of("orderId", ORDER_ID));
+    return checkout
+        .reply()
+        .thenCompose(reply ->
+            sendRequest(query)
+                .thenApply(stored ->
+                    new PlacedOrder(
+                        checkout.cartId(),
+                        checkout.quantitiesBySku(),
+                        checkout.paymentToken(),
+                        reply,
+                        stored,
+                        provider.getKeys(checkout.cartId()))));
   }
 
   private void runSchedule() {
@@ -123,22 +160,38 @@ public final class CheckoutLoad implements AutoCloseable {
     Map<String, Long> quantitiesBySku = new TreeMap<>();
     while (quantitiesBySku.size() < ITEM_COUNT) {
       // The first product is about 45 times as popular as the last.
-      quantitiesBySku.put(getSku((int) (Math.pow(random.nextDouble(), 2) * PRODUCT_COUNT)), random.nextLong(1, 4));
+      quantitiesBySku.put(
+          getSku((int) (Math.pow(random.nextDouble(), 2) * PRODUCT_COUNT)), random.nextLong(1, 4));
     }
-    String paymentToken = random.nextBoolean() ? "" : random.nextInt(20) == 0 ? MockPaymentProvider.DECLINED_TOKEN : "card";
-    Map<String, ?> argument = paymentToken.isEmpty() ? Map.of("orderId", ORDER_ID) : Map.of("orderId", ORDER_ID, "paymentToken", paymentToken);
+    String paymentToken =
+        random.nextBoolean()
+            ? ""
+            : random.nextInt(20) == 0 ? MockPaymentProvider.DECLINED_TOKEN : "card";
+    Map<String, ?> argument =
+        paymentToken.isEmpty()
+            ? Map.of("orderId", ORDER_ID)
+            : Map.of("orderId", ORDER_ID, "paymentToken", paymentToken);
     CompletableFuture<?>[] additions =
         quantitiesBySku.entrySet().stream()
-            .map(item -> sendCommand("cart", cartId, "addItem", Map.of("sku", item.getKey(), "quantity", item.getValue())))
+            .map(item ->
+                sendCommand(
+                    "cart",
+                    cartId,
+                    "addItem",
+                    Map.of("sku", item.getKey(), "quantity", item.getValue())))
             .toArray(CompletableFuture<?>[]::new);
-    CompletableFuture<Void> due = new CompletableFuture<Void>().completeOnTimeout(null, scheduledNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    CompletableFuture<Void> due =
+        new CompletableFuture<Void>()
+            .completeOnTimeout(null, scheduledNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     CompletableFuture<JsonNode> reply =
         due.thenApply(_ -> currentLatencies)
             .thenCompose(latencies ->
                 CompletableFuture.allOf(additions)
                     .thenCompose(_ -> sendCommand("cart", cartId, "placeOrder", argument))
                     .thenApply(order -> {
-                      latencies.computeIfAbsent(classifyOrder(order), _ -> new LatencyRecorder()).recordDuration((System.nanoTime() - scheduledNanos) / 1_000);
+                      latencies
+                          .computeIfAbsent(classifyOrder(order), _ -> new LatencyRecorder())
+                          .recordDuration((System.nanoTime() - scheduledNanos) / 1_000);
                       return order;
                     }));
     checkouts.add(new Checkout(cartId, quantitiesBySku, paymentToken, reply));
@@ -151,8 +204,10 @@ public final class CheckoutLoad implements AutoCloseable {
     return order.has("paymentId") ? "with payment" : "without payment";
   }
 
-  private CompletableFuture<JsonNode> sendCommand(String type, String id, String method, Map<String, ?> argument) {
-    return sendRequest(CellRequest.createCommand(type, id, method, Json.MAPPER.writeValueAsString(argument)));
+  private CompletableFuture<JsonNode> sendCommand(
+      String type, String id, String method, Map<String, ?> argument) {
+    return sendRequest(
+        CellRequest.createCommand(type, id, method, Json.MAPPER.writeValueAsString(argument)));
   }
 
   private CompletableFuture<JsonNode> sendRequest(CellRequest request) {
@@ -167,7 +222,8 @@ public final class CheckoutLoad implements AutoCloseable {
   }
 
   /** Throws {@link IllegalStateException} if an operation fails. */
-  private static <I, O> List<O> mapInBatches(List<I> inputs, Function<I, CompletableFuture<O>> operation) {
+  private static <I, O> List<O> mapInBatches(
+      List<I> inputs, Function<I, CompletableFuture<O>> operation) {
     List<O> results = new ArrayList<>();
     for (List<I> batch : Lists.partition(inputs, CHECK_BATCH_SIZE)) {
       try {

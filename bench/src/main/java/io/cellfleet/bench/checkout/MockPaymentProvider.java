@@ -1,18 +1,17 @@
 package io.cellfleet.bench.checkout;
 
 import com.google.common.base.Splitter;
-import java.net.InetAddress;
-import java.util.Set;
-import java.io.IOException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAdder;
-import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.Map;
-
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * The provider that the example cart's task calls, on loopback. It applies each idempotency key
@@ -39,10 +38,13 @@ public final class MockPaymentProvider implements AutoCloseable {
 
   /** Returns the flag that directs a node's example cart to this provider. */
   public String getNodeArgument() {
-    return "--app-config=payment-url=http://127.0.0.1:%d/charges".formatted(server.getAddress().getPort());
+    return "--app-config=payment-url=http://127.0.0.1:%d/charges"
+        .formatted(server.getAddress().getPort());
   }
 
-  /** Returns the distinct idempotency keys of the charges of a cart. Each is also a payment's id. */
+  /**
+   * Returns the distinct idempotency keys of the charges of a cart. Each is also a payment's id.
+   */
   Set<String> getKeys(String cartId) {
     return keysByCartId.getOrDefault(cartId, Set.of());
   }
@@ -55,13 +57,18 @@ public final class MockPaymentProvider implements AutoCloseable {
     try (exchange) {
       // The benchmark's ids need no percent-encoding.
       Map<String, String> form =
-          Splitter.on('&').withKeyValueSeparator('=').split(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+          Splitter.on('&')
+              .withKeyValueSeparator('=')
+              .split(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
       String key = exchange.getRequestHeaders().getFirst("Idempotency-Key");
-      keysByCartId.computeIfAbsent(form.getOrDefault("cart", ""), _ -> ConcurrentHashMap.newKeySet()).add(key);
+      keysByCartId
+          .computeIfAbsent(form.getOrDefault("cart", ""), _ -> ConcurrentHashMap.newKeySet())
+          .add(key);
       requestCount.increment();
       int status = DECLINED_TOKEN.equals(form.get("token")) ? 402 : 200;
       byte[] body = key.getBytes(StandardCharsets.UTF_8);
-      exchange.sendResponseHeaders(ThreadLocalRandom.current().nextDouble() < ERROR_SHARE ? 500 : status, body.length);
+      exchange.sendResponseHeaders(
+          ThreadLocalRandom.current().nextDouble() < ERROR_SHARE ? 500 : status, body.length);
       exchange.getResponseBody().write(body);
     }
   }

@@ -1,8 +1,8 @@
 package io.cellfleet.bench.checkout;
 
-import tools.jackson.databind.JsonNode;
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
+import tools.jackson.databind.JsonNode;
 
 /**
  * One checkout, as the benchmark has sent it and as the fleet has answered.

@@ -1,13 +1,12 @@
 package io.cellfleet.bench.fleet;
 
-import java.util.stream.Stream;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where the fleet runs. */
@@ -43,8 +42,19 @@ public sealed interface FleetOptions {
       boolean usesRelay)
       implements FleetOptions {
     public Local withNodeArgument(String argument) {
-      return new Local(storeLauncher, nodeLauncher, deployLauncher, basePort, storeArguments, upstream, memoryLimitBytes, nodeJavaOptions,
-          Stream.concat(nodeArguments.stream(), Stream.of(argument)).toList(), workerdBinary, nodeCoreCount, usesRelay);
+      return new Local(
+          storeLauncher,
+          nodeLauncher,
+          deployLauncher,
+          basePort,
+          storeArguments,
+          upstream,
+          memoryLimitBytes,
+          nodeJavaOptions,
+          Stream.concat(nodeArguments.stream(), Stream.of(argument)).toList(),
+          workerdBinary,
+          nodeCoreCount,
+          usesRelay);
     }
 
     public Local withRelay() {

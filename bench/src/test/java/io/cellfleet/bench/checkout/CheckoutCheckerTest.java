@@ -1,12 +1,13 @@
 package io.cellfleet.bench.checkout;
 
-import java.util.Set;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellfleet.bench.history.Json;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Map;
-import io.cellfleet.bench.history.Json;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class CheckoutCheckerTest {
   private static final String PAID = "{\"status\": \"CONFIRMED\", \"paymentId\": \"key\"}";
@@ -24,7 +25,12 @@ class CheckoutCheckerTest {
           declined | CONFIRMED | key       | 2 | wrong final status
           card     | PENDING   | key       | 0 | differs from the reply
           """)
-  void reportsEachKindOfViolation(String paymentToken, String storedStatus, String keys, long soldCount, String expectedViolation) {
+  void reportsEachKindOfViolation(
+      String paymentToken,
+      String storedStatus,
+      String keys,
+      long soldCount,
+      String expectedViolation) {
     var order =
         new PlacedOrder(
             "cart",
@@ -34,7 +40,8 @@ class CheckoutCheckerTest {
             Json.MAPPER.readTree(PAID.replace("CONFIRMED", storedStatus)),
             Set.of(keys.split(" ")));
 
-    List<String> violations = CheckoutChecker.listViolations(List.of(order), Map.of("tea", soldCount));
+    List<String> violations =
+        CheckoutChecker.listViolations(List.of(order), Map.of("tea", soldCount));
 
     if (expectedViolation == null) {
       assertThat(violations).isEmpty();

@@ -70,7 +70,8 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--checkout-rate",
       paramLabel = "RATE",
-      description = "Checkouts per second on the example cart, beside the workload. They need a local fleet.")
+      description =
+          "Checkouts per second on the example cart, beside the workload. They need a local fleet.")
   double checkoutRate;
 
   @Option(
@@ -126,7 +127,10 @@ public final class BenchCommand implements Callable<Integer> {
         partition.count() == 1 || (seed != null && fleetOptions.coordinatorUrl != null),
         "--partition needs --node-urls, and the same --seed and --coordinator in every generator");
     checkArgument(
-        checkoutRate == 0 || (checkoutRate > 0 && fleet instanceof FleetOptions.Local local && local.workerdBinary() == null),
+        checkoutRate == 0
+            || (checkoutRate > 0
+                && fleet instanceof FleetOptions.Local local
+                && local.workerdBinary() == null),
         "--checkout-rate=%s must be positive, and needs a local fleet of cellfleet nodes",
         checkoutRate);
     String startTime = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString().replace(":", "");
@@ -145,7 +149,9 @@ public final class BenchCommand implements Callable<Integer> {
         requireNonNullElse(
             preloadConcurrency,
             BulkTransfer.getDefaultConcurrency(workload.nodeCount(), partition)),
-        routeToOwner, checkoutRate, requireNonNullElse(outputDirectory, Path.of("results", startTime)),
+        routeToOwner,
+        checkoutRate,
+        requireNonNullElse(outputDirectory, Path.of("results", startTime)),
         commandLine.getErr()::println);
   }
 }

@@ -64,16 +64,20 @@ public final class SystemCommands {
         .setDelivery(delivery.setCall(entry.hasTarget()).setDiscarded(entry.getDiscarded()));
   }
 
-  /** Notes in {@code acknowledgement} that the delivery of {@code entry} has {@code replyBody}. */
-  public static void addDelivered(
-      Acknowledgement.Builder acknowledgement, OutboxEntry entry, ByteString replyBody) {
-    acknowledgement.addDeliveredKeys(Outbox.getKey(entry));
+  /**
+   * Returns the acknowledgement of a delivery of {@code entry} whose reply has {@code replyBody}.
+   */
+  public static Acknowledgement.Builder buildAcknowledgement(
+      OutboxEntry entry, ByteString replyBody) {
+    Acknowledgement.Builder acknowledgement =
+        Acknowledgement.newBuilder().addDeliveredKeys(Outbox.getKey(entry));
     if (entry.hasTarget()) {
       acknowledgement.addOutcomes(
           CallOutcome.newBuilder()
               .setTarget(entry.getTarget())
               .setOutcome(Inbox.parseOutcome(replyBody)));
     }
+    return acknowledgement;
   }
 
   public static CellRequest.Builder buildContinuationRun(CellId cell, Continuation continuation) {

@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 
 /**
  * Selects the work of one cell's wakeups from one retry to the next.
@@ -36,6 +37,9 @@ final class WakeupRound {
   private static final int MAX_FAILURES = 1_024;
 
   private static final int MAX_SELECTED_CONTINUATIONS = 256;
+
+  /** A receiver runs its messages one at a time, so a page is divided among up to this many. */
+  private static final int MAX_PAGE_DIVISOR = 4;
 
   /** Receivers whose commands have outlived their wakeup. */
   private record SlowReceivers(Set<Long> hashes, CompletableFuture<List<CellError>> errors) {
@@ -256,8 +260,9 @@ final class WakeupRound {
       return queues;
     }
     CommandBudget.Page page = messageBudget.openPage();
-    addQueues(state, firstReceiverHash, Long.MAX_VALUE, page, queues);
-    addQueues(state, 0, firstReceiverHash, page, queues);
+    int maxDeliveryCount = Math.ceilDiv(page.getRemainingCount(), countReceivers(state));
+    addQueues(state, firstReceiverHash, Long.MAX_VALUE, page, maxDeliveryCount, queues);
+    addQueues(state, 0, firstReceiverHash, page, maxDeliveryCount, queues);
     if (page.getRemainingCount() == 0) {
       truncated = true;
       if (!queues.isEmpty()) {
@@ -284,20 +289,40 @@ final class WakeupRound {
       long startHash,
       long endHash,
       CommandBudget.Page page,
+      int maxDeliveryCount,
       List<List<OutboxEntry>> queues) {
     long hash = Outbox.findReceiverHash(state.data(), startHash);
     while (hash < endHash && page.getRemainingCount() > 0) {
       if (isSelectable(hash)) {
-        queues.add(selectPrefix(Outbox.streamQueue(state.data(), hash).iterator(), page));
+        queues.add(
+            selectPrefix(
+                Outbox.streamQueue(state.data(), hash).iterator(), page, maxDeliveryCount));
       }
       hash = Outbox.findReceiverHash(state.data(), hash + 1);
     }
   }
 
-  private List<OutboxEntry> selectPrefix(Iterator<OutboxEntry> queue, CommandBudget.Page page) {
+  /** Returns 1 to {@link #MAX_PAGE_DIVISOR}, because the outbox is not empty. */
+  private static int countReceivers(CellState state) {
+    return (int)
+        LongStream.iterate(
+                Outbox.findReceiverHash(state.data(), 0),
+                hash -> hash < Long.MAX_VALUE,
+                hash -> Outbox.findReceiverHash(state.data(), hash + 1))
+            .limit(MAX_PAGE_DIVISOR)
+            .count();
+  }
+
+  private List<OutboxEntry> selectPrefix(
+      Iterator<OutboxEntry> queue, CommandBudget.Page page, int maxDeliveryCount) {
     List<OutboxEntry> prefix = new ArrayList<>();
+    int deliveryCount = 0;
     while (queue.hasNext()) {
       OutboxEntry entry = queue.next();
+      if (!entry.getDelivered() && ++deliveryCount > maxDeliveryCount) {
+        truncated = true;
+        break;
+      }
       boolean extendsRelease =
           combinesReleases
               && entry.getDelivered()

@@ -55,6 +55,9 @@ public final class WakeupRunner {
   /** Bounds the event loop task in which a receiver releases receipts. */
   private static final int MAX_RELEASED_KEYS = 256;
 
+  /** A larger acknowledgement would usually be a large change, which costs an upload. */
+  private static final int MAX_ACKNOWLEDGED_KEYS = 256;
+
   private static final CellError UNREADABLE =
       CellErrors.buildResponse(
               ErrorKind.UNAVAILABLE,
@@ -73,10 +76,10 @@ public final class WakeupRunner {
     CompletableFuture<CellResponse> sendCommand(CellRequest.Builder command);
   }
 
-  /** The commands for one receiver. {@code acknowledgement} collects those that succeed. */
+  /** The commands for one receiver. {@code successes} gets an element for each that succeeds. */
   private record QueueStep(
       long receiverHash,
-      Acknowledgement.Builder acknowledgement,
+      List<Acknowledgement> successes,
       CompletableFuture<List<CellResponse>> responses) {
     boolean isRunning() {
       return !responses.isDone();
@@ -234,12 +237,12 @@ public final class WakeupRunner {
     long outboxBytes = PendingWork.countBytes(state.data());
     int releaseBatchSize = round.combinesReleases() ? MAX_RELEASED_KEYS : 1;
     for (List<OutboxEntry> queue : round.selectQueues(state)) {
-      Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder();
+      List<Acknowledgement> successes = new ArrayList<>();
       steps.add(
           new QueueStep(
               Outbox.getReceiverHash(queue.getFirst()),
-              acknowledgement,
-              advanceQueue(cell, outboxBytes, releaseBatchSize, queue, sender, acknowledgement)));
+              successes,
+              advanceQueue(cell, outboxBytes, releaseBatchSize, queue, sender, successes)));
     }
     if (steps.isEmpty()) {
       return completedFuture(List.of());
@@ -265,32 +268,45 @@ public final class WakeupRunner {
     return errors.thenRun(() -> backgroundCommitCount--);
   }
 
-  /** Returns the responses of the commit, and of the steps that made no progress. */
+  /** Returns the responses of the commits, and of the steps that made no progress. */
   private CompletableFuture<List<CellResponse>> commitSteps(
       CellId cell, List<QueueStep> steps, WakeupRound round) {
-    Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder();
+    List<Acknowledgement> successes = new ArrayList<>();
     List<CellResponse> results = new ArrayList<>();
     return Futures.runAll(
             steps,
             step ->
                 step.responses()
                     .thenAccept(responses -> {
-                      acknowledgement.mergeFrom(step.acknowledgement().build());
+                      successes.addAll(step.successes());
                       if (responses.stream().noneMatch(CellResponse::hasReply)) {
                         round.recordFailedReceiver(step.receiverHash());
                         results.addAll(responses);
                       }
                     }))
         .thenCompose(_ ->
-            acknowledgement.getDeliveredKeysCount() + acknowledgement.getReleasedKeysCount() == 0
-                ? completedFuture(null)
-                : commitAcknowledgement(cell, acknowledgement).thenAccept(results::add))
+            Futures.runAll(
+                combineAcknowledgements(successes),
+                combined -> commitAcknowledgement(cell, combined).thenAccept(results::add)))
         .thenApply(_ -> results);
   }
 
+  private static List<Acknowledgement.Builder> combineAcknowledgements(
+      List<Acknowledgement> successes) {
+    List<Acknowledgement.Builder> combined = new ArrayList<>();
+    for (Acknowledgement success : successes) {
+      if (combined.isEmpty()
+          || combined.getLast().getDeliveredKeysCount() + combined.getLast().getReleasedKeysCount()
+              >= MAX_ACKNOWLEDGED_KEYS) {
+        combined.add(Acknowledgement.newBuilder());
+      }
+      combined.getLast().mergeFrom(success);
+    }
+    return combined;
+  }
+
   /**
-   * Delivers or releases each entry for one receiver, and adds each success to {@code
-   * acknowledgement}.
+   * Delivers or releases each entry for one receiver, and adds each success to {@code successes}.
    */
   private CompletableFuture<List<CellResponse>> advanceQueue(
       CellId cell,
@@ -298,7 +314,7 @@ public final class WakeupRunner {
       int releaseBatchSize,
       List<OutboxEntry> queue,
       CommandSender sender,
-      Acknowledgement.Builder acknowledgement) {
+      List<Acknowledgement> successes) {
     List<CompletableFuture<CellResponse>> steps = new ArrayList<>();
     List<OutboxEntry> delivered = queue.stream().filter(OutboxEntry::getDelivered).toList();
     for (List<OutboxEntry> entries : Lists.partition(delivered, releaseBatchSize)) {
@@ -306,7 +322,10 @@ public final class WakeupRunner {
           runOnSuccess(
               sender.sendCommand(buildRelease(cell, entries)),
               _ ->
-                  entries.forEach(entry -> acknowledgement.addReleasedKeys(Outbox.getKey(entry)))));
+                  successes.add(
+                      Acknowledgement.newBuilder()
+                          .addAllReleasedKeys(Lists.transform(entries, Outbox::getKey))
+                          .build())));
     }
     String previousKey = "";
     for (OutboxEntry entry : Iterables.filter(queue, candidate -> !candidate.getDelivered())) {
@@ -321,7 +340,7 @@ public final class WakeupRunner {
                   .sendCommand(command)
                   .thenApply(response -> recordDelivery(cell, entry, response)),
               reply -> {
-                SystemCommands.addDelivered(acknowledgement, entry, reply.getBody());
+                successes.add(SystemCommands.buildAcknowledgement(entry, reply.getBody()).build());
                 counters.increment(Counters.Event.MESSAGES_DELIVERED);
               }));
       previousKey = command.getIdempotencyKey();

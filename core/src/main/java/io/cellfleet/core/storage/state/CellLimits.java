@@ -100,7 +100,7 @@ public final class CellLimits {
       return buildError(
           ErrorKind.TOO_LARGE,
           "messages_too_large",
-          "The command adds %d bytes of messages, calls and tasks, above the limit of %d"
+          "The command sends %d bytes of messages, above the limit of %d. Each awaited call or task counts as 8 KiB"
               .formatted(newBytes - oldBytes, highestLimitBytes));
     }
     String detail =

@@ -23,6 +23,9 @@ public final class Tasks {
   /** The time beyond its timeout after which an attempt without a result counts as failed. */
   public static final int EXPIRY_MARGIN_SECONDS = 5;
 
+  /** A node's bounds on the time differ by more than this only while a clock is wrong. */
+  private static final int MAX_UNCERTAINTY_SECONDS = 5;
+
   private Tasks() {}
 
   /** Stores {@code task} under the cell's next sequence number, and returns it as stored. */
@@ -90,9 +93,18 @@ public final class Tasks {
     if (step.getResult().hasOutcome()) {
       finishTask(transaction, task, step.getResult().getOutcome());
     } else if (task.getClaimId() == step.getClaimId()) {
-      recordError(transaction, task, step.getResult().getError(), request.getDateSeconds());
+      recordError(transaction, task, step.getResult().getError(), estimateDateSeconds(request));
     }
     return ByteString.EMPTY;
+  }
+
+  /**
+   * Returns the date from which a backoff or an expiry counts. The latest time alone would postpone
+   * the task by the whole error of a store whose date is ahead.
+   */
+  private static long estimateDateSeconds(CellRequest request) {
+    return Math.min(
+        request.getDateSeconds(), request.getEarliestDateSeconds() + MAX_UNCERTAINTY_SECONDS);
   }
 
   private static ByteString claimAttempt(
@@ -114,7 +126,7 @@ public final class Tasks {
             .setAttemptNumber(step.getClaimedAttemptNumber())
             .setClaimId(step.getClaimId())
             .setDateSeconds(
-                request.getDateSeconds() + task.getTimeoutSeconds() + EXPIRY_MARGIN_SECONDS)
+                estimateDateSeconds(request) + task.getTimeoutSeconds() + EXPIRY_MARGIN_SECONDS)
             .build();
     replaceTask(transaction, task, claimed);
     return claimed.toByteString();
