@@ -43,6 +43,8 @@ public final class Clients {
   private static final int FINAL_REPEAT_COUNT = 60;
   private static final int WRITE_BURST_SIZE = 200;
   private static final int SMALL_BURST_SIZE = 40;
+  private static final int OPERATIONS_PER_QUERY_BURST = 16;
+  private static final int IDENTICAL_QUERY_COUNT = 3;
 
   private final World world;
   private final SeededRandom random;
@@ -210,9 +212,35 @@ public final class Clients {
     if (!operation.idempotencyKey().isEmpty() && operation.kind() != Operation.Kind.QUERY) {
       keyedCommands.add(operation);
     }
+    if (operation.kind() == Operation.Kind.WRITE
+        && operation.id() % OPERATIONS_PER_QUERY_BURST == 0) {
+      sendAmidIdenticalQueries(operation);
+      return;
+    }
     boolean repeatable =
         operation.kind() == Operation.Kind.QUERY || !operation.idempotencyKey().isEmpty();
     sendWithRetries(operation, repeatable ? random.nextInt(MAX_RETRY_COUNT + 1) : 0);
+  }
+
+  /**
+   * Sends {@code write} through a node that has identical queries in flight, which it may coalesce.
+   * Further ones follow the write's response, and must not share an earlier result.
+   */
+  private void sendAmidIdenticalQueries(Operation write) {
+    pickEntryNode()
+        .ifPresent(process -> {
+          Runnable sendQueries =
+              () -> {
+                for (int index = 0; index < IDENTICAL_QUERY_COUNT; index++) {
+                  sendAttempt(
+                      process,
+                      generator.createOperation(write.cell(), Operation.Kind.QUERY),
+                      _ -> {});
+                }
+              };
+          world.queue().schedule(random.nextLong(world.maxStoreLatencyNanos()), sendQueries);
+          sendAttempt(process, write, _ -> sendQueries.run());
+        });
   }
 
   private void sendWithRetries(Operation operation, int retryCount) {
