@@ -50,6 +50,16 @@ final class ScaleOptions {
           "A phase ends after this long without a move. The default is longer than the balancer waits after a drain.")
   int quietSeconds = 20;
 
+  @Option(
+      names = "--throttled-writes",
+      description = "The store's writes/s from the phase throttle on.")
+  int throttledWriteRate = 500;
+
+  @Option(
+      names = "--throttled-reads",
+      description = "The store's reads/s from the phase throttle on.")
+  int throttledReadRate = 1_000;
+
   @Option(names = "--seed", description = "Determines every event of the run.")
   long seed;
 

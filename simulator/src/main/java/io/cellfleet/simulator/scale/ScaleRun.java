@@ -17,6 +17,8 @@ final class ScaleRun {
   enum Phase {
     FORM,
     STEADY,
+    /** Like STEADY, after the store's limits have dropped for the rest of the run. */
+    THROTTLE,
     DEPLOY,
     CRASH_ONE,
     CRASH_THIRD,
@@ -30,6 +32,7 @@ final class ScaleRun {
   private final ActorSystem system = new ActorSystem();
   private final Actor controller = system.getController();
   private final OwnershipObserver ownership;
+  private final ThrottledStore store;
   private final MeteredFleet fleet;
   private final CounterLoad load;
   private Measurements measurements = new Measurements();
@@ -39,7 +42,7 @@ final class ScaleRun {
     this.options = options;
     var random = new SplittableRandom(options.seed);
     ownership = new OwnershipObserver(controller, () -> measurements);
-    var store = new ThrottledStore(controller, random.split(), () -> measurements, ownership);
+    store = new ThrottledStore(controller, random.split(), () -> measurements, ownership);
     store.addRetiredIncarnations(options.historyDays * options.nodeCount);
     store.addReleasedShards(options.shardDepth);
     fleet = new MeteredFleet(options, system, random.split(), store, () -> measurements);
@@ -63,7 +66,7 @@ final class ScaleRun {
     int nodeCount = fleet.getProcesses().size();
     measurements.minimumMovesPerCell =
         switch (phase) {
-          case STEADY, VERIFY -> 0;
+          case STEADY, THROTTLE, VERIFY -> 0;
           case FORM, DEPLOY, CRASH_ALL -> 1;
           case CRASH_ONE -> 1.0 / nodeCount;
           case CRASH_THIRD -> 1.0 / 3;
@@ -72,6 +75,10 @@ final class ScaleRun {
     switch (phase) {
       case FORM -> fleet.addNodes(options.nodeCount);
       case STEADY -> system.runFor(Duration.ofSeconds(options.steadySeconds));
+      case THROTTLE -> {
+        store.setLimits(options.throttledWriteRate, options.throttledReadRate);
+        system.runFor(Duration.ofSeconds(options.steadySeconds));
+      }
       case DEPLOY -> fleet.startDeploy();
       case CRASH_ONE -> fleet.crashLogWriter();
       case CRASH_THIRD -> fleet.crashNodes(nodeCount / 3);

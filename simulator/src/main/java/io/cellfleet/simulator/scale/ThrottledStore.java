@@ -34,8 +34,8 @@ final class ThrottledStore {
   private final Supplier<Measurements> measurements;
   private final OwnershipObserver ownership;
   private final Bucket bucket = new Bucket(PAGE_SIZE);
-  private final RateLimit writeLimit = new RateLimit(3_500);
-  private final RateLimit readLimit = new RateLimit(5_500);
+  private RateLimit writeLimit = new RateLimit(3_500);
+  private RateLimit readLimit = new RateLimit(5_500);
 
   ThrottledStore(
       Actor controller,
@@ -46,6 +46,11 @@ final class ThrottledStore {
     this.random = random;
     this.measurements = measurements;
     this.ownership = ownership;
+  }
+
+  void setLimits(int writesPerSecond, int readsPerSecond) {
+    writeLimit = new RateLimit(writesPerSecond);
+    readLimit = new RateLimit(readsPerSecond);
   }
 
   /** Adds the retired leases of {@code incarnationCount} incarnations, and a seal for each. */
