@@ -16,6 +16,14 @@ public interface Scheduler {
   Timer schedule(Duration delay, Runnable task);
 
   /**
+   * Returns the delay to use for a periodic task. It can differ from {@code delay} by up to 13 ms,
+   * so that several tasks share one wakeup.
+   */
+  default Duration alignDelay(Duration delay) {
+    return delay;
+  }
+
+  /**
    * Runs CPU-bound {@code work}, which touches only immutable data, off the event loop. The future
    * fails with whatever {@code work} throws.
    */

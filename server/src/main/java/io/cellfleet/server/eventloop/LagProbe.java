@@ -11,6 +11,9 @@ import java.util.stream.Stream;
 public final class LagProbe {
   private static final Duration INTERVAL = Duration.ofMillis(50);
 
+  /** Runs the probe before the other timers of its wakeup, whose duration is no lag. */
+  private static final long LEAD_NANOS = 20_000;
+
   private LagProbe() {}
 
   /** Probes the event loop and each I/O loop, with one observer from {@code factory} for each. */
@@ -22,7 +25,9 @@ public final class LagProbe {
 
   /** Passes each lag in nanoseconds to {@code observer}, on {@code loop}, until that ends. */
   public static void startProbing(EventLoop loop, LongConsumer observer) {
-    long dueNanos = System.nanoTime() + INTERVAL.toNanos();
+    long nowNanos = System.nanoTime();
+    long delayNanos = TimerGrid.alignDelay(nowNanos, INTERVAL).toNanos() - LEAD_NANOS;
+    long dueNanos = nowNanos + delayNanos;
     var _ =
         loop.schedule(
             () -> {
@@ -30,7 +35,7 @@ public final class LagProbe {
               startProbing(loop, observer);
               observer.accept(lagNanos);
             },
-            INTERVAL.toNanos(),
+            delayNanos,
             TimeUnit.NANOSECONDS);
   }
 }

@@ -127,10 +127,27 @@ public final class NodeEventLoop implements Scheduler, Executor, AutoCloseable {
 
   /** Runs {@code task} repeatedly on {@code target}. */
   public static Timer scheduleRepeating(EventLoop target, Duration interval, Runnable task) {
-    long nanos = interval.toNanos();
-    Future<?> scheduled =
-        target.scheduleWithFixedDelay(new CancellableTask(task), nanos, nanos, NANOSECONDS);
-    return () -> scheduled.cancel(false);
+    var cancellable = new CancellableTask(task);
+    scheduleNextRun(target, interval, cancellable);
+    return cancellable;
+  }
+
+  private static void scheduleNextRun(EventLoop target, Duration interval, CancellableTask task) {
+    var _ =
+        target.schedule(
+            () -> {
+              task.run();
+              if (!task.cancelled && !target.isShuttingDown()) {
+                scheduleNextRun(target, interval, task);
+              }
+            },
+            TimerGrid.alignDelay(System.nanoTime(), interval).toNanos(),
+            NANOSECONDS);
+  }
+
+  @Override
+  public Duration alignDelay(Duration delay) {
+    return TimerGrid.alignDelay(System.nanoTime(), delay);
   }
 
   @Override

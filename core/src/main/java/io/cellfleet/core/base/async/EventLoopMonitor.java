@@ -48,9 +48,10 @@ public final class EventLoopMonitor {
 
   private void scheduleProbe() {
     probeNanos = scope.readNanos();
-    long dueNanos = probeNanos + PROBE_INTERVAL.toNanos();
+    Duration delay = scope.alignDelay(PROBE_INTERVAL);
+    long dueNanos = probeNanos + delay.toNanos();
     scope.schedule(
-        PROBE_INTERVAL,
+        delay,
         () -> {
           if (scope.hasElapsed(probeNanos, MIN_PAUSE)) {
             resumeNanos = scope.readNanos();

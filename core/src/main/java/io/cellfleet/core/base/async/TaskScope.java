@@ -74,6 +74,11 @@ public final class TaskScope {
     return Duration.ofNanos((long) (duration.toNanos() * getRandom().nextDouble(0.8, 1.2)));
   }
 
+  /** See {@link Scheduler#alignDelay}. */
+  public Duration alignDelay(Duration delay) {
+    return environment.scheduler().alignDelay(delay);
+  }
+
   public Scheduler.Timer schedule(Duration delay, Runnable task) {
     if (closed) {
       return () -> {};
@@ -131,7 +136,7 @@ public final class TaskScope {
   /** Runs {@code task} at jittered intervals. */
   public void repeat(Duration interval, Runnable task) {
     schedule(
-        addJitter(interval),
+        alignDelay(addJitter(interval)),
         () -> {
           task.run();
           repeat(interval, task);
@@ -148,7 +153,7 @@ public final class TaskScope {
   public void repeatSequentially(
       Supplier<Duration> interval, Supplier<CompletableFuture<Void>> task) {
     schedule(
-        addJitter(interval.get()),
+        alignDelay(addJitter(interval.get())),
         () -> spawn(task.get().thenRun(() -> repeatSequentially(interval, task))));
   }
 
