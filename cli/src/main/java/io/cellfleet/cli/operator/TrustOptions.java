@@ -2,6 +2,7 @@ package io.cellfleet.cli.operator;
 
 import io.cellfleet.cli.CommandException;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -61,7 +62,7 @@ public final class TrustOptions {
 
   /** Reads {@code file}, which the flag or variable {@code settingName} names. */
   private static List<Certificate> readCertificates(String settingName, Path file) {
-    try (InputStream input = Files.newInputStream(file)) {
+    try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
       List<Certificate> certificates =
           List.copyOf(CertificateFactory.getInstance("X.509").generateCertificates(input));
       if (certificates.isEmpty()) {
