@@ -73,7 +73,7 @@ public final class ClusterSubsystem {
     statuses =
         new StatusExchange(
             scope, membership, peers, lease, context.registry()::buildStatus, routeListener);
-    discovery = new FleetDiscovery(scope, membership, peers, statuses);
+    discovery = new FleetDiscovery(scope, storage.bucket, membership, peers, statuses);
     authorizer = new PeerAuthorizer(scope, membership, discovery);
     recoveryFailures = new RecoveryFailures(membership, statuses);
     isolation =

@@ -8,12 +8,16 @@ import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.proto.LeaseList;
 import io.cellfleet.core.proto.LeaseQuery;
 import io.cellfleet.core.proto.PeerRequest;
+import io.cellfleet.core.storage.bucket.Bucket;
+import io.cellfleet.core.storage.bucket.Priority;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Learns the leases of a fleet that this node joins, and those of the nodes that join later.
@@ -22,7 +26,8 @@ import java.util.concurrent.CompletableFuture;
  * lease once, passes it on to every node that asks, and vouches for the nodes that have proved
  * themselves to it. So however many nodes start together, the bucket's reads grow with their number
  * and not with its square. No agreement on the directory is needed, and a node reads a lease itself
- * if the directory does not supply it.
+ * if the directory does not supply it. Only the reads for other nodes bypass the rate limit,
+ * because each saves many.
  *
  * <p>Not thread-safe. The node's event loop owns the instance.
  */
@@ -36,9 +41,15 @@ public final class FleetDiscovery {
   /** After the first candidate for the directory has answered, lower ones get this much longer. */
   private static final Duration CANDIDATE_TIMEOUT = Duration.ofMillis(300);
 
+  /**
+   * A running candidate answers a request for proof within this time, unless the store throttles.
+   */
+  private static final Duration FIRST_ANSWER_TIMEOUT = Duration.ofMillis(400);
+
   private static final Duration LOOKUP_INTERVAL = Duration.ofMillis(50);
 
   private final TaskScope scope;
+  private final Bucket bucket;
   private final Membership membership;
   private final PeerClient peers;
   private final StatusExchange statuses;
@@ -50,7 +61,12 @@ public final class FleetDiscovery {
   private CompletableFuture<Void> nextLookup = new CompletableFuture<>();
 
   public FleetDiscovery(
-      TaskScope scope, Membership membership, PeerClient peers, StatusExchange statuses) {
+      TaskScope scope,
+      Bucket bucket,
+      Membership membership,
+      PeerClient peers,
+      StatusExchange statuses) {
+    this.bucket = bucket;
     this.scope = scope;
     this.membership = membership;
     this.peers = peers;
@@ -66,7 +82,7 @@ public final class FleetDiscovery {
   /** Learns the lease of a node that has called this one, if that lease is in the bucket. */
   CompletableFuture<Void> discoverCaller(String incarnation) {
     if (membership.isKnown(incarnation) || findLowerDirectory().isEmpty()) {
-      return membership.discoverIncarnation(incarnation);
+      return readForPeer(incarnation);
     }
     pendingCallers.add(incarnation);
     lookupTask.requestRun();
@@ -77,20 +93,24 @@ public final class FleetDiscovery {
     List<String> unknown =
         query.getReadUnknown() ? selectUnknown(query.getIncarnationsList()) : List.of();
     return unknown.isEmpty()
-        ? completedFuture(findLeases(query))
+        ? completedFuture(findLeases(query).build())
         : scope
             .limitWait(
-                Futures.runAll(unknown, membership::discoverIncarnation).thenApply(_ -> true),
+                Futures.runAll(unknown, this::readForPeer).thenApply(_ -> true),
                 READ_TIMEOUT,
                 false)
-            .thenApply(_ -> findLeases(query));
+            .thenApply(complete -> findLeases(query).setIncomplete(!complete).build());
+  }
+
+  private CompletableFuture<Void> readForPeer(String incarnation) {
+    return membership.discoverIncarnation(incarnation, Priority.OWNERSHIP);
   }
 
   /**
    * Returns the known leases of the incarnations in {@code query}. Roll-ups are omitted, because a
    * recovery reads them from the lease in the bucket.
    */
-  private LeaseList findLeases(LeaseQuery query) {
+  private LeaseList.Builder findLeases(LeaseQuery query) {
     LeaseList.Builder found = LeaseList.newBuilder();
     for (String incarnation : query.getIncarnationsList()) {
       Member member = membership.findMember(incarnation);
@@ -105,10 +125,13 @@ public final class FleetDiscovery {
           .map(lease -> lease.toBuilder().clearSecret().clearRollUps().build())
           .ifPresent(found::addLeases);
     }
-    return found.build();
+    return found;
   }
 
-  /** Each round reads twice as many leases as the last, in case that no peer answers. */
+  /**
+   * Each round reads twice as many leases as the last, in case that no peer runs. While the store
+   * throttles, a peer that does not answer probably waits for it too.
+   */
   private CompletableFuture<Void> runRound(List<String> unknown, int readCount) {
     if (unknown.size() <= readCount) {
       return Futures.runAll(unknown, membership::discoverIncarnation);
@@ -117,8 +140,11 @@ public final class FleetDiscovery {
     List<String> remaining = unknown.subList(readCount, unknown.size());
     return Futures.runAll(first, membership::discoverIncarnation)
         .thenCompose(_ -> contactCandidates(first))
-        .thenCompose(_ -> queryWhileLearning(selectUnknown(remaining)))
-        .thenCompose(_ -> runRound(selectUnknown(remaining), 2 * readCount));
+        .thenCompose(_ -> queryDirectory(this::findDirectory, remaining))
+        .thenCompose(_ ->
+            runRound(
+                selectUnknown(remaining),
+                bucket.isReadThrottled() ? FIRST_READ_COUNT : 2 * readCount));
   }
 
   /**
@@ -128,41 +154,36 @@ public final class FleetDiscovery {
   private CompletableFuture<Void> contactCandidates(List<String> incarnations) {
     var contacted = new CompletableFuture<Void>();
     CompletableFuture<Void> lowerExchanges = completedFuture(null);
-    for (String incarnation : incarnations) {
-      Member member = membership.findMember(incarnation);
-      if (member != null) {
-        CompletableFuture<Void> exchange = statuses.exchangeWith(member);
-        scope.spawn(
-            exchange.thenRun(() -> {
-              if (isCandidate(member)) {
-                scope.schedule(CANDIDATE_TIMEOUT, () -> contacted.complete(null));
-              }
-            }));
-        lowerExchanges =
-            CompletableFuture.allOf(lowerExchanges, exchange)
-                .thenRun(() -> {
-                  if (isCandidate(member)) {
-                    contacted.complete(null);
-                  }
-                });
-      }
+    List<Member> candidates =
+        incarnations.stream()
+            .flatMap(incarnation -> Stream.ofNullable(membership.findMember(incarnation)))
+            .toList();
+    for (Member member : candidates) {
+      CompletableFuture<Void> exchange = statuses.exchangeWith(member);
+      scope.spawn(
+          exchange.thenRun(() -> {
+            if (isCandidate(member)) {
+              scope.schedule(CANDIDATE_TIMEOUT, () -> contacted.complete(null));
+            }
+          }));
+      lowerExchanges =
+          CompletableFuture.allOf(lowerExchanges, exchange)
+              .thenRun(() -> {
+                if (isCandidate(member)) {
+                  contacted.complete(null);
+                }
+              });
     }
+    scope.schedule(
+        FIRST_ANSWER_TIMEOUT,
+        () -> {
+          if (!bucket.isReadThrottled()
+              && candidates.stream().noneMatch(member -> member.answeredProofRequest)) {
+            contacted.complete(null);
+          }
+        });
     scope.spawn(lowerExchanges.thenRun(() -> contacted.complete(null)));
     return contacted;
-  }
-
-  private CompletableFuture<Void> queryWhileLearning(List<String> incarnations) {
-    Optional<Member> directory = findDirectory();
-    if (directory.isEmpty() || incarnations.isEmpty()) {
-      return completedFuture(null);
-    }
-    return queryDirectory(directory.get(), incarnations)
-        .thenCompose(_ -> {
-          List<String> unknown = selectUnknown(incarnations);
-          return unknown.size() == incarnations.size()
-              ? completedFuture(null)
-              : queryWhileLearning(unknown);
-        });
   }
 
   private void lookUpCallers() {
@@ -171,10 +192,7 @@ public final class FleetDiscovery {
     pendingCallers = new LinkedHashSet<>();
     nextLookup = new CompletableFuture<>();
     scope.spawn(
-        findLowerDirectory()
-            .map(directory -> queryDirectory(directory, callers))
-            .orElse(completedFuture(null))
-            .thenRun(() -> lookup.complete(null)));
+        queryDirectory(this::findLowerDirectory, callers).thenRun(() -> lookup.complete(null)));
   }
 
   private static boolean isCandidate(Member member) {
@@ -196,12 +214,26 @@ public final class FleetDiscovery {
         .filter(member -> member.getIncarnation().compareTo(membership.getOwnIncarnation()) < 0);
   }
 
-  private CompletableFuture<Void> queryDirectory(Member directory, List<String> incarnations) {
+  /**
+   * Asks for the unknown leases of {@code incarnations}, for as long as the directory reads them.
+   */
+  private CompletableFuture<Void> queryDirectory(
+      Supplier<Optional<Member>> finder, List<String> incarnations) {
+    List<String> unknown = selectUnknown(incarnations);
+    Optional<Member> directory = finder.get();
+    if (directory.isEmpty() || unknown.isEmpty()) {
+      return completedFuture(null);
+    }
     LeaseQuery.Builder query =
-        LeaseQuery.newBuilder().addAllIncarnations(incarnations).setReadUnknown(true);
+        LeaseQuery.newBuilder().addAllIncarnations(unknown).setReadUnknown(true);
     return peers
-        .sendControl(directory, PeerRequest.newBuilder().setLeaseQuery(query))
-        .thenAccept(response -> addLeases(response.getLeases()));
+        .sendControl(directory.get(), PeerRequest.newBuilder().setLeaseQuery(query))
+        .thenCompose(response -> {
+          addLeases(response.getLeases());
+          return response.getLeases().getIncomplete()
+              ? queryDirectory(finder, unknown)
+              : completedFuture(null);
+        });
   }
 
   private void addLeases(LeaseList list) {

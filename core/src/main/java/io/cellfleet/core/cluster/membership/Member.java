@@ -26,6 +26,9 @@ public final class Member {
   /** Whether the peer is known to use another bucket; see {@link BucketChallenger}. */
   boolean foreign;
 
+  /** Whether the peer has answered a request for proof, and so is running. */
+  boolean answeredProofRequest;
+
   long introductionKey;
   long renewalSeenNanos;
   boolean stalled;

@@ -225,6 +225,10 @@ public final class Membership {
    * Reads the lease of an incarnation that is not yet known. An unreadable lease leaves it unknown.
    */
   public CompletableFuture<Void> discoverIncarnation(String incarnation) {
+    return discoverIncarnation(incarnation, Priority.DISCOVERY);
+  }
+
+  CompletableFuture<Void> discoverIncarnation(String incarnation, Priority priority) {
     if (isKnown(incarnation)) {
       return completedFuture(null);
     }
@@ -232,7 +236,7 @@ public final class Membership {
         incarnation,
         _ ->
             CorruptObjectException.handleWith(
-                    Futures.discardResult(refreshLease(incarnation, Priority.DISCOVERY)), _ -> {})
+                    Futures.discardResult(refreshLease(incarnation, priority)), _ -> {})
                 .thenRun(() -> discoveries.keySet().remove(incarnation)));
   }
 

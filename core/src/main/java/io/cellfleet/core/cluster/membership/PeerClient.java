@@ -238,6 +238,7 @@ public final class PeerClient {
         LeaseQuery.newBuilder().addIncarnations(membership.getOwnIncarnation());
     return callWithoutProof(target, PeerRequest.newBuilder().setLeaseQuery(query), CONTROL_TIMEOUT)
         .thenCompose(result -> {
+          target.answeredProofRequest |= result instanceof PeerResult.Answered;
           boolean knowsSecret =
               result instanceof PeerResult.Answered(ByteString response)
                   && parseResponse(response).getLeases().getLeasesList().stream()

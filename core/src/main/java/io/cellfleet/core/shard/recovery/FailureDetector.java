@@ -82,8 +82,11 @@ public final class FailureDetector {
   /** With more suspects than this, requests reveal them to every node, so none is alerted. */
   private static final int MAX_ALERTING_WATCHES = 4;
 
-  /** A poll of a peer that is gone starts a recovery, so further ones would only waste reads. */
-  private static final int MAX_CONCURRENT_GONE_POLLS = 8;
+  /**
+   * Bounds the reads of a node that suspects most of its peers. A poll lasts until the end of the
+   * recovery that it starts.
+   */
+  private static final int MAX_CONCURRENT_POLLS = 16;
 
   /** What this node has seen of one suspect's lease. */
   private static final class Watch {
@@ -118,7 +121,7 @@ public final class FailureDetector {
   private final LogRecovery recovery;
   private final RecoveryFailures failures;
   private final Map<String, Watch> watches = new LinkedHashMap<>();
-  private int gonePollCount;
+  private int pollCount;
 
   FailureDetector(
       TaskScope scope,
@@ -255,10 +258,11 @@ public final class FailureDetector {
                 POLL_INTERVAL.multipliedBy(
                     (rank - 1L) * (watches.size() / MAX_SECOND_RANK_WATCHES)))
             : rank <= dueRank;
-    CompletableFuture<Void> poll =
-        !due
-            ? completedFuture(null)
-            : suspect != null && suspect.isGone() ? pollGonePeer(watch) : pollLease(watch);
+    // The poll of a peer that is gone only serves to start a recovery.
+    boolean deferred =
+        pollCount >= MAX_CONCURRENT_POLLS
+            || (suspect != null && suspect.isGone() && recovery.isSaturated());
+    CompletableFuture<Void> poll = due && !deferred ? pollLease(watch) : completedFuture(null);
     scope.spawn(
         poll.thenRun(() ->
             scope.schedule(
@@ -269,21 +273,16 @@ public final class FailureDetector {
                 () -> pollIfDue(watch))));
   }
 
-  private CompletableFuture<Void> pollGonePeer(Watch watch) {
-    if (gonePollCount >= MAX_CONCURRENT_GONE_POLLS || recovery.isSaturated()) {
-      return completedFuture(null);
-    }
-    gonePollCount++;
-    return pollLease(watch).whenComplete((_, _) -> gonePollCount--);
-  }
-
   private CompletableFuture<Void> pollLease(Watch watch) {
     long startNanos = scope.readNanos();
     watch.pollNanos = startNanos;
+    pollCount++;
     long answerEpoch = getAnswerEpoch(watch);
     CompletableFuture<Void> step =
         membership
-            .refreshLease(watch.incarnation, Priority.OWNERSHIP)
+            .refreshLease(
+                watch.incarnation,
+                watches.size() > MAX_SECOND_RANK_WATCHES ? Priority.RECOVERY : Priority.OWNERSHIP)
             .thenCompose(lease -> {
               watch.renewedWhileSilent =
                   watch.answerEpoch == getAnswerEpoch(watch) && !lease.etag().equals(watch.etag);
@@ -298,7 +297,7 @@ public final class FailureDetector {
               return actOnLease(watch, lease);
             });
     return CorruptObjectException.recoverWith(
-        step,
+        step.whenComplete((_, _) -> pollCount--),
         corruption -> {
           failures.recordFailure(watch.incarnation, corruption);
           return scope.sleep(RECOVERY_DELAY_PER_RANK.multipliedBy(getRankFactor(watch)));
