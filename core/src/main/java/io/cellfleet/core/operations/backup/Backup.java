@@ -41,6 +41,8 @@ public record Backup(
   private static final int MAX_ATTEMPTS = 5;
 
   /**
+   * How far a backup has advanced.
+   *
    * @param copiedBytes the size in the source of the shards that the copy already has
    * @param transferredBytes the bytes that have been read for that
    * @param expiryDelay positive only once all shards are copied: the wait for {@link
