@@ -31,6 +31,7 @@ import io.cellfleet.bench.load.LoadGenerator;
 import io.cellfleet.bench.load.NetworkProbe;
 import io.cellfleet.bench.load.Partition;
 import io.cellfleet.bench.load.RecordingClient;
+import io.cellfleet.bench.load.SubscriptionLoad;
 import io.cellfleet.bench.load.Workload;
 import io.cellfleet.bench.report.Report;
 import io.cellfleet.bench.report.RunStatistics;
@@ -62,6 +63,7 @@ import org.jspecify.annotations.Nullable;
 public record Benchmark(
     Workload workload,
     ColdWorkload coldWorkload,
+    int subscriptionCount,
     List<Step> steps,
     FleetOptions fleetOptions,
     Partition partition,
@@ -82,7 +84,8 @@ public record Benchmark(
         "Output directory %s holds an earlier run",
         outputDirectory);
     var random = new SplittableRandom(seed);
-    var population = new CellPopulation(workload, random.nextLong());
+    var cells = new CellPopulation(workload, random.nextLong());
+    CellPopulation population = subscriptionCount > 0 ? cells.withHotInventory() : cells;
     String failure = null;
     var probeSamples = new ArrayList<NetworkProbe.Sample>();
     Instant historyStartTime = Instant.now();
@@ -99,6 +102,7 @@ public record Benchmark(
                 history,
                 getToken("CELLFLEET_API_TOKEN"),
                 routeToOwner);
+        var subscriptions = new SubscriptionLoad(fleet, history);
         var coldLoad = new ColdLoad(coldWorkload, fleet, seed)) {
       if (fleetOptions instanceof FleetOptions.Local) {
         fleet.waitUntilReady(fleet.getNodes());
@@ -108,7 +112,16 @@ public record Benchmark(
       barrier.waitForPartitions(Barrier.Phase.FLEET_READY);
       try {
         runPhases(
-            population, fleet, barrier, client, coldLoad, history, random, provider, probeSamples);
+            population,
+            fleet,
+            barrier,
+            client,
+            coldLoad,
+            subscriptions,
+            history,
+            random,
+            provider,
+            probeSamples);
       } catch (IOException | IllegalStateException e) {
         // The history up to a failure is the best evidence of its cause, so it is still checked.
         failure =
@@ -217,6 +230,7 @@ public record Benchmark(
       Barrier barrier,
       RecordingClient client,
       ColdLoad coldLoad,
+      SubscriptionLoad subscriptions,
       HistoryWriter history,
       SplittableRandom random,
       @Nullable MockPaymentProvider provider,
@@ -239,6 +253,9 @@ public record Benchmark(
     if (partition.isPrimary() && !waitForStableOwnership(fleet)) {
       reportProgress(history, "Ownership is still changing; starting the load regardless");
     }
+    subscriptions.startSubscriptions(
+        subscriptionCount, workload, population, partition, getToken("CELLFLEET_API_TOKEN"));
+
     barrier.waitForPartitions(Barrier.Phase.LOAD_STARTED);
     List<String> stepFailures;
     try (var checkouts =
@@ -266,6 +283,7 @@ public record Benchmark(
       coldLoad.stopLoad();
       stepFailures = new ArrayList<>(runner.getFailures());
       probeSamples.addAll(probe.listSamples());
+      subscriptions.close();
       if (fleetOptions instanceof FleetOptions.Local) {
         // Writes are still in flight, so an acknowledgement that precedes durability is exposed.
         reportProgress(history, "Killing and restarting every node");

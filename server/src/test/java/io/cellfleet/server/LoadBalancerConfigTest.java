@@ -2,29 +2,41 @@ package io.cellfleet.server;
 
 import static io.cellfleet.server.testing.RawHttpClient.ANY_PORT;
 import static io.cellfleet.server.testing.RawHttpClient.fetchResponse;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpServer;
+import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.executor.RequestLimits;
+import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.eventloop.PortReservation;
 import io.cellfleet.server.http.BearerToken;
 import io.cellfleet.server.testing.FakeNode;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The example's load balancer configurations, in front of servers that only answer 200. */
@@ -121,6 +133,57 @@ final class LoadBalancerConfigTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"nginx, run_nginx", "haproxy, run_haproxy"})
+  void passesEachEventAtOnceAndThenTheEndOfStream(
+      String program, String function, @TempDir Path directory) throws Exception {
+    var node = new FakeNode();
+    node.drained.complete(null);
+    var nodeLoop = new CompletableFuture<NodeEventLoop>();
+    try (NodeServer server =
+        NodeServer.bind(
+            new ServerConfig(
+                ANY_PORT,
+                ANY_PORT,
+                ANY_PORT,
+                new BearerToken("api-token"),
+                BearerToken.NONE,
+                Duration.ZERO,
+                /* pauseThreshold= */ Duration.ofMinutes(10),
+                /* shedsLoad= */ false),
+            (loop, _, _, _, _) -> {
+              nodeLoop.complete(loop);
+              return new NodeServer.HostedNode(node, FakeNode.APPLICATION, () -> {});
+            })) {
+      server.startNode().get(1, TimeUnit.MINUTES);
+      InetSocketAddress address =
+          startLoadBalancer(
+              program, function, directory, Integer.toString(server.getCellAddress().getPort()));
+      URLConnection connection =
+          URI.create("http://127.0.0.1:%d/v1/cells/cart/c1/get".formatted(address.getPort()))
+              .toURL()
+              .openConnection();
+      connection.setRequestProperty("Accept", "text/event-stream");
+      connection.setRequestProperty("Authorization", "Bearer api-token");
+      connection.setReadTimeout(60_000);
+      CellReply.Builder result = CellReply.newBuilder().setBody(ByteString.copyFromUtf8("{}"));
+      node.firstResult = result.setVersion(1).build();
+
+      try (var events =
+          new BufferedReader(new InputStreamReader(connection.getInputStream(), UTF_8))) {
+        assertThat(events.readLine()).isEqualTo("id: 1");
+        CellReply secondResult = result.setVersion(2).build();
+        nodeLoop
+            .get()
+            .execute(() ->
+                node.subscribers.forEach(subscriber -> subscriber.acceptResult(secondResult)));
+        assertThat(events.lines().anyMatch("id: 2"::equals)).isTrue();
+        server.stopGracefully();
+        assertThat(events.lines().toList()).contains("event: problem");
+      }
+    }
+  }
+
   /** More consecutive ports are closed than HAProxy's default of 3 retries can skip. */
   @Test
   void failsNoRequestWithTcpChecksWhileSeveralNodesRestart(@TempDir Path directory)
@@ -165,14 +228,19 @@ final class LoadBalancerConfigTest {
 
   private InetSocketAddress startLoadBalancer(String program, String function, Path directory)
       throws Exception {
-    assumeTrue(
-        new ProcessBuilder("bash", "-c", "hash " + program).start().waitFor() == 0
-            || "true".equals(System.getenv("CI")),
-        program + " is not on PATH");
     String backendPorts =
         backends.stream()
             .map(backend -> Integer.toString(backend.getAddress().getPort()))
             .collect(joining(" "));
+    return startLoadBalancer(program, function, directory, backendPorts);
+  }
+
+  private InetSocketAddress startLoadBalancer(
+      String program, String function, Path directory, String backendPorts) throws Exception {
+    assumeTrue(
+        new ProcessBuilder("bash", "-c", "hash " + program).start().waitFor() == 0
+            || "true".equals(System.getenv("CI")),
+        program + " is not on PATH");
     InetSocketAddress address;
     try (var socket = new ServerSocket(0, 1, ANY_PORT.getAddress())) {
       address = (InetSocketAddress) socket.getLocalSocketAddress();

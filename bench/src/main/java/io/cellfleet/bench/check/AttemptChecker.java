@@ -162,7 +162,7 @@ final class AttemptChecker {
     return stopsUs;
   }
 
-  private boolean wasNodeRunning(AttemptRecord attempt) {
+  boolean wasNodeRunning(AttemptRecord attempt) {
     // An attempt that never completed has no node, so no downtime excuses it.
     return downtimesByNode.get(attempt.node()).stream()
         .noneMatch(downtime ->

@@ -37,12 +37,20 @@ public final class HistoryChecker {
     reader.forEachCell(operations -> {
       operationCount.add(operations.size());
       cellCount.increment();
-      operations.forEach(attemptChecker::checkAttempts);
+      List<Operation> requests = operations.stream().filter(Operation::isRequest).toList();
+      requests.forEach(attemptChecker::checkAttempts);
+      new SubscriptionChecker(attemptChecker::wasNodeRunning, findings)
+          .checkSubscriptions(operations);
       CellHistory history = CellHistory.classifyOperations(operations);
       new OrderChecker(history, findings).checkOrder();
       new ReplayChecker(history, findings).checkReplays();
-      if (hasGenerations) {
-        new GenerationChecker(history, findings).checkGenerations();
+      if (hasGenerations && !requests.isEmpty()) {
+        new GenerationChecker(
+                requests.size() == operations.size()
+                    ? history
+                    : CellHistory.classifyOperations(requests),
+                findings)
+            .checkGenerations();
       }
       new ModelChecker(history, findings).checkResponses(expectsReadBack);
       cellVisitor.accept(operations);

@@ -18,6 +18,8 @@ public enum Rule {
   MODEL_RESPONSE(2),
   /** A repeat of an acknowledged command gets the first status, version and body. */
   EXACTLY_ONCE(2),
+  /** Versions increase within a stream, and do not decrease from one connection to the next. */
+  EVENT_ORDER(2),
   /** The generation decreases neither along the version order nor in real time. */
   GENERATION_ORDER(3),
   /** A generation has one owner. */
@@ -28,6 +30,8 @@ public enum Rule {
   CURRENT_OWNER_READ(4),
   /** A running node answers every attempt within 10 s. */
   RESPONSE_DEADLINE(4),
+  /** Within 10 s of a write, a running node has sent its result or has closed the stream. */
+  EVENT_DEADLINE(4),
   /** A valid request gets 200, 409, 429, 503 or 504, the first two with the cell headers. */
   PERMITTED_STATUS(4),
   /** Cell code answers some request of the history, and some request of its load. */

@@ -73,6 +73,11 @@ public record AttemptRecord(
     return reply == null && failure != FailureKind.ABANDONED;
   }
 
+  public AttemptRecord withInterval(long newStartUs, long newEndUs) {
+    return new AttemptRecord(
+        node, newStartUs, newEndUs, status, failure, code, reply, serverTiming);
+  }
+
   /** Returns the failure kind, or the status and error code. */
   public String describeOutcome() {
     if (failure != null) {

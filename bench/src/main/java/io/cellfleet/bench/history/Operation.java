@@ -24,7 +24,16 @@ public record Operation(
     JsonNode input,
     Origin origin,
     long scheduledUs,
-    List<AttemptRecord> attempts) {
+    List<AttemptRecord> attempts,
+    @Nullable Events events) {
+
+  /** The versions and arrival times of a subscription's events, in order. */
+  public record Events(List<Long> versions, List<Long> timesUs) {
+    public Events {
+      checkArgument(versions.size() == timesUs.size(), "expected a time for each version");
+    }
+  }
+
   /** Why the request was sent. Only {@code LOAD} counts towards latency figures. */
   public enum Origin {
     PRELOAD,
@@ -33,7 +42,34 @@ public record Operation(
     DIRECT,
     /** An acknowledged command that is sent again with the same idempotency key. */
     REPEAT,
-    READ_BACK
+    READ_BACK,
+    /** A write of the noisy step, which the figures omit. */
+    NOISE,
+    /**
+     * The first event of a connection, or the first arrival of a result at any subscriber. It has
+     * no generation and no owner.
+     */
+    EVENT,
+    /** A whole subscription, which has {@code events}. Each attempt is one of its connections. */
+    SUBSCRIPTION
+  }
+
+  /** Creates an operation that is not a subscription. */
+  public Operation(
+      String cell,
+      String method,
+      @Nullable String key,
+      JsonNode input,
+      Origin origin,
+      long scheduledUs,
+      List<AttemptRecord> attempts) {
+    this(cell, method, key, input, origin, scheduledUs, attempts, /* events= */ null);
+  }
+
+  /** Returns whether it is an ordinary request, and no part of a subscription. */
+  @JsonIgnore
+  public boolean isRequest() {
+    return origin != Origin.EVENT && origin != Origin.SUBSCRIPTION;
   }
 
   public Operation {

@@ -37,6 +37,20 @@ public final class CellPopulation {
     }
   }
 
+  private CellPopulation(String idPrefix, CellType[] types, int[] sizes) {
+    this.idPrefix = idPrefix;
+    this.types = types;
+    this.sizes = sizes;
+  }
+
+  /** Returns a copy whose first cell, which is the hot one, is an inventory. */
+  public CellPopulation withHotInventory() {
+    var copy = new CellPopulation(idPrefix, types.clone(), sizes.clone());
+    copy.types[0] = CellType.INVENTORY;
+    copy.sizes[0] = Math.min(sizes[0], MIB);
+    return copy;
+  }
+
   public long getTotalBytes() {
     return Arrays.stream(sizes).asLongStream().sum();
   }

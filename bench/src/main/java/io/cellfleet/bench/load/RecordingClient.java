@@ -42,7 +42,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class RecordingClient implements AutoCloseable {
   /** Above the promised 10 s, so that a late answer is recorded with its duration. */
-  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(12);
+  static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(12);
 
   private static final int MAX_LITERAL_TEXT_LENGTH = 32;
   private static final int MAX_CONNECTIONS = 65_536;
@@ -177,7 +177,10 @@ public final class RecordingClient implements AutoCloseable {
     var attempts = new ArrayList<AttemptRecord>(1);
     long submitUs = history.getTimeUs();
     return sender
-        .sendRequest(encodeRequest(request), selector, attempt -> attempts.add(toRecord(attempt)))
+        .sendRequest(
+            encodeRequest(request),
+            selector,
+            attempt -> attempts.add(toRecord(attempt, fleet, history)))
         .handle((_, error) -> {
           if (error != null) {
             // The request was cancelled or the client failed, so an attempt may have been sent.
@@ -231,7 +234,7 @@ public final class RecordingClient implements AutoCloseable {
     return operation;
   }
 
-  private AttemptRecord toRecord(Attempt attempt) {
+  static AttemptRecord toRecord(Attempt attempt, Fleet fleet, HistoryWriter history) {
     String node = attempt.endpoint() == null ? "" : fleet.getNodeId(attempt.endpoint());
     long startUs = history.toTimeUs(attempt.startNanos());
     long endUs = history.toTimeUs(attempt.endNanos());
@@ -266,7 +269,7 @@ public final class RecordingClient implements AutoCloseable {
   }
 
   /** Keeps a malformed body as a string, which the checker then reports as a wrong response. */
-  private static JsonNode parseBody(String body) {
+  static JsonNode parseBody(String body) {
     try {
       return Json.MAPPER.readTree(body);
     } catch (JacksonException e) {

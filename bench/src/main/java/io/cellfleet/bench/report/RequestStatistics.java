@@ -16,6 +16,8 @@ record RequestStatistics(
     LatencyRecorder metHandoff,
     LatencyRecorder scheduleLag,
     LatencyRecorder networkProbe,
+    LatencyRecorder eventDelays,
+    ConcurrentMap<String, Long> disconnections,
     StageStatistics writeStages,
     TailStatistics writeTail,
     TailStatistics readTail,
@@ -33,6 +35,8 @@ record RequestStatistics(
         new LatencyRecorder(),
         new LatencyRecorder(),
         new LatencyRecorder(),
+        new LatencyRecorder(),
+        new ConcurrentHashMap<>(),
         new StageStatistics(),
         new TailStatistics(),
         new TailStatistics(),
@@ -80,6 +84,9 @@ record RequestStatistics(
     metHandoff.addAll(other.metHandoff);
     scheduleLag.addAll(other.scheduleLag);
     networkProbe.addAll(other.networkProbe);
+    eventDelays.addAll(other.eventDelays);
+    other.disconnections.forEach(
+        (outcome, count) -> disconnections.merge(outcome, count, Long::sum));
     writeStages.addAll(other.writeStages);
     writeTail.addAll(other.writeTail);
     readTail.addAll(other.readTail);
@@ -99,6 +106,8 @@ record RequestStatistics(
         metHandoff.toLatency(),
         lag,
         networkProbe.toLatency(),
+        eventDelays.toLatency(),
+        new TreeMap<>(disconnections),
         acknowledgedWriteCount.get(),
         unansweredCount.get(),
         new TreeMap<>(refusals),

@@ -1,8 +1,10 @@
 package io.cellfleet.bench.report;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.common.base.Suppliers;
 import io.cellfleet.bench.history.Event;
 import io.cellfleet.bench.history.EventLog;
+import io.cellfleet.bench.history.EventTimeline;
 import io.cellfleet.bench.history.EventType;
 import io.cellfleet.bench.history.Operation;
 import io.cellfleet.bench.load.NetworkProbe;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -77,6 +80,13 @@ public final class RunStatistics {
         scheduled.stream().map(operation -> new RequestSample(operation, ages, originUs)).toList();
     steps.forEach(step -> step.addCell(samples));
     faults.forEach(fault -> fault.addCell(scheduled));
+    Supplier<EventTimeline> timeline = Suppliers.memoize(() -> new EventTimeline(operations));
+    for (Operation operation : operations) {
+      if (operation.events() != null) {
+        List<EventTimeline.Delay> delays = timeline.get().listDelays(operation);
+        steps.forEach(step -> step.addSubscription(operation, delays));
+      }
+    }
     for (RequestSample sample : samples) {
       getSecond((sample.operation().scheduledUs() - originUs) / 1_000_000).addSample(sample);
     }

@@ -23,6 +23,9 @@ public record StepReport(
    * @param writes all commands that cell code did not reject, unanswered ones included
    * @param scheduleLag from the scheduled time until the first attempt was sent
    * @param networkProbe pings beside the load, which involve no protocol work
+   * @param eventDelays for each event of a subscription, the time since the acknowledgement of the
+   *     oldest write that is new in it, including any reconnection
+   * @param disconnections the ends and refusals of event streams, by their cause
    * @param unansweredCount requests that never got a 200 or a 409
    * @param refusals attempts without a 200 or a 409, by status and code or by connection failure
    * @param writeTail the origin of the slowest writes, by entry node, owner and the age of each
@@ -35,6 +38,8 @@ public record StepReport(
       Latency metHandoff,
       Latency scheduleLag,
       Latency networkProbe,
+      Latency eventDelays,
+      Map<String, Long> disconnections,
       long acknowledgedWriteCount,
       long unansweredCount,
       Map<String, Long> refusals,

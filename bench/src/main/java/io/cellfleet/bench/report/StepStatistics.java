@@ -2,9 +2,12 @@ package io.cellfleet.bench.report;
 
 import io.cellfleet.bench.fleet.Counter;
 import io.cellfleet.bench.fleet.NodeStatus;
+import io.cellfleet.bench.history.AttemptRecord;
 import io.cellfleet.bench.history.Event;
 import io.cellfleet.bench.history.EventLog;
+import io.cellfleet.bench.history.EventTimeline;
 import io.cellfleet.bench.history.EventType;
+import io.cellfleet.bench.history.Operation;
 import io.cellfleet.bench.load.NetworkProbe;
 import java.util.EnumSet;
 import java.util.List;
@@ -48,6 +51,19 @@ final class StepStatistics {
     for (RequestSample sample : samples) {
       if (containsTime(sample.operation().scheduledUs())) {
         requests.addSample(sample);
+      }
+    }
+  }
+
+  void addSubscription(Operation subscription, List<EventTimeline.Delay> delays) {
+    for (EventTimeline.Delay delay : delays) {
+      if (delay.hasEvent() && containsTime(delay.startUs())) {
+        requests.eventDelays().recordDuration(delay.endUs() - delay.startUs());
+      }
+    }
+    for (AttemptRecord connection : subscription.attempts()) {
+      if (connection.isRefused() && containsTime(connection.endUs())) {
+        requests.disconnections().merge(connection.describeOutcome(), 1L, Long::sum);
       }
     }
   }

@@ -56,6 +56,7 @@ final class TextFormatter {
     appendLatency("reads", requests.reads());
     appendLatency("rejections (409)", requests.rejections());
     appendLatency("met a handoff", requests.metHandoff());
+    appendLatency("write to event", requests.eventDelays());
     appendLatency("SIGTERM to drained", step.nodes().drains());
     appendLatency("SIGTERM to exit", step.nodes().exits());
     appendLatency("start to ready", step.nodes().starts());
@@ -63,6 +64,11 @@ final class TextFormatter {
     appendLine(
         "  refusals: %s; %,d requests unanswered",
         requests.refusals().isEmpty() ? "none" : requests.refusals(), requests.unansweredCount());
+    if (requests.eventDelays().count() > 0 || !requests.disconnections().isEmpty()) {
+      appendLine(
+          "  streams ended: %s",
+          requests.disconnections().isEmpty() ? "none" : requests.disconnections());
+    }
     if (target.hasAdminApi()) {
       appendLine(
           "  fleet:    %.2f moves per cell, %d shards returned (+%d forced), %d unexpected incarnations",

@@ -400,6 +400,47 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsEventWithWrongContentAndStaleFirstEvent() throws Exception {
+    addStock("a", 5, createSuccess(0, 1, 1, 5));
+    getStock(Origin.EVENT, createSuccess(2, 3, 0, 0));
+    getStock(Origin.EVENT, createSuccess(0, 3, 1, 4));
+    assertViolations(Rule.READ_ORDER, Rule.MODEL_RESPONSE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, false", "13, true"})
+  void detectsEventThatIsOverTenSecondsLate(long eventSeconds, boolean isLate) throws Exception {
+    addStock("a", 5, createSuccess(1, 2, 1, 5));
+    addSubscription(List.of(0L, 1L), List.of(0L, eventSeconds), createError(0, 30, 503));
+    assertViolations(isLate ? new Rule[] {Rule.EVENT_DEADLINE} : new Rule[0]);
+  }
+
+  @Test
+  void detectsMissingEventOnOpenStream() throws Exception {
+    addStock("a", 5, createSuccess(1, 2, 1, 5));
+    addSubscription(List.of(0L), List.of(0L), createError(0, 30, 503));
+    assertViolations(Rule.EVENT_DEADLINE);
+  }
+
+  @Test
+  void acceptsMissingEventIfStreamEndsOrLaterWriteRestoresResult() throws Exception {
+    getStock(Origin.EVENT, createSuccess(0, 0, 0, 0));
+    addStock("a", 1, createSuccess(1, 2, 1, 1));
+    reserveStock(createSuccess(2, 2, 2, 0));
+    addStock("b", 5, createSuccess(21, 22, 3, 5));
+    addSubscription(
+        List.of(0L, 3L), List.of(0L, 41L), createError(0, 30, 503), createError(40, 60, 503));
+    assertViolations();
+  }
+
+  @Test
+  void acceptsRepeatedEventVersionOnlyAfterReconnection() throws Exception {
+    addSubscription(
+        List.of(0L, 0L, 0L), List.of(0L, 3L, 4L), createError(0, 1, 503), createError(2, 5, 503));
+    assertViolations(Rule.EVENT_ORDER);
+  }
+
+  @Test
   void acceptsDocumentedExample() throws Exception {
     List<String> lines =
         Files.readAllLines(Path.of("../docs/benchmarking.md")).stream()
@@ -485,6 +526,21 @@ class HistoryCheckerTest {
     operations.add(
         new Operation(
             "inventory/i1", "getStock", null, Json.createObject(), origin, 0, List.of(attempt)));
+  }
+
+  private void addSubscription(
+      List<Long> versions, List<Long> timesSeconds, AttemptRecord... connections) {
+    List<Long> timesUs = timesSeconds.stream().map(seconds -> seconds * SECOND_US).toList();
+    operations.add(
+        new Operation(
+            "inventory/i1",
+            "getStock",
+            null,
+            Json.createObject(),
+            Origin.SUBSCRIPTION,
+            0,
+            List.of(connections),
+            new Operation.Events(versions, timesUs)));
   }
 
   private void addEvent(long timeSeconds, EventType type, String detail) {

@@ -142,6 +142,7 @@ public final class BenchCommand implements Callable<Integer> {
     return new Benchmark(
         workload,
         coldWorkload,
+        workloadOptions.getSubscriptionCount(workload),
         steps,
         fleet,
         partition,

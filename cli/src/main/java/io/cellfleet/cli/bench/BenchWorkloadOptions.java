@@ -107,6 +107,19 @@ final class BenchWorkloadOptions {
       description = "Deletions of dormant cells per second.")
   @Nullable Double deletionRate;
 
+  @Option(
+      names = "--subscriptions",
+      paramLabel = "COUNT",
+      description =
+          "Event streams of inventories' stock, half of them on the hot cell if there is one. Default: 0, or 10,000 for sale-three.")
+  @Nullable Integer subscriptionCount;
+
+  int getSubscriptionCount(Workload workload) {
+    int count = requireNonNullElse(subscriptionCount, workload.isSale() ? 10_000 : 0);
+    checkArgument(count >= 0, "--subscriptions=%s must not be negative", count);
+    return count;
+  }
+
   ColdWorkload createColdWorkload(Workload workload) {
     ColdWorkload preset = ColdWorkload.getPreset(workload);
     return new ColdWorkload(

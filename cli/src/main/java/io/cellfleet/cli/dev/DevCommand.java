@@ -8,6 +8,8 @@ import com.google.common.base.Strings;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.Termination;
 import io.cellfleet.cli.node.AppConfigOptions;
+import io.cellfleet.cli.token.KeyDirectory;
+import io.cellfleet.server.token.TokenSigner;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -44,7 +46,7 @@ public final class DevCommand implements Callable<Integer> {
       paramLabel = "PORT",
       description =
           "Node i serves cells on PORT+i, peers on PORT+100+i and the admin API on PORT+200+i."
-              + " The store listens on PORT+300.")
+              + " The store listens on PORT+300, and the example shop on PORT+301.")
   private int basePort = 8080;
 
   @Option(
@@ -68,6 +70,14 @@ public final class DevCommand implements Callable<Integer> {
       description =
           "Serves each new build of --app and keeps the cells' state. It runs one node, on a store without added latency.")
   private boolean watchesBuilds;
+
+  @Option(
+      names = "--cors-origins",
+      paramLabel = "URL",
+      split = ",",
+      showDefaultValue = Visibility.NEVER,
+      description = "The origins whose pages may call the fleet, such as http://localhost:5173.")
+  private List<String> corsOrigins = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -104,15 +114,19 @@ public final class DevCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     CompletableFuture<Void> stopSignal = Termination.interceptSignals();
     System.out.printf("Starting the fleet. Data: %s, logs: %s%n", dataDirectory, logDirectory);
+    var keys = new KeyDirectory(dataDirectory.resolve("keys"));
+    TokenSigner signer = keys.loadOrCreateKey();
     DevFleet fleet =
         new DevFleet(
             ports, dataDirectory.resolve("store"), logDirectory, watchesBuilds, stopSignal);
-    try {
-      fleet.startNodes(listNodeArguments());
+    try (ShopServer _ = servesShop() ? new ShopServer(ports, signer) : null) {
+      fleet.startNodes(listNodeArguments(ports, keys));
       if (!stopSignal.isDone()) {
         System.out.printf(
             "%n%s%n%nTry it:%n%s%nThe fleet is ready. Press Ctrl-C to stop it.%n",
-            fleet.formatProcessTable(), formatExample(ports).indent(2));
+            fleet.formatProcessTable(),
+            formatExample(ports).indent(2)
+                + (servesShop() ? "\nA live shop page: " + ports.getShopUrl() + "\n" : ""));
         fleet.monitorProcesses();
       }
       System.out.println("Stopping the fleet.");
@@ -121,9 +135,26 @@ public final class DevCommand implements Callable<Integer> {
     }
   }
 
-  private List<String> listNodeArguments() {
+  /** The shop needs the example cell types, and nodes that accept the key of this fleet. */
+  private boolean servesShop() {
+    return applicationJars.isEmpty() && usesOwnKey();
+  }
+
+  private static boolean usesOwnKey() {
+    return Strings.isNullOrEmpty(System.getenv("CELLFLEET_JWKS_FILE"));
+  }
+
+  private List<String> listNodeArguments(DevPorts ports, KeyDirectory keys) {
     List<String> arguments = new ArrayList<>(appConfig.listArguments());
     applicationJars.forEach(jar -> arguments.add("--app=" + jar));
+    if (usesOwnKey()) {
+      arguments.add("--jwks-file=" + keys.getKeySetFile());
+    }
+    List<String> origins = new ArrayList<>(corsOrigins);
+    if (servesShop()) {
+      origins.addAll(ShopServer.listOrigins(ports));
+    }
+    origins.forEach(origin -> arguments.add("--cors-origins=" + origin));
     if (watchesBuilds) {
       arguments.add("--watch-snapshot-dir=" + dataDirectory.resolve("jar-snapshots"));
     }

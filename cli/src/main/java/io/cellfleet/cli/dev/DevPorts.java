@@ -12,7 +12,8 @@ import java.net.URI;
 public record DevPorts(int basePort, int nodeCount) {
   private static final int BLOCK_SIZE = 100;
   private static final int STORE_OFFSET = 3 * BLOCK_SIZE;
-  private static final int MAX_BASE_PORT = 65_535 - STORE_OFFSET;
+  private static final int SHOP_OFFSET = STORE_OFFSET + 1;
+  private static final int MAX_BASE_PORT = 65_535 - SHOP_OFFSET;
 
   public DevPorts {
     checkRange("--nodes", nodeCount, BLOCK_SIZE);
@@ -31,6 +32,10 @@ public record DevPorts(int basePort, int nodeCount) {
     return createUrl(2 * BLOCK_SIZE + nodeIndex);
   }
 
+  public URI getShopUrl() {
+    return createUrl(SHOP_OFFSET);
+  }
+
   URI getStoreUrl() {
     return createUrl(STORE_OFFSET);
   }
@@ -43,6 +48,7 @@ public record DevPorts(int basePort, int nodeCount) {
       checkBindable(getAdminUrl(nodeIndex), "the admin API of node-" + nodeIndex);
     }
     checkBindable(getStoreUrl(), "the store");
+    checkBindable(getShopUrl(), "the example shop");
   }
 
   private URI createUrl(int portOffset) {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventStreams {
   public static final MemoryShare MEMORY_SHARE =
-      new MemoryShare("event streams", 1.0 / 12, /* minBytes= */ 0);
+      new MemoryShare("event streams", 1.0 / 20, /* minBytes= */ 0);
 
   /** The heap that a stream's connection and subscription occupy. */
   static final int STREAM_BYTES = 2 << 10;

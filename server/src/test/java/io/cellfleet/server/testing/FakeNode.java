@@ -50,6 +50,9 @@ import java.util.function.Function;
 
 /** Records its requests and, by default, echoes them. Its fields may be used from any thread. */
 public final class FakeNode implements Node {
+  /** If not null, each subscriber gets it at once. */
+  public volatile CellReply firstResult;
+
   /** Those that have not been cancelled. A test sends their events on the event loop. */
   public final Set<Subscriber> subscribers = ConcurrentHashMap.newKeySet();
 
@@ -151,6 +154,9 @@ public final class FakeNode implements Node {
   public Subscription subscribe(ClientRequest query, Subscriber subscriber) {
     clientRequests.add(query.request());
     subscribers.add(subscriber);
+    if (firstResult != null) {
+      subscriber.acceptResult(firstResult);
+    }
     return () -> subscribers.remove(subscriber);
   }
 
