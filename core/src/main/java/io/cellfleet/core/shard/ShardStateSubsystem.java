@@ -12,6 +12,7 @@ import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.log.LogSubsystem;
 import io.cellfleet.core.shard.checkpoint.CheckpointSubsystem;
 import io.cellfleet.core.shard.checkpoint.Checkpointer;
+import io.cellfleet.core.shard.checkpoint.IndexExchange;
 import io.cellfleet.core.shard.checkpoint.TransferBuilder;
 import io.cellfleet.core.shard.keys.KeyIndex;
 import io.cellfleet.core.shard.keys.KeySubsystem;
@@ -32,6 +33,7 @@ public final class ShardStateSubsystem {
   public final CellLoader loader;
   public final KeyIndex keyIndex;
   public final Checkpointer checkpointer;
+  public final IndexExchange indexExchange;
   public final BacklogBudget backlog;
   public final TransferBuilder transfers;
 
@@ -65,17 +67,11 @@ public final class ShardStateSubsystem {
             counters);
     var keys = new KeySubsystem(context, storage, cluster.membership, shards, horizon, memory);
     keyIndex = keys.index;
-    checkpointer =
+    var checkpoints =
         new CheckpointSubsystem(
-                context,
-                storage,
-                cluster,
-                shards,
-                log.commitLog,
-                horizon,
-                memory,
-                keys.checkpointer)
-            .checkpointer;
+            context, storage, cluster, shards, log.commitLog, horizon, memory, keys.checkpointer);
+    checkpointer = checkpoints.checkpointer;
+    indexExchange = checkpoints.indexExchange;
     backlog = new BacklogBudget(scope, config, shards, log.commitLog, log.rollUps);
     transfers =
         new TransferBuilder(

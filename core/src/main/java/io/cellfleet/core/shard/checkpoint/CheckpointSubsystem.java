@@ -7,6 +7,7 @@ import io.cellfleet.core.base.lifecycle.Lifecycle;
 import io.cellfleet.core.base.time.ExpiryHorizon;
 import io.cellfleet.core.cluster.ClusterSubsystem;
 import io.cellfleet.core.log.CommitLog;
+import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.shard.keys.KeyCheckpointer;
 import io.cellfleet.core.shard.memory.MemoryBudget;
 import io.cellfleet.core.shard.ownership.OwnedShards;
@@ -16,6 +17,7 @@ import io.cellfleet.core.storage.layer.LayerStore;
 /** Flushes, merges, purges, splits and sweeps the layers of the owned shards. */
 public final class CheckpointSubsystem {
   public final Checkpointer checkpointer;
+  public final IndexExchange indexExchange;
 
   public CheckpointSubsystem(
       IncarnationContext context,
@@ -61,6 +63,13 @@ public final class CheckpointSubsystem {
         new LayerSweeper(storage.bucket, shards, storage.deletions, cluster.barrier, compactor);
     var verifier = new DamagedLayerVerifier(shards, layers, memory);
     var preloader = new IndexPreloader(layers, storage.indexes, shards, compactor, memory);
+
+    indexExchange = new IndexExchange(scope, storage.indexes, cluster.peers);
+    context
+        .registry()
+        .addPeerHandler(
+            PeerRequest.BodyCase.CELL_FILE_INDEXES,
+            (request, _) -> indexExchange.receiveIndexes(request.getCellFileIndexes()));
 
     lifecycle.runAfterJoin(scheduler::startTimers);
     lifecycle.runAfterJoin(compactor::startTimers);

@@ -4,6 +4,7 @@ import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.Membership;
+import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.PendingRecovery;
 import io.cellfleet.core.shard.keys.KeyIndex;
@@ -11,6 +12,7 @@ import io.cellfleet.core.shard.ownership.RouteTable;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.layer.LayerStore;
+import io.cellfleet.core.storage.layer.Layers;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import java.time.Duration;
@@ -29,6 +31,8 @@ final class ClaimPrefetcher {
 
   /** When most of the fleet has failed, the claims themselves use all of the store's capacity. */
   private static final int MAX_SHARD_COUNT = 24;
+
+  private static final long NEWEST_LAYER_BYTES = 4 << 20;
 
   private record PrefetchedRecord(
       String owner, CompletableFuture<Versioned<OwnershipRecord>> read) {}
@@ -99,16 +103,22 @@ final class ClaimPrefetcher {
             .read()
             .thenCompose(
                 record -> keys.preloadFilters(shard, record.value().getKeys().getRunsList()));
+    var _ = prefetched.read().thenAccept(record -> prefetchLayers(record.value()));
+  }
+
+  /** Of a shard that does not fit, only the newest layers have a large share of cells in use. */
+  private void prefetchLayers(OwnershipRecord record) {
     // A quarter of the memory remains for the recovery's result.
-    var _ =
-        prefetched
-            .read()
-            .thenAccept(record ->
-                record
-                    .value()
-                    .getLayersList()
-                    .reversed()
-                    .forEach(layer ->
-                        layers.prefetchRange(layer, shard.getHashRange(), maxBytes * 3 / 4)));
+    long maxLayerBytes = maxBytes * 3 / 4;
+    long remainingBytes =
+        Layers.sumBytes(record.getLayersList()) <= maxLayerBytes
+            ? maxLayerBytes
+            : NEWEST_LAYER_BYTES;
+    for (Layer layer : record.getLayersList().reversed()) {
+      remainingBytes -= LayerStore.countBytes(layer);
+      if (remainingBytes >= 0) {
+        layers.prefetchRange(layer, ShardId.of(record).getHashRange(), maxLayerBytes);
+      }
+    }
   }
 }

@@ -50,16 +50,16 @@ public final class IndexCache {
     heapBytes -= removed == null ? 0 : removed.heapBytes();
   }
 
-  @Nullable Layer findIndex(String key) {
+  public @Nullable Layer findIndex(String key) {
     Entry entry = entries.get(key);
     return entry == null ? null : entry.opened();
   }
 
-  void addIndex(Layer summary, Layer opened) {
-    removeIndex(summary.getKey());
+  public void addIndex(Layer opened) {
+    removeIndex(opened.getKey());
     long bytes =
-        BYTES_PER_FILE + summary.getIndexLength() + BYTES_PER_BLOCK * opened.getBlocksCount();
-    entries.put(summary.getKey(), new Entry(opened, bytes));
+        BYTES_PER_FILE + opened.getSerializedSize() + BYTES_PER_BLOCK * opened.getBlocksCount();
+    entries.put(opened.getKey(), new Entry(opened, bytes));
     heapBytes += bytes;
     while (heapBytes > maxBytes) {
       removeIndex(entries.firstEntry().getKey());

@@ -319,7 +319,7 @@ public final class LayerStore {
         .compute(() -> CellFileFormat.encodeFile(key, sorted, blockBytes))
         .thenCompose(encoded -> {
           Layer summary = encoded.summary();
-          indexes.addIndex(summary, encoded.opened());
+          indexes.addIndex(encoded.opened());
           return bucket.createUnique(key, encoded.body(), priority).thenApply(_ -> summary);
         });
   }
@@ -342,7 +342,7 @@ public final class LayerStore {
     return scope
         .compute(() -> CellFileFormat.decodeIndex(file.getKey(), indexFrame))
         .thenApply(opened -> {
-          indexes.addIndex(file, opened);
+          indexes.addIndex(opened);
           return opened;
         });
   }
