@@ -2,6 +2,7 @@ package io.cellfleet.bench.load;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cellfleet.bench.fleet.NodeAddress;
 import io.cellfleet.bench.fleet.Polling;
@@ -20,7 +21,9 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +53,9 @@ public final class LoadGenerator implements AutoCloseable {
 
   private static final long MAX_BACKLOG_US = 2_000_000;
 
+  /** Further writes of {@code byteCount} each, to one cell. */
+  public record Noise(double writeRate, int byteCount) {}
+
   private record Repeat(Request request, long dueUs) {}
 
   private final double writeFraction;
@@ -64,6 +70,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final AtomicReference<RequestCounts> currentCounts =
       new AtomicReference<>(new RequestCounts());
   private final double requestRate;
+  private final Supplier<Integer> noisyCellIndex;
   private final boolean hasCells;
   private final Thread thread;
   private volatile long nextScheduledUs;
@@ -72,7 +79,9 @@ public final class LoadGenerator implements AutoCloseable {
   private volatile @Nullable NodeAddress directTarget;
   private volatile @Nullable Throwable failure;
   private volatile boolean stopped;
+  private volatile @Nullable Noise noise;
   private long nextDirectUs;
+  private double nextNoiseUs;
 
   /** Starts the load. */
   public LoadGenerator(
@@ -85,6 +94,7 @@ public final class LoadGenerator implements AutoCloseable {
     writeFraction = workload.writeFraction();
     hotCellWriteFraction = writeFraction;
     requestRate = workload.sumRates() / partition.countSenders();
+    noisyCellIndex = Suppliers.memoize(() -> findNoisyCell(population, partition));
     hasCells = partition.hasCells();
     this.client = client;
     this.history = history;
@@ -103,6 +113,11 @@ public final class LoadGenerator implements AutoCloseable {
   /** Sets the share of commands for the cell that receives {@link Workload#hotCellRate}. */
   public void setHotCellWriteFraction(double fraction) {
     hotCellWriteFraction = fraction;
+  }
+
+  /** Null ends the noise. */
+  public void setNoise(@Nullable Noise noise) {
+    this.noise = noise;
   }
 
   public void setRateMultiplier(double multiplier) {
@@ -157,6 +172,7 @@ public final class LoadGenerator implements AutoCloseable {
         sendScheduledRequest(createRequest(arrival.cellIndex()), scheduledUs);
         sendDirectRequest(arrival.cellIndex(), scheduledUs);
         sendDueRepeat(scheduledUs);
+        sendDueNoise(scheduledUs);
       }
     }
   }
@@ -212,6 +228,33 @@ public final class LoadGenerator implements AutoCloseable {
       nextDirectUs = nowUs + DIRECT_INTERVAL_US;
       releasePermitAfter(client.sendDirectRequest(createRequest(cellIndex), target));
     }
+  }
+
+  private void sendDueNoise(long nowUs) {
+    Noise current = noise;
+    if (current == null) {
+      nextNoiseUs = nowUs;
+      return;
+    }
+    for (; nextNoiseUs < nowUs; nextNoiseUs += 1e6 / current.writeRate()) {
+      if (permits.tryAcquire()) {
+        Request write = requests.createDescription(noisyCellIndex.get(), current.byteCount());
+        releasePermitAfter(client.sendRequest(write, Origin.NOISE));
+      }
+    }
+  }
+
+  /** Searches from the middle, because the load's hottest cells are at both ends. */
+  private static int findNoisyCell(CellPopulation population, Partition partition) {
+    int cellCount = population.getCellCount();
+    return IntStream.range(0, cellCount)
+        .map(offset -> (cellCount / 2 + offset) % cellCount)
+        .filter(index ->
+            partition.containsCell(index) && population.getType(index) == CellType.INVENTORY)
+        .findFirst()
+        .orElseThrow(() ->
+            new IllegalStateException(
+                "The step noisy needs an inventory among cells=" + cellCount));
   }
 
   private void sendDueRepeat(long nowUs) {

@@ -39,12 +39,18 @@ final class RequestFactory {
   }
 
   Request createPreloadCommand(int cellIndex, int entryIndex) {
-    String text =
-        generateText(
-            random, population.getSizeBytes(cellIndex) / population.getEntryCount(cellIndex));
+    int byteCount = population.getSizeBytes(cellIndex) / population.getEntryCount(cellIndex);
     return population.getType(cellIndex) == CellType.INVENTORY
-        ? createCommand(cellIndex, "setDescription", Json.createObject().put("description", text))
-        : createInsertion(cellIndex, "p" + entryIndex, text);
+        ? createDescription(cellIndex, byteCount)
+        : createInsertion(cellIndex, "p" + entryIndex, generateText(random, byteCount));
+  }
+
+  /** Replaces the description of an inventory. */
+  Request createDescription(int cellIndex, int byteCount) {
+    return createCommand(
+        cellIndex,
+        "setDescription",
+        Json.createObject().put("description", generateText(random, byteCount)));
   }
 
   Request createWrite(int cellIndex) {

@@ -23,7 +23,7 @@ import java.util.function.Function;
 public final class ScenarioParser {
   /** The syntax of every step. */
   public static final String SYNTAX =
-      "warmup:TIME, steady:TIME, rate:FACTOR:TIME, find-peak:FACTOR:TIME, deploy[:NODES[:BATCH]][+FAULT@TIME...], surge[:COUNT], add:NODES[:TIME], remove:NODES[:TIME], kill[:NODES[:DOWNTIME]], terminate[:NODES], pause:TIME[:NODES], lose:TIME[:NODES], stutter:TIME[:NODES], cut:TIME[:NODES], cut-peers:TIME[:NODES], cut-link:TIME[:NODES], isolate:TIME[:NODES], delay:TIME[:NODES], kill-writer[:DOWNTIME], FAULT-writer:TIME, outage:TIME, errors:SHARE:TIME, lost-responses:SHARE:TIME, backup[:BUCKET], observe:NAME:TIME, observe-deploy[:TIMEOUT[:NODE_TIMEOUT]], observe-restart[:TIMEOUT]";
+      "warmup:TIME, steady:TIME, rate:FACTOR:TIME, noisy:RATE:BYTES:TIME, contend:THREADS:STEP, find-peak:FACTOR:TIME, deploy[:NODES[:BATCH]][+FAULT@TIME...], surge[:COUNT], add:NODES[:TIME], remove:NODES[:TIME], kill[:NODES[:DOWNTIME]], terminate[:NODES], pause:TIME[:NODES], lose:TIME[:NODES], stutter:TIME[:NODES], cut:TIME[:NODES], cut-peers:TIME[:NODES], cut-link:TIME[:NODES], isolate:TIME[:NODES], delay:TIME[:NODES], kill-writer[:DOWNTIME], FAULT-writer:TIME, outage:TIME, errors:SHARE:TIME, lost-responses:SHARE:TIME, backup[:BUCKET], observe:NAME:TIME, observe-deploy[:TIMEOUT[:NODE_TIMEOUT]], observe-restart[:TIMEOUT]";
 
   private final Queue<String> tokens;
   private final Function<String, Duration> durationParser;
@@ -87,11 +87,11 @@ public final class ScenarioParser {
   }
 
   private static void requireSupport(Step step, FleetOptions fleet) {
-    Step.Action action = step.action();
+    Step.Action action = step.unwrapAction();
     switch (fleet) {
       case FleetOptions.Remote remote -> {
         checkArgument(
-            !(action instanceof Step.ProcessAction || action instanceof Step.FindPeak),
+            !(step.action() instanceof Step.ProcessAction || action instanceof Step.FindPeak),
             "it needs a local fleet, without --node-urls");
         checkArgument(
             !(action instanceof Step.StoreFault || action instanceof Step.Backup)
@@ -126,6 +126,10 @@ public final class ScenarioParser {
     return switch (name) {
       case "warmup", "steady" -> new Step.Load(1, parseDuration(""));
       case "rate" -> new Step.Load(parseNumber(1_000), parseDuration(""));
+      case "noisy" ->
+          new Step.NoisyCell(
+              parseNumber(100_000), (int) Math.ceil(parseNumber(1 << 20)), parseDuration(""));
+      case "contend" -> parseContention();
       case "find-peak" -> new Step.FindPeak(parseNumber(1_000), parseDuration(""));
       case "deploy" -> new Step.Deploy(parseNodeCount("all"), parseNodeCount("1"), List.of());
       case "surge" -> new Step.Surge(parseNodeCount("4"));
@@ -142,6 +146,17 @@ public final class ScenarioParser {
       case "observe-restart" -> new Step.ObserveRestart(parseDuration("30m"));
       default -> parseNodeFault(name);
     };
+  }
+
+  private Step.Contention parseContention() {
+    int threadCount = (int) Math.ceil(parseNumber(1_000));
+    if (!tokens.isEmpty()
+        && parseAction() instanceof Step.ControlledAction action
+        && !(action instanceof Step.Contention)) {
+      return new Step.Contention(threadCount, action);
+    }
+    throw new IllegalArgumentException(
+        "expected a step that bench performs, as in contend:6:deploy");
   }
 
   private Step.NodeFault parseNodeFault(String name) {

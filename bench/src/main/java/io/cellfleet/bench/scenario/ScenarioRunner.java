@@ -158,6 +158,16 @@ public final class ScenarioRunner {
         Thread.sleep(duration);
         load.setRateMultiplier(1);
       }
+      case Step.NoisyCell(double writeRate, int byteCount, Duration duration) -> {
+        load.setNoise(new LoadGenerator.Noise(writeRate, byteCount));
+        Thread.sleep(duration);
+        load.setNoise(null);
+      }
+      case Step.Contention(int threadCount, Step.ControlledAction contended) -> {
+        try (var _ = new BusyThreads(threadCount)) {
+          runAction(contended);
+        }
+      }
       case Step.Deploy deploy -> runDeploy(deploy);
       case Step.Backup(String bucketPath) ->
           fleet.getStore().runBackup(bucketPath, markerDirectory.resolve("backup.log"));

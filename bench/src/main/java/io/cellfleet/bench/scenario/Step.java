@@ -9,7 +9,7 @@ import java.util.Map;
 public record Step(String text, Action action) {
   /** Returns the step's highest rate, as a multiple of the workload's. */
   public double getMaxRateMultiplier() {
-    return switch (action) {
+    return switch (unwrapAction()) {
       case Load load -> load.rateMultiplier();
       case FindPeak _ -> Double.POSITIVE_INFINITY;
       default -> 1;
@@ -22,12 +22,17 @@ public record Step(String text, Action action) {
   }
 
   List<FaultKind> listFaultKinds() {
-    return switch (action) {
+    return switch (unwrapAction()) {
       case NodeFault fault -> List.of(fault.kind());
       case Deploy deploy ->
           deploy.faults().stream().map(scheduled -> scheduled.fault().kind()).toList();
       default -> List.of();
     };
+  }
+
+  /** Returns the action without its {@link Contention}. */
+  Action unwrapAction() {
+    return action instanceof Contention contention ? contention.action() : action;
   }
 
   /** What a step does. A node count above the fleet's size means all nodes. */
@@ -51,6 +56,13 @@ public record Step(String text, Action action) {
   }
 
   record Load(double rateMultiplier, Duration duration) implements ControlledAction {}
+
+  /** One cell gets {@code writeRate} further writes per second, of {@code byteCount} each. */
+  record NoisyCell(double writeRate, int byteCount, Duration duration)
+      implements ControlledAction {}
+
+  /** Busy threads compete with the fleet for its machine's CPU time during {@code action}. */
+  record Contention(int threadCount, ControlledAction action) implements ProcessAction {}
 
   record FindPeak(double initialMultiplier, Duration stageDuration) implements Action {}
 

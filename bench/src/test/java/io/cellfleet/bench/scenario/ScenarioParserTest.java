@@ -76,6 +76,19 @@ class ScenarioParserTest {
     assertThat(steps).extracting(Step::needsRelay).containsExactly(true, false);
   }
 
+  @Test
+  void parsesNoiseAndContention() {
+    List<Step> steps =
+        parseScenario("noisy:400:30000:20s,contend:6:isolate:5s,contend:2:rate:3:1s", LOCAL);
+
+    assertThat(steps.getFirst().action())
+        .isEqualTo(new Step.NoisyCell(400, 30_000, Duration.ofSeconds(20)));
+    assertThat(steps.getLast().action())
+        .isEqualTo(new Step.Contention(2, new Step.Load(3, Duration.ofSeconds(1))));
+    assertThat(steps.getLast().getMaxRateMultiplier()).isEqualTo(3);
+    assertThat(steps).extracting(Step::needsRelay).containsExactly(false, true, false);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -91,6 +104,9 @@ class ScenarioParserTest {
         "observe:../name:5s",
         "errors:30:5s",
         "rate:nan:5s",
+        "noisy:400:5s",
+        "contend:6",
+        "contend:6:find-peak:1:5s",
         "observe-deploy"
       })
   void namesInvalidStep(String step) {
