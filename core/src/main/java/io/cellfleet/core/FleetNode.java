@@ -21,6 +21,7 @@ import io.cellfleet.core.cell.wakeup.FailingWorkCollector;
 import io.cellfleet.core.cluster.health.RejoinBackoff;
 import io.cellfleet.core.cluster.membership.ApplicationCheck;
 import io.cellfleet.core.operations.backup.BackupRequestStore;
+import io.cellfleet.core.operations.history.ChangeFeed;
 import io.cellfleet.core.operations.rollout.GateDecision;
 import io.cellfleet.core.operations.rollout.GateQuery;
 import io.cellfleet.core.operations.rollout.RolloutObject;
@@ -85,6 +86,7 @@ public final class FleetNode implements Node {
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final RolloutObjectStore rolloutStore;
+  private final ChangeFeed changeFeed;
   private @Nullable SuccessionCheck successionCheck;
   private @Nullable Incarnation incarnation;
 
@@ -117,6 +119,8 @@ public final class FleetNode implements Node {
     this.rejoinBackoff = new RejoinBackoff(scope);
     this.rolloutStore =
         new RolloutObjectStore(new Bucket(scope, environment.store(), clock, counters));
+    this.changeFeed =
+        new ChangeFeed(scope, new Bucket(scope, environment.store(), clock, counters));
   }
 
   /**
@@ -309,6 +313,11 @@ public final class FleetNode implements Node {
     return incarnation == null
         ? completedFuture(Optional.empty())
         : scope.limitWait(rolloutStore.writeObject(update), FLEET_QUERY_TIMEOUT, Optional.empty());
+  }
+
+  @Override
+  public Optional<ChangeFeed> findChangeFeed() {
+    return Optional.of(changeFeed);
   }
 
   @Override

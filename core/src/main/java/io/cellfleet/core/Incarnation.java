@@ -15,6 +15,7 @@ import io.cellfleet.core.cluster.membership.Releases;
 import io.cellfleet.core.log.LogHost;
 import io.cellfleet.core.log.LogSubsystem;
 import io.cellfleet.core.operations.backup.BackupSubsystem;
+import io.cellfleet.core.operations.history.HistorySubsystem;
 import io.cellfleet.core.operations.placement.PlacementSubsystem;
 import io.cellfleet.core.operations.rollout.RolloutSubsystem;
 import io.cellfleet.core.operations.version.VersionSubsystem;
@@ -108,6 +109,7 @@ final class Incarnation {
             context, initialLease, cluster, ownership, activity, log, shardState, recovery);
     version = new VersionSubsystem(context, storage, cluster, ownership, log, recovery);
     BackupSubsystem.register(context, storage, cells);
+    HistorySubsystem.register(context, storage, cluster);
 
     exchangeFleetId(identity, cluster.membership, context.registry());
     join = new JoinSequence(context, identity, storage, cluster, ownership, log, recovery);

@@ -70,7 +70,11 @@ final class JoinSequence {
     Membership membership = cluster.membership;
     return lease
         .acquireLease()
-        .thenCompose(_ -> storage.leases.listIncarnations(Priority.OWNERSHIP))
+        .thenCompose(_ ->
+            storage
+                .leases
+                .listIncarnations(Priority.OWNERSHIP)
+                .thenCombine(log.archiver.followSettings(), (incarnations, _) -> incarnations))
         .thenCompose(cluster.discovery::discoverIncarnations)
         .thenCompose(_ -> cluster.statuses.startExchanging())
         .thenCompose(_ ->

@@ -5,6 +5,7 @@ import io.cellfleet.core.cell.routing.ClientRequest;
 import io.cellfleet.core.cell.routing.ClientResponse;
 import io.cellfleet.core.cell.subscription.Subscriber;
 import io.cellfleet.core.cell.subscription.Subscription;
+import io.cellfleet.core.operations.history.ChangeFeed;
 import io.cellfleet.core.operations.rollout.GateDecision;
 import io.cellfleet.core.operations.rollout.GateQuery;
 import io.cellfleet.core.operations.rollout.RolloutObject;
@@ -138,6 +139,11 @@ public interface Node {
    */
   default CompletableFuture<Optional<RolloutObject>> writeRolloutObject(RolloutObject update) {
     return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  /** Returns the access to the bucket's history, if this node has a bucket. */
+  default Optional<ChangeFeed> findChangeFeed() {
+    return Optional.empty();
   }
 
   NodeReport getReport();

@@ -7,6 +7,7 @@ import com.google.protobuf.CodedInputStream;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.lifecycle.IncarnationContext;
 import io.cellfleet.core.base.lifecycle.Registry;
+import io.cellfleet.core.base.time.EpochClock;
 import io.cellfleet.core.cluster.membership.PeerAuthorizer;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.PeerResponse;
@@ -23,6 +24,7 @@ final class PeerRequestDispatcher {
   private final TaskScope scope;
   private final String incarnation;
   private final Registry registry;
+  private final EpochClock epochClock;
   private final PeerAuthorizer authorizer;
   private final Map<Long, CompletableFuture<ByteString>> pendingResponses = new LinkedHashMap<>();
   private long requestCount;
@@ -31,6 +33,7 @@ final class PeerRequestDispatcher {
     scope = context.scope();
     incarnation = context.incarnation();
     registry = context.registry();
+    epochClock = context.clock().getEpochClock();
     this.authorizer = authorizer;
   }
 
@@ -47,9 +50,14 @@ final class PeerRequestDispatcher {
             .thenCompose(request -> dispatchIfAuthorized(request, waitedNanos))
             .thenAccept(body -> {
               pendingResponses.keySet().remove(requestNumber);
-              response.complete(body.build().toByteString());
+              response.complete(addEpoch(body).build().toByteString());
             }));
     return response;
+  }
+
+  /** Only a forwarded request's answer can cause a change. A relayed one has its owner's epoch. */
+  private PeerResponse.Builder addEpoch(PeerResponse.Builder body) {
+    return body.hasForward() && body.getEpoch() == 0 ? body.setEpoch(epochClock.getEpoch()) : body;
   }
 
   /** Answers every request in progress without a body, which leaves its outcome unknown. */
@@ -63,10 +71,13 @@ final class PeerRequestDispatcher {
         request.getReceiver().equals(incarnation)
             ? authorizer.authorizeRequest(request)
             : completedFuture(false);
-    return authorization.thenCompose(authorized ->
-        authorized
-            ? registry.handlePeerRequest(request, waitedNanos)
-            : completedFuture(PeerResponse.newBuilder()));
+    return authorization.thenCompose(authorized -> {
+      if (!authorized) {
+        return completedFuture(PeerResponse.newBuilder());
+      }
+      epochClock.advanceTo(request.getEpoch());
+      return registry.handlePeerRequest(request, waitedNanos);
+    });
   }
 
   /** The result shares {@code bytes}, so the event loop does not copy the state in a handoff. */

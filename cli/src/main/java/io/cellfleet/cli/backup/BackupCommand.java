@@ -2,6 +2,7 @@ package io.cellfleet.cli.backup;
 
 import com.google.common.base.Stopwatch;
 import io.cellfleet.cli.converter.ByteSizeConverter;
+import io.cellfleet.cli.converter.InstantConverter;
 import io.cellfleet.cli.inspection.BucketConnection;
 import io.cellfleet.cli.inspection.BucketOptions;
 import io.cellfleet.cli.operator.Output;
@@ -15,6 +16,8 @@ import io.cellfleet.server.s3.AwsSettings;
 import io.cellfleet.server.s3.BucketLocation;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +62,15 @@ public final class BackupCommand implements Runnable {
           "Replaces the copy that an earlier backup with this option has written to --to, and"
               + " copies only the files that have changed since then.")
   private boolean isIncremental;
+
+  @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      converter = InstantConverter.class,
+      description =
+          "Copies the state at this past time, such as 2027-01-10T14:05:00Z, from the fleet's"
+              + " history. That pauses nothing.")
+  private @Nullable Instant time;
 
   @Option(
       names = "--to-endpoint",
@@ -107,7 +119,12 @@ public final class BackupCommand implements Runnable {
           "Determining a consistent state of %s.".formatted(connection.getLocation()));
       Backup.Progress result =
           connection.copyFleet(
-              targetStore, location, maxBytesPerSecond, isIncremental, this::printProgress);
+              targetStore,
+              location,
+              maxBytesPerSecond,
+              isIncremental,
+              Optional.ofNullable(time),
+              this::printProgress);
       long durationMs = stopwatch.elapsed().toMillis();
       output.printResult(
           new BackupResult(

@@ -68,6 +68,7 @@ final class CellRestorer implements RestoreRun.Listener {
       printSummary();
       checkPendingMessages();
     } else if (fleetFinalized) {
+      buckets.checkLaterEffects(plan, /* awaitPresent= */ false);
       restoreWithLocks();
       printSummary();
     } else {
@@ -84,6 +85,7 @@ final class CellRestorer implements RestoreRun.Listener {
 
   private void checkPendingMessages() {
     plan.checkBoundary();
+    buckets.checkLaterEffects(plan, /* awaitPresent= */ false);
     if (!fleetFinalized) {
       plan.checkNoResends();
     }
@@ -144,6 +146,7 @@ final class CellRestorer implements RestoreRun.Listener {
 
   @Override
   public void onLocked(int cellCount) {
+    buckets.checkLaterEffects(plan, /* awaitPresent= */ true);
     client.importSchema(backupSchema);
     output.printProgress("Locked %d cells.".formatted(cellCount));
   }

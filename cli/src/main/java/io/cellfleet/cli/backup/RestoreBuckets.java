@@ -4,7 +4,9 @@ import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.inspection.BucketConnection;
 import io.cellfleet.cli.inspection.BucketOptions;
 import io.cellfleet.cli.inspection.CellSelection;
+import io.cellfleet.cli.inspection.PastCells;
 import io.cellfleet.cli.inspection.SelectionMatches;
+import io.cellfleet.core.operations.restore.LaterEffects;
 import io.cellfleet.core.operations.restore.RestoreOptions;
 import io.cellfleet.core.operations.restore.RestorePlan;
 import io.cellfleet.core.proto.RecordedSchema;
@@ -19,9 +21,32 @@ import java.util.function.BiConsumer;
 /**
  * What {@code restore} reads directly from the backup and, with {@code --delete-newer}, from the
  * fleet's bucket.
+ *
+ * @param pastCells with {@code --at}, replaces the cells of {@code backup}
  */
 record RestoreBuckets(
-    CellSelection selection, BucketOptions backup, Optional<BucketOptions> fleet) {
+    CellSelection selection,
+    BucketOptions backup,
+    Optional<PastCells> pastCells,
+    Optional<BucketOptions> fleet)
+    implements AutoCloseable {
+  @Override
+  public void close() {
+    pastCells.ifPresent(PastCells::close);
+  }
+
+  /**
+   * With {@code --at}, fails if messages or tasks since then have had effects outside the
+   * selection. Each call checks the changes that no earlier call has.
+   */
+  void checkLaterEffects(RestorePlan plan, boolean awaitPresent) {
+    if (pastCells.isPresent() && !plan.getOptions().allowExternalEffects()) {
+      var effects = new LaterEffects(plan);
+      pastCells.get().scanLaterChanges(awaitPresent, effects::addChange);
+      effects.checkEffects();
+    }
+  }
+
   /** Omits the members of cell types that are not restored, which the fleet need not have. */
   RecordedSchema readBackupSchema() {
     try (BucketConnection connection = backup.openConnection()) {
@@ -56,6 +81,10 @@ record RestoreBuckets(
   }
 
   private void scanBackup(boolean allCells, BiConsumer<CellId, CellState> handler) {
+    if (pastCells.isPresent()) {
+      pastCells.get().scanCells(handler);
+      return;
+    }
     selection.scanRanges(
         backup,
         allCells,
@@ -63,7 +92,7 @@ record RestoreBuckets(
           if (owner.isPresent()) {
             throw new CommandException(
                 "nodes have run on --from, so its cells need not be consistent with each other;"
-                    + " restore from a backup of it");
+                    + " restore from a backup of it, or pass --at");
           }
           cells.forEach(handler);
           return true;

@@ -3,8 +3,10 @@ package io.cellfleet.cli.backup;
 import com.google.common.base.Throwables;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.converter.AdminUrlConverter;
+import io.cellfleet.cli.converter.InstantConverter;
 import io.cellfleet.cli.inspection.BucketOptions;
 import io.cellfleet.cli.inspection.CellSelection;
+import io.cellfleet.cli.inspection.PastCells;
 import io.cellfleet.cli.operator.OperatorOptions;
 import io.cellfleet.cli.operator.Output;
 import io.cellfleet.core.base.async.Futures;
@@ -14,6 +16,7 @@ import io.cellfleet.core.operations.restore.RestoreOptions;
 import io.cellfleet.core.operations.restore.RestoreRecordWriter;
 import java.net.URI;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
@@ -28,7 +31,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "restore",
     description = {
-      "Gives cells of a running fleet the state, alarms and pending messages that they have in a backup.",
+      "Gives cells of a running fleet the state, alarms and pending messages that they have in a backup, or had at a past time.",
       "The cells answer 503 meanwhile. An interrupted restore leaves them locked until it is repeated or aborted."
     })
 public final class RestoreCommand implements Runnable {
@@ -38,8 +41,19 @@ public final class RestoreCommand implements Runnable {
   @Option(names = "--all", description = "Restore every cell.")
   private boolean all;
 
-  @Option(names = "--from", paramLabel = "s3://NAME[/PREFIX]", description = "The backup.")
+  @Option(
+      names = "--from",
+      paramLabel = "s3://NAME[/PREFIX]",
+      description = "The backup, or with --at the fleet's bucket.")
   private @Nullable String source;
+
+  @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      converter = InstantConverter.class,
+      description =
+          "Restore this past time, such as 2027-01-10T14:05:00Z, from the history in --from.")
+  private @Nullable Instant time;
 
   @Option(names = "--endpoint", paramLabel = "URL", description = "The endpoint of --from.")
   private @Nullable URI endpoint;
@@ -60,7 +74,7 @@ public final class RestoreCommand implements Runnable {
 
   @Option(
       names = "--delete-newer",
-      description = "Also delete the matching cells that the backup lacks. Needs --bucket.")
+      description = "Also delete the matching cells that the backup lacks. Needs --bucket or --at.")
   private boolean deleteNewer;
 
   @Option(
@@ -128,22 +142,26 @@ public final class RestoreCommand implements Runnable {
     checkUsage(
         all == selection.isUnrestricted(),
         "choose cells either with --all, or with TYPE/ID, --type or --id-prefix");
-    checkUsage(!deleteNewer || bucket != null, "--delete-newer needs the fleet's --bucket");
+    String fleetBucket = bucket == null && time != null ? source : bucket;
+    checkUsage(!deleteNewer || fleetBucket != null, "--delete-newer needs the fleet's --bucket");
     URI fleetEndpoint = bucketEndpoint == null ? endpoint : bucketEndpoint;
-    var buckets =
-        new RestoreBuckets(
-            selection,
-            BucketOptions.of(source, endpoint, options.getTrust()),
-            Optional.ofNullable(bucket)
-                .map(url -> BucketOptions.of(url, fleetEndpoint, options.getTrust())));
+    BucketOptions backup = BucketOptions.of(source, endpoint, options.getTrust());
     var restoreOptions =
         new RestoreOptions(
-            source,
+            time == null ? source : source + " --at " + time,
             selection.createCellFilter(),
             all ? "--all" : selection.formatArguments(),
             deleteNewer,
             allowExternalEffects);
-    new CellRestorer(createClient(), buckets, restoreOptions, output, dryRun).restoreCells();
+    try (var buckets =
+        new RestoreBuckets(
+            selection,
+            backup,
+            Optional.ofNullable(time).map(pastTime -> new PastCells(backup, pastTime)),
+            Optional.ofNullable(fleetBucket)
+                .map(url -> BucketOptions.of(url, fleetEndpoint, options.getTrust())))) {
+      new CellRestorer(createClient(), buckets, restoreOptions, output, dryRun).restoreCells();
+    }
   }
 
   private RestoreClient createClient() {

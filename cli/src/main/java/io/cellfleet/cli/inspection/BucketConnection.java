@@ -35,6 +35,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.net.URI;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -108,6 +109,7 @@ public final class BucketConnection implements AutoCloseable {
       BucketLocation targetLocation,
       long maxBytesPerSecond,
       boolean isIncremental,
+      Optional<Instant> time,
       Consumer<Backup.Progress> progressListener) {
     return callOnLoop(() -> {
       var pacer = new Pacer(scope, MAX_BACKUP_REQUEST_RATE);
@@ -118,7 +120,7 @@ public final class BucketConnection implements AutoCloseable {
               createBucket(paceRequests(target, pacer), targetLocation),
               maxBytesPerSecond,
               progressListener);
-      return isIncremental ? backup.updateCopy(location.toString()) : backup.copyFleet();
+      return isIncremental ? backup.updateCopy(location.toString(), time) : backup.copyFleet(time);
     });
   }
 

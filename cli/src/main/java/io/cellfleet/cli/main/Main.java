@@ -14,8 +14,10 @@ import io.cellfleet.cli.bulk.ImportCommand;
 import io.cellfleet.cli.converter.DurationConverter;
 import io.cellfleet.cli.converter.SocketAddressConverter;
 import io.cellfleet.cli.dev.DevCommand;
+import io.cellfleet.cli.inspection.ChangesCommand;
 import io.cellfleet.cli.inspection.DoctorCommand;
 import io.cellfleet.cli.inspection.ExportCommand;
+import io.cellfleet.cli.inspection.HistoryCommand;
 import io.cellfleet.cli.inspection.InitCommand;
 import io.cellfleet.cli.inspection.InspectCommand;
 import io.cellfleet.cli.inspection.SettingsCommand;
@@ -72,6 +74,8 @@ public final class Main {
           SettingsCommand.class,
           PendingCommand.class,
           TasksCommand.class,
+          HistoryCommand.class,
+          ChangesCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           ExportCommand.class,

@@ -68,7 +68,12 @@ public final class ClusterSubsystem {
     membership.addStatusListener(status -> challenger.addToken(status.getBucketToken()));
     peers =
         new PeerClient(
-            scope, context.environment().transport(), membership, challenger, address.secret());
+            scope,
+            context.environment().transport(),
+            membership,
+            challenger,
+            address.secret(),
+            context.clock().getEpochClock());
 
     statuses =
         new StatusExchange(

@@ -1,5 +1,7 @@
 package io.cellfleet.core.log;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.cellfleet.core.base.async.CoalescingTask;
 import io.cellfleet.core.base.async.Counters;
 import io.cellfleet.core.base.async.TaskScope;
@@ -34,6 +36,7 @@ public final class CommitLog {
   private final LogSelector selector;
   private final BatchSender sender;
   private final RollUpWriter rollUps;
+  private final RecordArchiver archiver;
   private final Counters counters;
   private final CoalescingTask sendTask;
   private final Watermark committedSequence = new Watermark();
@@ -59,11 +62,13 @@ public final class CommitLog {
       LogSelector selector,
       BatchSender sender,
       RollUpWriter rollUps,
+      RecordArchiver archiver,
       Counters counters) {
     this.scope = scope;
     this.selector = selector;
     this.sender = sender;
     this.rollUps = rollUps;
+    this.archiver = archiver;
     this.counters = counters;
     this.sendTask = new CoalescingTask(scope, selector::getBatchInterval, this::sendNextBatch);
     this.unsentRecords = LogBatch.newBuilder().setIncarnation(incarnation);
@@ -71,7 +76,7 @@ public final class CommitLog {
 
   /** Gives {@code record} the next sequence number and returns that number. */
   public long appendRecord(LogRecord.Builder record) {
-    LogRecord numbered = record.setSequence(++appendedSequence).build();
+    LogRecord numbered = archiver.addRecord(record.setSequence(++appendedSequence));
     unsentRecords.addRecords(numbered);
     pendingBytes += numbered.getSerializedSize();
     volume.addRecord(numbered);
@@ -98,6 +103,14 @@ public final class CommitLog {
   /** Completes once the appended record with {@code sequence} is committed. */
   public CompletableFuture<Void> awaitCommit(long sequence) {
     return sequence > sentSequence ? unsentCommit : committedSequence.awaitValue(sequence);
+  }
+
+  /**
+   * Completes once the records so far may be passed to another owner in an ownership record. While
+   * history is on, they must be committed first, or a crash could leave them out of the history.
+   */
+  public CompletableFuture<Void> awaitTransferable() {
+    return archiver.isArchiving() ? awaitCommit(appendedSequence) : completedFuture(null);
   }
 
   public long getCommittedSequence() {

@@ -23,6 +23,7 @@ import java.util.function.LongSupplier;
 /** The commit path: an incarnation's sequence of records, and the logs that it writes and uses. */
 public final class LogSubsystem {
   public final RollUpWriter rollUps;
+  public final RecordArchiver archiver;
   public final LogHost host;
   public final LogClient client;
   public final LogSelector selector;
@@ -45,6 +46,7 @@ public final class LogSubsystem {
     Bucket bucket = storage.bucket;
     LeaseKeeper lease = storage.lease;
     Membership membership = cluster.membership;
+    archiver = new RecordArchiver(scope, storage, this::awaitCommit);
     rollUps =
         new RollUpWriter(
             scope,
@@ -52,7 +54,10 @@ public final class LogSubsystem {
             lease,
             new RecordObjects(scope, bucket, storage.deletions, context.incarnation()),
             membership,
-            firstUncheckpointedSequence);
+            () ->
+                Math.min(
+                    firstUncheckpointedSequence.getAsLong(),
+                    archiver.getFirstUnarchivedSequence()));
     var election =
         new WriterElection(context.config(), context.clock(), membership, cluster.statuses);
     host =
@@ -70,18 +75,24 @@ public final class LogSubsystem {
     selector = new LogSelector(scope, lease, membership, election, client, lifecycle::isReady);
     var batchSender = new BatchSender(scope, bucket, lease, selector, client, counters);
     commitLog =
-        new CommitLog(scope, context.incarnation(), selector, batchSender, rollUps, counters);
+        new CommitLog(
+            scope, context.incarnation(), selector, batchSender, rollUps, archiver, counters);
     barrier = new LogBarrier(scope, commitLog, cluster.barrier);
     sealedLogs = new SealedLogs(scope, bucket, storage.leases, membership, cluster.peers);
 
     lifecycle.runAfterJoin(rollUps::startTimers);
     lifecycle.runAfterJoin(host::startTimers);
+    lifecycle.addRetirementCondition(() -> archiver.getFirstUnarchivedSequence() == Long.MAX_VALUE);
 
     Registry registry = context.registry();
     addPeerHandlers(registry);
     registry.addStatusFields(status -> status.setLogBytesPerSecond(selector.getBytesPerSecond()));
     registry.addGauge("uncommitted_bytes", commitLog::getPendingBytes);
     registry.addGauge("commit_lag_milliseconds", () -> commitLog.getCommitLag().toMillis());
+  }
+
+  private CompletableFuture<Void> awaitCommit(long sequence) {
+    return commitLog.awaitCommit(sequence);
   }
 
   private void addPeerHandlers(Registry registry) {

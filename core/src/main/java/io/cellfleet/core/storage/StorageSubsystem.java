@@ -9,6 +9,7 @@ import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.DeletionQueue;
+import io.cellfleet.core.storage.history.RetainedFiles;
 import io.cellfleet.core.storage.layer.IndexCache;
 import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
@@ -42,6 +43,9 @@ public final class StorageSubsystem {
     lease = new LeaseKeeper(scope, leases, initialLease, lifecycle::endIncarnation);
     deletions = new DeletionQueue(scope, context.clock(), bucket);
     settings = new SettingsPoller(scope, new SettingsStore(scope, bucket));
+    deletions.setLayerFilter(
+        new RetainedFiles(scope, bucket, settings, deletions::enqueueUnreferenced)
+            ::requestDeletion);
 
     lifecycle.runAfterJoin(deletions::startTimers);
     lifecycle.runAfterJoin(settings::startTimers);

@@ -110,6 +110,7 @@ public final class AdminApi implements HttpApi {
               body -> createEndpoint(node -> RolloutEndpoint.writeObject(node, body)).serve(body);
       case PendingWorkEndpoint.PATH ->
           createEndpoint(node -> PendingWorkEndpoint.listEntries(node, scheduler));
+      case HistoryEndpoint.STATUS_PATH -> createEndpoint(HistoryEndpoint::describeHistory);
       case CellLookupEndpoint.PATH -> routeCellLookup(target.query());
       case "/v1/fleet/rollout-gate" -> routeRolloutGate(target.query());
       default ->

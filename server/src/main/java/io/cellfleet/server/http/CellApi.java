@@ -35,6 +35,7 @@ public final class CellApi implements HttpApi {
   private final BearerToken token;
   private final List<String> corsOrigins;
   private final RoutesEndpoint routes;
+  private final HistoryEndpoint history;
   private final MethodRouter methods;
 
   public CellApi(
@@ -52,6 +53,7 @@ public final class CellApi implements HttpApi {
     this.token = token;
     this.corsOrigins = cors.listOrigins();
     this.routes = new RoutesEndpoint(node);
+    this.history = new HistoryEndpoint(node, scheduler);
     this.methods =
         new MethodRouter(
             node,
@@ -93,6 +95,9 @@ public final class CellApi implements HttpApi {
           request,
           target,
           (Route.Endpoint) _ -> routes.listRoutes(target).thenCompose(this::encodeInBackground));
+    }
+    if (target.path().equals(HistoryEndpoint.FEED_PATH)) {
+      return routeGet(request, target, history.findFeedRoute(target.query()));
     }
     if (target.path().equals("/v1/openapi.json")) {
       return routeGet(request, target, (Route.Endpoint) _ -> encodeInBackground(openApiJson));

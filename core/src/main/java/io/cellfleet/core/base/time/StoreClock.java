@@ -68,6 +68,8 @@ public final class StoreClock {
   private long dateSeconds;
   private int ticksBelowDate;
 
+  private final EpochClock epochClock = new EpochClock();
+
   public StoreClock(TaskScope scope) {
     this.scope = scope;
     this.responseReading = readLocalClocks();
@@ -97,6 +99,11 @@ public final class StoreClock {
         ? getEarliestStoreSeconds()
         : Math.min(
             getEarliestStoreSeconds(), getMedianAt(scope.readNanos() / 1_000).getLastWholeSecond());
+  }
+
+  /** Returns the process's logical clock, which this clock never advances by itself. */
+  public EpochClock getEpochClock() {
+    return epochClock;
   }
 
   /** Returns a time that has passed by the headers alone. */

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.time.EpochClock;
 import io.cellfleet.core.proto.BucketChallenge;
 import io.cellfleet.core.proto.HeartbeatRequest;
 import io.cellfleet.core.proto.Lease;
@@ -50,6 +51,7 @@ public final class PeerClient {
   private final Membership membership;
   private final BucketChallenger challenger;
   private final ByteString ownSecret;
+  private final EpochClock epochClock;
   private final LinkMonitor links;
   private final Map<String, CompletableFuture<PeerResult>> proofRequests = new HashMap<>();
 
@@ -58,7 +60,9 @@ public final class PeerClient {
       PeerTransport transport,
       Membership membership,
       BucketChallenger challenger,
-      ByteString ownSecret) {
+      ByteString ownSecret,
+      EpochClock epochClock) {
+    this.epochClock = epochClock;
     this.challenger = challenger;
     this.scope = scope;
     this.transport = transport;
@@ -146,6 +150,7 @@ public final class PeerClient {
     return request
         .setSender(membership.getOwnIncarnation())
         .setReceiver(target.getIncarnation())
+        .setEpoch(epochClock.getEpoch())
         .build();
   }
 
@@ -163,7 +168,12 @@ public final class PeerClient {
   }
 
   private CompletableFuture<Reply> sendCall(Member target, PeerCall call) {
-    return sendOnPath(target, target.link.getRelay(), call).thenApply(PeerClient::toReply);
+    return sendOnPath(target, target.link.getRelay(), call)
+        .thenApply(result -> {
+          Reply reply = toReply(result);
+          epochClock.advanceTo(reply.response().getEpoch());
+          return reply;
+        });
   }
 
   private static Reply toReply(PeerResult result) {

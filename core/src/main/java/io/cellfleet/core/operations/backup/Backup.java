@@ -4,18 +4,23 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.operations.history.HistoryCutReader;
 import io.cellfleet.core.proto.FleetSettings;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.bucket.Versioned;
+import io.cellfleet.core.storage.history.HistorySettings;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.reader.BucketReader;
 import io.cellfleet.core.storage.schema.SchemaStore;
 import io.cellfleet.core.storage.settings.SettingsStore;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -76,7 +81,15 @@ public record Backup(
    * CorruptObjectException}.
    */
   public CompletableFuture<Progress> copyFleet() {
-    return writeCopy(new CopyTarget(scope, target, /* sourceName= */ ""));
+    return copyFleet(Optional.empty());
+  }
+
+  /**
+   * With a {@code time}, copies the state that the history has for it, and pauses nothing. That can
+   * also fail with {@link HistoryException}.
+   */
+  public CompletableFuture<Progress> copyFleet(Optional<Instant> time) {
+    return writeCopy(new CopyTarget(scope, target, /* sourceName= */ ""), time);
   }
 
   /**
@@ -84,13 +97,17 @@ public record Backup(
    * same {@code sourceName}, finished or not. That copy is replaced, and its files are reused.
    */
   public CompletableFuture<Progress> updateCopy(String sourceName) {
-    return writeCopy(new CopyTarget(scope, target, sourceName));
+    return updateCopy(sourceName, Optional.empty());
   }
 
-  private CompletableFuture<Progress> writeCopy(CopyTarget copy) {
+  public CompletableFuture<Progress> updateCopy(String sourceName, Optional<Instant> time) {
+    return writeCopy(new CopyTarget(scope, target, sourceName), time);
+  }
+
+  private CompletableFuture<Progress> writeCopy(CopyTarget copy, Optional<Instant> time) {
     return checkSource()
-        .thenCompose(_ -> copy.open())
-        .thenCompose(_ -> copyShards(copy, 1))
+        .thenCompose(
+            _ -> time.isPresent() ? copyPastShards(copy, time.get()) : copyCurrentShards(copy))
         .thenCompose(progress ->
             copySchema(copy)
                 .thenCompose(_ -> new RestoreGuard(this).copyNumber(copy))
@@ -113,8 +130,26 @@ public record Backup(
         .checkCopyComplete()
         .thenCompose(
             _ -> source.containsPrefix(OwnershipStore.getKey(ShardId.ROOT), Priority.OWNERSHIP))
-        .thenAccept(found -> CopyTarget.checkCondition(found, "The source prefix holds no fleet"))
-        .thenCompose(_ -> Futures.discardResult(new RestoreGuard(this).readEndedRecord()));
+        .thenAccept(found -> CopyTarget.checkCondition(found, "The source prefix holds no fleet"));
+  }
+
+  private CompletableFuture<Progress> copyPastShards(CopyTarget copy, Instant time) {
+    return HistoryCutReader.readCut(
+        scope,
+        source,
+        time,
+        records -> {
+          List<ShardImage> cut =
+              records.stream().map(record -> ShardImage.of(record, List.of())).toList();
+          return copy.open().thenCompose(_ -> new CopyWriter(this, copy, cut).writeCopy());
+        });
+  }
+
+  private CompletableFuture<Progress> copyCurrentShards(CopyTarget copy) {
+    return new RestoreGuard(this)
+        .readEndedRecord()
+        .thenCompose(_ -> copy.open())
+        .thenCompose(_ -> copyShards(copy, 1));
   }
 
   /**
@@ -154,16 +189,21 @@ public record Backup(
                 : copy.writeObject(SchemaStore.KEY, found.get().value(), RecordedSchema.parser()));
   }
 
-  /** Pauses the tasks of the copy, because the original fleet runs them too. */
+  /**
+   * Pauses the tasks of the copy, because the original fleet runs them too. The copy has none of
+   * the history, so it begins its own.
+   */
   private CompletableFuture<Void> copySettings(CopyTarget copy) {
     return source
         .find(SettingsStore.KEY, FleetSettings.parser(), Priority.OWNERSHIP)
-        .thenCompose(found ->
-            copy.writeObject(
-                SettingsStore.KEY,
-                found.map(Versioned::value).orElse(FleetSettings.getDefaultInstance()).toBuilder()
-                    .setTasksPaused(true)
-                    .build(),
-                FleetSettings.parser()));
+        .thenCompose(found -> {
+          FleetSettings.Builder settings =
+              found.map(Versioned::value).orElse(FleetSettings.getDefaultInstance()).toBuilder()
+                  .setTasksPaused(true);
+          if (settings.getHistoryId() != 0) {
+            HistorySettings.assignNewId(settings, source.getDateSeconds(), scope.getRandom());
+          }
+          return copy.writeObject(SettingsStore.KEY, settings.build(), FleetSettings.parser());
+        });
   }
 }

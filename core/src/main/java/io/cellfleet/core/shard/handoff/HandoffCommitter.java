@@ -117,8 +117,7 @@ final class HandoffCommitter {
         .thenCompose(record ->
             replayable && isPrepared(shard, target)
                 ? logTransfer(shard, target, record.build(), completion)
-                : shards
-                    .writeRecord(shard, record, Priority.OWNERSHIP)
+                : writeTransfer(shard, record)
                     .thenCompose(result -> sendCompletion(target, completion, result)))
         .thenAccept(route -> {
           if (!replayable) {
@@ -134,11 +133,18 @@ final class HandoffCommitter {
     shard.freeze();
     return buildRecord(
             shard, new ShardOwner.None(), shard.listUncheckpointedChanges(Long.MAX_VALUE))
-        .thenCompose(record -> shards.writeRecord(shard, record, Priority.OWNERSHIP))
+        .thenCompose(record -> writeTransfer(shard, record))
         .thenAccept(result -> {
           moves.recordRelease(shard.getId());
           shards.removeShard(shard, OwnershipStore.toRoute(result.current().value()));
         });
+  }
+
+  private CompletableFuture<CasResult<OwnershipRecord>> writeTransfer(
+      Shard shard, OwnershipRecord.Builder record) {
+    return commitLog
+        .awaitTransferable()
+        .thenCompose(_ -> shards.writeRecord(shard, record, Priority.OWNERSHIP));
   }
 
   /** Returns the shard's new route, once the target serves it or {@code record} is stored. */

@@ -220,6 +220,7 @@ public final class OwnedShards {
       }
     }
     activatedGenerations.put(hashes, value.getGeneration());
+    store.observeEpoch(value.getEpoch());
     value.getInlineChangesList().forEach(cache::replayChange);
     return Optional.of(new Shard(record, cache));
   }

@@ -17,6 +17,7 @@ import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.bucket.Versioned;
+import io.cellfleet.core.storage.history.ArchiveRelease;
 import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
@@ -38,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * <p>Invariant: an incarnation's objects are deleted only once its lease is retired, and a
  * recovered lease is retired only once no shard with one of its recovered records still names it,
  * as its owner or successor. A delayed handoff may name it later, but under a generation for which
- * it has no records.
+ * it has no records. Neither happens before the history has all of the incarnation's changes.
  */
 final class IncarnationSweeper {
   private static final Logger logger = LoggerFactory.getLogger(IncarnationSweeper.class);
@@ -52,6 +53,7 @@ final class IncarnationSweeper {
   private final OwnershipStore ownership;
   private final Membership membership;
   private final RouteTable routes;
+  private final ArchiveRelease archives;
 
   IncarnationSweeper(
       Bucket bucket,
@@ -59,13 +61,15 @@ final class IncarnationSweeper {
       LayerStore layers,
       OwnershipStore ownership,
       Membership membership,
-      RouteTable routes) {
+      RouteTable routes,
+      ArchiveRelease archives) {
     this.bucket = bucket;
     this.leases = leases;
     this.layers = layers;
     this.ownership = ownership;
     this.membership = membership;
     this.routes = routes;
+    this.archives = archives;
   }
 
   void startTimers(TaskScope scope) {
@@ -98,6 +102,14 @@ final class IncarnationSweeper {
   }
 
   private CompletableFuture<Void> advanceCleanup(Versioned<Lease> lease) {
+    if (lease.value().hasArchive() && LeaseStore.hasFinalRecords(lease.value())) {
+      return archives
+          .checkReleased(lease.value())
+          .thenCompose(released ->
+              released
+                  ? replaceLease(lease, lease.value().toBuilder().clearArchive())
+                  : completedFuture(null));
+    }
     return switch (lease.value().getState()) {
       case RECOVERED ->
           checkRecordsClaimed(lease.value(), 0)
@@ -132,11 +144,13 @@ final class IncarnationSweeper {
   }
 
   private CompletableFuture<Void> retireLease(Versioned<Lease> lease) {
+    return replaceLease(
+        lease, lease.value().toBuilder().setState(LeaseState.RETIRED).clearRecoveredRecords());
+  }
+
+  private CompletableFuture<Void> replaceLease(Versioned<Lease> lease, Lease.Builder replacement) {
     return leases
-        .writeLease(
-            lease.value().toBuilder().setState(LeaseState.RETIRED).clearRecoveredRecords(),
-            lease.etag(),
-            PRIORITY)
+        .writeLease(replacement, lease.etag(), PRIORITY)
         .thenCompose(result -> advanceCleanup(result.current()));
   }
 

@@ -17,6 +17,7 @@ import io.cellfleet.core.shard.activity.ActivitySubsystem;
 import io.cellfleet.core.shard.ownership.OwnershipSubsystem;
 import io.cellfleet.core.shard.ownership.RouteTable;
 import io.cellfleet.core.storage.StorageSubsystem;
+import io.cellfleet.core.storage.history.ArchiveRelease;
 import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 
@@ -97,7 +98,13 @@ public final class RecoverySubsystem {
     var lateObjectSweeper = new LateObjectSweeper(scope, clock, storage.bucket, storage.leases);
     var incarnationSweeper =
         new IncarnationSweeper(
-            storage.bucket, storage.leases, layers, ownershipRecords, membership, routes);
+            storage.bucket,
+            storage.leases,
+            layers,
+            ownershipRecords,
+            membership,
+            routes,
+            new ArchiveRelease(scope, storage.bucket));
 
     lifecycle.runAfterJoin(orphans::startTimers);
     lifecycle.runAfterJoin(heartbeats::startTimers);

@@ -170,6 +170,7 @@ public final class ShardClaimer {
             layers
                 .readRange(recovered, hashes, Priority.OWNERSHIP)
                 .thenCompose(records -> {
+                  records.forEach(logged -> store.observeEpoch(logged.getEpoch()));
                   List<LogRecord> missing = RecordReplay.selectMissingChanges(record, records);
                   return RecordReplay.findTransfer(record, records)
                       .map(transfer -> finishTransfer(record, transfer, missing))

@@ -9,6 +9,7 @@ import com.google.protobuf.Parser;
 import io.cellfleet.core.base.async.Counters;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.time.EpochClock;
 import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.StoreRequest;
@@ -55,6 +56,10 @@ public final class Bucket {
     return clock.getEarliestSeconds();
   }
 
+  public EpochClock getEpochClock() {
+    return clock.getEpochClock();
+  }
+
   /** Returns whether the store has recently throttled a write of this node. */
   public boolean isThrottled() {
     return sender.isWriteThrottled();
@@ -93,6 +98,18 @@ public final class Bucket {
   public <T> CompletableFuture<Versioned<T>> read(String key, Parser<T> parser, Priority priority) {
     return find(key, parser, priority)
         .thenApply(found -> found.orElseThrow(() -> new CorruptObjectException(key, "is missing")));
+  }
+
+  /** Reads an object that must exist, for a caller that decodes it off the event loop. */
+  public CompletableFuture<ByteString> readBytes(String key, Priority priority) {
+    return sender
+        .sendUntilDefinite(new StoreRequest.Get(key), priority)
+        .thenApply(result -> {
+          if (!(result instanceof StoreResult.Found found)) {
+            throw new CorruptObjectException(key, "is missing");
+          }
+          return found.body();
+        });
   }
 
   /** Reads a byte range of a layer, which must exist. An unreadable layer counts as corrupt. */

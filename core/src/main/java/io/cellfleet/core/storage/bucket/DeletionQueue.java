@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Deletes keys that nothing references or can come to reference.
@@ -57,6 +58,7 @@ public final class DeletionQueue {
 
   private boolean batchScheduled;
   private boolean retainingLayers;
+  private Consumer<String> layerFilter = this::enqueueUnreferenced;
 
   public DeletionQueue(TaskScope scope, StoreClock clock, Bucket bucket) {
     this.scope = scope;
@@ -80,8 +82,18 @@ public final class DeletionQueue {
     scheduleBatch();
   }
 
-  /** Deletes a layer or a roll-up. */
+  /** Passes each later key of {@link #enqueueLayer} to {@code filter}, which decides on it. */
+  public void setLayerFilter(Consumer<String> filter) {
+    layerFilter = filter;
+  }
+
+  /** Deletes a layer, a key file or a roll-up, unless a snapshot of the history references it. */
   public void enqueueLayer(String key) {
+    layerFilter.accept(key);
+  }
+
+  /** For the filter of {@link #setLayerFilter}. */
+  public void enqueueUnreferenced(String key) {
     enqueueEntry(layers, new Entry(key, new CompletableFuture<>()));
   }
 

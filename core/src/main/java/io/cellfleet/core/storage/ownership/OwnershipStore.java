@@ -179,12 +179,20 @@ public final class OwnershipStore {
         || record.getSplitState() == SplitState.SPLIT_COMPLETE;
   }
 
+  /** Makes this node's later changes and records follow a change that had {@code epoch}. */
+  public void observeEpoch(long epoch) {
+    bucket.getEpochClock().advanceTo(epoch);
+  }
+
   /** Completes once the record that the result names has its mark. */
   public CompletableFuture<CasResult<OwnershipRecord>> replaceRecord(
       Versioned<OwnershipRecord> expected, OwnershipRecord.Builder replacement, Priority priority) {
     if (replacement.getSplitState() == SplitState.NEW_LEAF) {
       replacement.setSplitState(SplitState.LEAF);
     }
+    observeEpoch(replacement.getEpoch());
+    long epoch = bucket.getEpochClock().getEpoch();
+    replacement.setEpoch(epoch).getChildrenBuilderList().forEach(child -> child.setEpoch(epoch));
     OwnershipRecord record = replacement.setWriteId(scope.getRandom().nextLong()).build();
     String key = getKey(ShardId.of(record));
     CompletableFuture<CasResult<OwnershipRecord>> written =

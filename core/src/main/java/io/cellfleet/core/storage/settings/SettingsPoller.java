@@ -1,9 +1,12 @@
 package io.cellfleet.core.storage.settings;
 
 import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.async.WeightedSemaphore;
 import io.cellfleet.core.proto.FleetSettings;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -17,6 +20,11 @@ public final class SettingsPoller {
 
   private final TaskScope scope;
   private final SettingsStore store;
+  private final List<Consumer<FleetSettings>> listeners = new ArrayList<>();
+
+  /** Keeps a slow read from replacing newer settings. */
+  private final WeightedSemaphore oneAtATime = new WeightedSemaphore(1);
+
   private Optional<FleetSettings> settings = Optional.empty();
 
   public SettingsPoller(TaskScope scope, SettingsStore store) {
@@ -37,19 +45,27 @@ public final class SettingsPoller {
     return settings;
   }
 
+  /** Calls {@code listener} after each later read of intact settings, changed or not. */
+  public void addListener(Consumer<FleetSettings> listener) {
+    listeners.add(listener);
+  }
+
   /** Reads the settings now. */
   public CompletableFuture<Void> pollSettings() {
-    return adoptSettings(store.readSettings());
+    return oneAtATime.submit(1, () -> adoptSettings(store.readSettings()));
   }
 
   /** Applies {@code update} to the stored settings, and adopts the result. */
   public CompletableFuture<Void> updateSettings(Consumer<FleetSettings.Builder> update) {
-    return adoptSettings(store.updateSettings(update));
+    return oneAtATime.submit(1, () -> adoptSettings(store.updateSettings(update)));
   }
 
   private CompletableFuture<Void> adoptSettings(CompletableFuture<FleetSettings> stored) {
     return CorruptObjectException.handleWith(
-        stored.thenAccept(current -> settings = Optional.of(current)),
+        stored.thenAccept(current -> {
+          settings = Optional.of(current);
+          listeners.forEach(listener -> listener.accept(current));
+        }),
         corruption ->
             logger.error(
                 "Cannot read the fleet's settings: {}. Delete the object, and repeat `cellfleet"

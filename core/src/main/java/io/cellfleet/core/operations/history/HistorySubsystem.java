@@ -1,0 +1,79 @@
+package io.cellfleet.core.operations.history;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.lifecycle.IncarnationContext;
+import io.cellfleet.core.base.lifecycle.Lifecycle;
+import io.cellfleet.core.cluster.ClusterSubsystem;
+import io.cellfleet.core.cluster.membership.Member;
+import io.cellfleet.core.cluster.membership.Membership;
+import io.cellfleet.core.proto.FleetSettings;
+import io.cellfleet.core.storage.StorageSubsystem;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.history.HistoryKeys;
+import io.cellfleet.core.storage.history.HistorySettings;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The part of the history that one node does for the fleet: the head, snapshots and expiry. */
+public final class HistorySubsystem {
+  private static final Logger logger = LoggerFactory.getLogger(HistorySubsystem.class);
+  private static final Duration ROUND_INTERVAL = Duration.ofMillis(700);
+  private static final Duration COLLECTION_INTERVAL = Duration.ofMinutes(1);
+  private static final long ELECTION_KEY = HistoryKeys.PREFIX.hashCode();
+
+  private final TaskScope scope;
+  private final StorageSubsystem storage;
+  private final Membership membership;
+  private final Lifecycle lifecycle;
+  private boolean started;
+
+  private HistorySubsystem(
+      IncarnationContext context, StorageSubsystem storage, ClusterSubsystem cluster) {
+    this.scope = context.scope();
+    this.lifecycle = context.lifecycle();
+    this.storage = storage;
+    this.membership = cluster.membership;
+  }
+
+  public static void register(
+      IncarnationContext context, StorageSubsystem storage, ClusterSubsystem cluster) {
+    storage.settings.addListener(new HistorySubsystem(context, storage, cluster)::startIfUsed);
+  }
+
+  /** A fleet that has never had history gets no timers. */
+  private void startIfUsed(FleetSettings settings) {
+    if (started || !settings.hasHistoryRetentionSeconds() || !lifecycle.isJoined()) {
+      return;
+    }
+    started = true;
+    var writer = new HeadWriter(scope, storage);
+    scope.repeatSequentially(
+        ROUND_INTERVAL,
+        () ->
+            storage
+                .settings
+                .findSettings()
+                .filter(current -> HistorySettings.getHistoryId(current) != 0 && isElected())
+                .map(writer::runRound)
+                .orElseGet(() -> completedFuture(null)));
+    scope.repeatSequentially(
+        COLLECTION_INTERVAL, () -> isElected() ? deleteExpiredObjects() : completedFuture(null));
+  }
+
+  /** Peers do not count a draining node, so it steps aside unless no other node is left. */
+  private boolean isElected() {
+    return lifecycle.isDraining()
+        ? membership.listMembers(Member::isAcceptingShards).isEmpty()
+        : membership.computeRank(ELECTION_KEY, Member::isAcceptingShards, 1) == 0;
+  }
+
+  private CompletableFuture<Void> deleteExpiredObjects() {
+    return CorruptObjectException.handleWith(
+        new HistoryCollector(scope, storage.bucket).deleteExpiredObjects(),
+        corruption -> logger.error("Cannot delete expired history: {}", corruption.getMessage()));
+  }
+}

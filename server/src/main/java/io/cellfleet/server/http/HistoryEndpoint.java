@@ -1,0 +1,184 @@
+package io.cellfleet.server.http;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.base.Splitter;
+import io.cellfleet.core.Node;
+import io.cellfleet.core.base.async.Futures;
+import io.cellfleet.core.cell.execution.CellErrors;
+import io.cellfleet.core.operations.history.ChangeFeed;
+import io.cellfleet.core.operations.history.FeedPosition;
+import io.cellfleet.core.operations.history.HistoryException;
+import io.cellfleet.core.spi.Scheduler;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.executor.Names;
+import io.cellfleet.executor.codec.PercentEncoding;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+
+/**
+ * The change feed of the cell API, and the history's status in the admin API.
+ *
+ * <p>Routes are found on any thread. They run on the node's event loop, which owns the count.
+ */
+final class HistoryEndpoint {
+  static final String FEED_PATH = "/v1/changes";
+  static final String STATUS_PATH = "/v1/history";
+
+  /** Each holds a page and the chunks that it is reading. */
+  private static final int MAX_CONCURRENT_READS = 4;
+
+  private static final Duration MAX_WAIT = Duration.ofSeconds(5);
+
+  /** A read that the store does not answer goes on, and keeps its share of the limit. */
+  private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Set<String> PARAMETER_NAMES = Set.of("cursor", "start", "type", "idPrefix");
+
+  private static final Problem TOO_MANY_READS =
+      new Problem(
+          HttpResponseStatus.TOO_MANY_REQUESTS,
+          "too_many_feeds",
+          "This node already serves %d requests for the change feed"
+              .formatted(MAX_CONCURRENT_READS));
+  private static final Problem STORE_TIMEOUT =
+      new Problem(
+          HttpResponseStatus.SERVICE_UNAVAILABLE,
+          "history_unavailable",
+          "This node cannot read the history from the bucket in time");
+
+  private final Node node;
+  private final Scheduler scheduler;
+  private int readCount;
+
+  HistoryEndpoint(Node node, Scheduler scheduler) {
+    this.node = node;
+    this.scheduler = scheduler;
+  }
+
+  Route findFeedRoute(String query) {
+    FeedPosition position;
+    try {
+      position = parseQuery(query);
+    } catch (IllegalArgumentException failure) {
+      return new Problem(
+          HttpResponseStatus.BAD_REQUEST, "invalid_argument", String.valueOf(failure.getMessage()));
+    }
+    return (Route.Endpoint) _ -> serveRead(node, feed -> readPage(feed, position));
+  }
+
+  static CompletableFuture<FullHttpResponse> describeHistory(Node node) {
+    return serveRead(
+        node,
+        feed ->
+            feed.readStatus()
+                .thenApply(status ->
+                    createJson(
+                        HistoryJson.describeStatus(status)
+                            .toString()
+                            .getBytes(StandardCharsets.UTF_8))));
+  }
+
+  private static FeedPosition parseQuery(String query) {
+    Map<String, String> parameters = new HashMap<>();
+    for (String parameter : Splitter.on('&').omitEmptyStrings().split(query)) {
+      List<String> parts = Splitter.on('=').limit(2).splitToList(parameter);
+      checkArgument(
+          parts.size() == 2
+              && PARAMETER_NAMES.contains(parts.getFirst())
+              && parameters.put(parts.getFirst(), PercentEncoding.decodeParameter(parts.getLast()))
+                  == null,
+          "The query has '%s', expected cursor, start, type or idPrefix, once each",
+          parameter);
+    }
+    String cursor = parameters.get("cursor");
+    if (cursor != null) {
+      checkArgument(
+          parameters.size() == 1, "The cursor holds its filter, so it takes no other parameter");
+      return new FeedPosition.Cursor(cursor);
+    }
+    String type = parameters.getOrDefault("type", "");
+    checkArgument(
+        type.isEmpty() || Names.isValidName(type),
+        "The type is '%s', expected a cell type's name",
+        type);
+    String idPrefix = parameters.getOrDefault("idPrefix", "");
+    if (!idPrefix.isEmpty()) {
+      Names.checkId("idPrefix", idPrefix);
+    }
+    return switch (parameters.getOrDefault("start", "")) {
+      case "snapshot" -> new FeedPosition.Snapshot(type, idPrefix);
+      case "now" -> new FeedPosition.Now(type, idPrefix);
+      default ->
+          throw new IllegalArgumentException(
+              "The query needs start=snapshot, start=now or a cursor");
+    };
+  }
+
+  private CompletableFuture<FullHttpResponse> readPage(ChangeFeed feed, FeedPosition position) {
+    if (readCount == MAX_CONCURRENT_READS) {
+      return completedFuture(TOO_MANY_READS.toResponse());
+    }
+    readCount++;
+    // A stopping node must not wait for long polls.
+    return feed.readPage(position, node.isReady() ? MAX_WAIT : Duration.ZERO)
+        .thenCompose(page -> scheduler.compute(() -> createJson(HistoryJson.encodePage(page))))
+        .whenComplete((_, _) -> readCount--);
+  }
+
+  private static CompletableFuture<FullHttpResponse> serveRead(
+      Node node, Function<ChangeFeed, CompletableFuture<FullHttpResponse>> read) {
+    return node.findChangeFeed()
+        .map(feed ->
+            feed.scope()
+                .limitWait(
+                    read.apply(feed)
+                        .exceptionally(HistoryEndpoint::describeFailure)
+                        .thenApply(Optional::of),
+                    RESPONSE_TIMEOUT,
+                    Optional.<FullHttpResponse>empty())
+                .thenApply(response -> response.orElseGet(STORE_TIMEOUT::toResponse)))
+        .orElseGet(() -> completedFuture(STORE_TIMEOUT.toResponse()));
+  }
+
+  private static FullHttpResponse describeFailure(Throwable failure) {
+    return switch (Futures.unwrapFailure(failure)) {
+      case HistoryException refusal ->
+          new Problem(
+                  getStatus(refusal.getReason()),
+                  refusal.getReason().name().toLowerCase(Locale.ROOT),
+                  refusal.getMessage())
+              .toResponse();
+      case CorruptObjectException corruption ->
+          Problem.fromCellError(CellErrors.buildCorruptionResponse(corruption).getError())
+              .toResponse();
+      case Throwable unexpected -> throw new CompletionException(unexpected);
+    };
+  }
+
+  private static HttpResponseStatus getStatus(HistoryException.Reason reason) {
+    return switch (reason) {
+      case HISTORY_DISABLED -> HttpResponseStatus.CONFLICT;
+      case HISTORY_STARTING -> HttpResponseStatus.SERVICE_UNAVAILABLE;
+      case INVALID_CURSOR, TIME_OUT_OF_RANGE -> HttpResponseStatus.BAD_REQUEST;
+      case CURSOR_EXPIRED -> HttpResponseStatus.GONE;
+    };
+  }
+
+  private static FullHttpResponse createJson(byte[] json) {
+    return Responses.createJson(HttpResponseStatus.OK, Unpooled.wrappedBuffer(json));
+  }
+}
