@@ -62,6 +62,31 @@ class TakeoverTest {
     }
   }
 
+  /** The lost third of the fleet has the log's writer and standby, and targets of the drain. */
+  @ParameterizedTest
+  @ValueSource(longs = {20, 150, 400})
+  void finishesDrainAndServesEveryCellAfterLossOfZone(long delayMillis) {
+    var run = new FleetRun(delayMillis);
+    var processes = new ArrayList<>(run.fleet.getProcesses());
+    processes.sort(Comparator.comparing(process -> process.getIncarnation().orElseThrow()));
+    NodeProcess draining = processes.removeLast();
+    List<NodeProcess> survivors = processes.subList(2, processes.size());
+    List<Optional<String>> incarnations =
+        survivors.stream().map(NodeProcess::getIncarnation).toList();
+
+    draining
+        .getLoop()
+        .submit(() -> draining.getLoop().observeFuture(draining.getNode().drain(), _ -> {}));
+    run.queue.runFor(delayMillis * Nanos.MILLISECOND);
+    processes.subList(0, 2).forEach(process -> run.fleet.endProcess(process, /* silent= */ true));
+    Set<CellName> pending = run.clients.probeCells(Operation.Kind.WRITE, () -> survivors);
+    run.queue.runFor(4 * Nanos.SECOND);
+
+    assertThat(pending).isEmpty();
+    assertThat(draining.getNode().getReport().ownedShards()).isEmpty();
+    assertThat(survivors).map(NodeProcess::getIncarnation).isEqualTo(incarnations);
+  }
+
   @Test
   void commitsInStandbyLogWhileWriterIsPaused() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {

@@ -1,6 +1,5 @@
 package io.cellfleet.core.cluster.membership;
 
-import io.cellfleet.core.base.async.CoalescingTask;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.spi.PeerResult;
 import java.time.Duration;
@@ -60,9 +59,10 @@ final class LinkMonitor {
   private final TaskScope scope;
   private final Membership membership;
   private final HeartbeatSender sender;
-  private final CoalescingTask tickTask;
 
-  /** The members whose {@code monitored} field is true. */
+  /**
+   * The members whose {@code monitored} field is true. A tick is scheduled unless this is empty.
+   */
   private List<Member> monitoredMembers = new ArrayList<>();
 
   private final Map<Member, Repair> repairs = new HashMap<>();
@@ -71,7 +71,6 @@ final class LinkMonitor {
     this.scope = scope;
     this.membership = membership;
     this.sender = sender;
-    this.tickTask = new CoalescingTask(scope, TICK_INTERVAL, this::runTick);
   }
 
   /**
@@ -105,8 +104,10 @@ final class LinkMonitor {
   private void monitorMember(Member member) {
     if (!member.monitored) {
       member.monitored = true;
+      if (monitoredMembers.isEmpty()) {
+        scope.schedule(scope.alignDelay(TICK_INTERVAL), this::runTick);
+      }
       monitoredMembers.add(member);
-      tickTask.requestRun();
     }
   }
 

@@ -7,6 +7,7 @@ package io.cellfleet.core.operations.placement;
  * @param share the node's fraction of the hash space
  * @param availableBytes the resident state that the node can add without evicting any
  * @param newerVersion whether the node runs a newer application version than the source
+ * @param otherZone whether the node's zone differs from the source's
  * @param inboundMoveCount the moves in flight from the source to the node
  */
 record NodeLoad(
@@ -17,6 +18,7 @@ record NodeLoad(
     long requestRate,
     long availableBytes,
     boolean newerVersion,
+    boolean otherZone,
     int inboundMoveCount) {
 
   /** Returns the requests per second and unit of weight, with {@code addedRate} more requests. */
@@ -33,6 +35,7 @@ record NodeLoad(
         requestRate,
         availableBytes - bytes,
         newerVersion,
+        otherZone,
         inboundMoveCount);
   }
 }

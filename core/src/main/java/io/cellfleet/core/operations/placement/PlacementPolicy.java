@@ -8,6 +8,7 @@ import static java.util.Comparator.comparingLong;
 import io.cellfleet.core.shard.handoff.HandoffReceiver;
 import io.cellfleet.core.shard.handoff.HandoffTerms;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -117,7 +118,7 @@ record PlacementPolicy(long hotRequestRate) {
                 .thenComparing(target -> urgent && !hasTransferCapacity(target))
                 .thenComparing(
                     target -> shard.computeNewShare(target) > inheritedShare.applyAsDouble(target))
-                .thenComparingDouble(NodeLoad::share))
+                .thenComparing(compareByShare(meanShare)))
         .filter(PlacementPolicy::hasTransferCapacity)
         // Nodes that drain together choose the same targets, so the target checks the limit too.
         .map(target ->
@@ -203,7 +204,7 @@ record PlacementPolicy(long hotRequestRate) {
         .filter(target -> target.share() < underloadedShare)
         .filter(target ->
             !target.newerVersion() || target.ageSeconds() >= DEPLOY_STEP_TIMEOUT.toSeconds())
-        .sorted(comparingDouble(NodeLoad::share))
+        .sorted(compareByShare(meanShare))
         .flatMap(target ->
             chooseShard(source, shards, target)
                 // Other sources see the same routes, so the target checks that it is still
@@ -233,6 +234,15 @@ record PlacementPolicy(long hotRequestRate) {
         .min(
             comparingInt((ShardLoad shard) -> shard.id().getDepth())
                 .thenComparingLong(ShardLoad::heapBytes));
+  }
+
+  /**
+   * Orders targets by their share. Traffic between zones is billed, so one in the source's zone
+   * wins unless the difference is large enough to cause a balancing move.
+   */
+  private static Comparator<NodeLoad> compareByShare(double meanShare) {
+    return comparingDouble(
+        target -> target.share() + (target.otherZone() ? SHARE_TOLERANCE * meanShare : 0));
   }
 
   private static double computeCanaryShare(List<NodeLoad> peers) {

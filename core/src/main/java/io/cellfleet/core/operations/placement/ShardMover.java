@@ -96,6 +96,7 @@ final class ShardMover {
         sumRequestRates(remaining),
         /* availableBytes= */ 0,
         /* newerVersion= */ false,
+        /* otherZone= */ false,
         /* inboundMoveCount= */ 0);
   }
 
@@ -137,6 +138,7 @@ final class ShardMover {
         peer.getStatus().getRequestsPerSecond() + sumRequestRates(inbound),
         MemoryBudget.computeSpareBytes(peer.getStatus()),
         peer.runsNewerVersionThan(lease.getPublishedLease()),
+        !peer.getLease().getZone().equals(lease.getPublishedLease().getZone()),
         inbound.size());
   }
 

@@ -75,7 +75,7 @@ final class HeartbeatMonitor {
   }
 
   private void sendHeartbeats() {
-    scope.schedule(PeerObserver.HEARTBEAT_INTERVAL, this::sendHeartbeats);
+    scope.schedule(scope.alignDelay(PeerObserver.HEARTBEAT_INTERVAL), this::sendHeartbeats);
     Map<Member, Subject> previous = subjects;
     subjects = new HashMap<>();
     for (Member member :

@@ -26,6 +26,9 @@ class PlacementPolicyTest {
           """
           lowest share           | rate=10   | a; b shards=14                          | false | b
           newer version          | rate=10   | a shards=2; b newer                     | false | b
+          same zone              | rate=10   | a shards=15 other-zone; b               | false | b
+          emptier other zone     | rate=10   | a shards=14 other-zone; b               | false | a
+          newer before same zone | rate=10   | a newer other-zone; b shards=14         | false | a
           overflow               | rate=10   | a; b newer shards=20                    | false | a
           oldest successor       | rate=10   | a newer shards=0 age=5; b newer shards=4 | false | b
           hot for a new node     | rate=200  | a newer shards=0 age=1; b               | false | b
@@ -88,6 +91,7 @@ class PlacementPolicyTest {
       textBlock =
           """
           lowest share       | s shards=20 | rate=10  | a shards=14; b shards=12 | b
+          same zone          | s shards=20 | rate=10  | a shards=12 other-zone; b shards=13 | b
           within tolerance   | s shards=17 | rate=10  | a shards=15              | none
           surge successor    | s shards=20 | rate=10  | a shards=0 newer age=30  | none
           abandoned surge    | s shards=20 | rate=10  | a shards=0 newer age=120 | a
@@ -167,6 +171,7 @@ class PlacementPolicyTest {
         parseAttribute(tokens, "rate=", 300),
         parseAttribute(tokens, "spare=", 1_000),
         tokens.contains("newer"),
+        tokens.contains("other-zone"),
         parseAttribute(tokens, "inbound=", 0));
   }
 
