@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Not thread-safe. The event loop owns each instance.
  */
 final class ShutdownDelay {
+  /** The state of the {@link HttpServer} for cells, and of the {@link ReadinessEndpoint}s. */
+  record Traffic(boolean hasCeased, boolean haveClientsLeft, boolean isPolledAsReady) {}
+
   private static final Duration DEFAULT_DELAY = Duration.ofSeconds(2);
   private static final Duration MAX_DETECTION_TIME = NodeServer.DRAIN_DEADLINE.minusSeconds(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -71,25 +74,36 @@ final class ShutdownDelay {
   }
 
   private void pollEnd(CompletableFuture<Void> ended) {
-    if (Duration.ZERO.equals(configuredDelay) || (hasElapsed(detectionTime) && isTrafficOver())) {
+    var traffic =
+        new Traffic(
+            cellServer.hasTrafficCeased(),
+            cellServer.haveClientsLeft(),
+            endpoints.stream().anyMatch(ReadinessEndpoint::isPolledAsReady));
+    if (hasEnded(
+        Duration.ofNanos(System.nanoTime() - startNanos),
+        configuredDelay,
+        detectionTime,
+        traffic)) {
       ended.complete(null);
     } else {
       loop.schedule(POLL_INTERVAL, () -> pollEnd(ended));
     }
   }
 
-  private boolean isTrafficOver() {
-    if (hasElapsed(Objects.requireNonNullElse(configuredDelay, DEFAULT_DELAY))
-        && cellServer.hasTrafficCeased()) {
+  static boolean hasEnded(
+      Duration elapsed,
+      @Nullable Duration configuredDelay,
+      Duration detectionTime,
+      Traffic traffic) {
+    if (Duration.ZERO.equals(configuredDelay)) {
       return true;
     }
+    boolean isDelayOver =
+        elapsed.compareTo(Objects.requireNonNullElse(configuredDelay, DEFAULT_DELAY)) >= 0;
     // Before a health check has failed, a silence can only be a pause of the clients.
-    return configuredDelay == null
-        && cellServer.haveClientsLeft()
-        && endpoints.stream().noneMatch(ReadinessEndpoint::isPolledAsReady);
-  }
-
-  private boolean hasElapsed(Duration duration) {
-    return System.nanoTime() - startNanos >= duration.toNanos();
+    boolean endsEarly =
+        configuredDelay == null && traffic.haveClientsLeft() && !traffic.isPolledAsReady();
+    return elapsed.compareTo(detectionTime) >= 0
+        && (endsEarly || (isDelayOver && traffic.hasCeased()));
   }
 }

@@ -278,6 +278,15 @@ final class Rollout {
 
   private void pollCommand(NodeProgress node) {
     RolloutAction command = runningCommands.get(node.nodeId());
+    if (command != null
+        && node.phase() == Phase.STALE_SUCCESSOR
+        && command.hasExited()
+        && isSuccessorReady(node)) {
+      // The stop has not found the process, which was still starting. It is the successor.
+      runningCommands.remove(node.nodeId());
+      completeCommand(node, command.getElapsedTime());
+      return;
+    }
     Outcome outcome =
         command == null ? new Outcome.InProgress() : command.pollOutcome(fleet, fleetError);
     if (outcome instanceof Outcome.InProgress) {
@@ -293,6 +302,14 @@ final class Rollout {
     } else if (outcome instanceof Outcome.Failed(String reason)) {
       stopRollout(reason);
     }
+  }
+
+  private boolean isSuccessorReady(NodeProgress node) {
+    return fleetError == null
+        && fleet
+            .findNode(node.successorId())
+            .filter(found -> found.isReady() && found.appVersion().equals(settings.version()))
+            .isPresent();
   }
 
   private void completeCommand(NodeProgress node, Duration duration) {

@@ -74,6 +74,14 @@ final class RolloutAction {
     process.getOutputStream().close();
   }
 
+  boolean hasExited() {
+    return !process.isAlive();
+  }
+
+  Duration getElapsedTime() {
+    return stopwatch.elapsed();
+  }
+
   private String getActionName() {
     return kind.name().toLowerCase(Locale.ROOT);
   }
