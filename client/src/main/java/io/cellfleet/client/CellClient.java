@@ -92,6 +92,7 @@ public final class CellClient implements AutoCloseable {
     return call.completion;
   }
 
+  @SuppressWarnings("UndefinedEquals") // A CompletableFuture is equal only to itself.
   private void trackCall(CompletableFuture<?> call) {
     pendingCalls.add(call);
     var unused = call.whenComplete((outcome, error) -> pendingCalls.remove(call));

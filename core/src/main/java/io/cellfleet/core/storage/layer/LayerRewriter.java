@@ -156,7 +156,7 @@ public record LayerRewriter(
     var single = new ShardContent(List.of(layer), List.of());
     var all = new ShardContent(affected, List.of());
     Function<Range<Long>, List<Range<Long>>> selectMerged =
-        range -> mergedHashes.stream().filter(range::contains).map(Layers::toRange).toList();
+        range -> mergedHashes.stream().filter(range).map(Layers::toRange).toList();
     return writeRanges(
         single.splitRange(Layers.getHashes(layer), 2 * source.getMaxFileBytes()),
         range ->
