@@ -1,7 +1,15 @@
 package io.cellfleet.simulator;
 
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.spi.StateSnapshot;
+import io.cellfleet.core.spi.TaskExecutor;
+import io.cellfleet.simulator.checkout.CheckoutCell;
+import io.cellfleet.simulator.checkout.CheckoutWorkload;
+import io.cellfleet.simulator.checkout.TaskAttempts;
 import io.cellfleet.simulator.environment.CellCode;
 import io.cellfleet.simulator.environment.Choice;
+import io.cellfleet.simulator.environment.EventLoop;
 import io.cellfleet.simulator.environment.EventQueue;
 import io.cellfleet.simulator.environment.FaultKind;
 import io.cellfleet.simulator.environment.Nanos;
@@ -64,8 +72,14 @@ public final class Simulation {
   private final Convergence convergence;
   private final BoundedBucketGrowth bucketGrowth;
   private final ScriptCell scriptCell;
+  private final TaskAttempts taskAttempts;
 
-  private Simulation(EventQueue queue, Trace trace, Scenario scenario, NodeFactory nodeFactory) {
+  private Simulation(
+      EventQueue queue,
+      Trace trace,
+      Scenario.Mode mode,
+      Scenario scenario,
+      NodeFactory nodeFactory) {
     this.scenario = scenario;
     world = World.create(queue, trace, scenario.listPageSize(), scenario.maxStoreLatencyNanos());
     corruption = new ObjectCorruption(world);
@@ -88,13 +102,27 @@ public final class Simulation {
     }
     var testCell = new TestCell();
     scriptCell = new ScriptCell(world::getTrueTime, line -> trace.printLine("script", line));
+    taskAttempts = new TaskAttempts(world, /* faultFree= */ scenario.faultKinds().isEmpty());
+    var checkoutCell = new CheckoutCell(world.random());
     CellCode cellCode =
-        (request, state) ->
-            switch (request.getType()) {
+        new CellCode() {
+          @Override
+          public TaskExecutor createTaskExecutor(EventLoop loop) {
+            return mode == Scenario.Mode.CHECKOUT
+                ? taskAttempts.createExecutor(loop)
+                : TaskExecutor.NONE;
+          }
+
+          @Override
+          public ExecutionResult execute(CellRequest request, StateSnapshot state) {
+            return switch (request.getType()) {
+              case CheckoutCell.TYPE -> checkoutCell.execute(request, state);
               case ScriptCell.TYPE -> scriptCell.execute(request, state);
               case StockCell.TYPE -> StockCell.execute(request, state);
               default -> testCell.execute(request, state);
             };
+          }
+        };
     fleet = new Fleet(world, scenario, nodeFactory, cellCode, invariants);
     clients = new Clients(world, scenario, fleet, testCell, invariants);
     operator = new Operator(world, scenario, fleet, invariants);
@@ -130,7 +158,7 @@ public final class Simulation {
     trace.printLine("phase", () -> "start seed=" + seed + " " + scenario);
     InvariantViolation violation = null;
     try {
-      new Simulation(queue, trace, scenario, nodeFactory).runPhases(mode);
+      new Simulation(queue, trace, mode, scenario, nodeFactory).runPhases(mode);
     } catch (InvariantViolation e) {
       violation = e;
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
@@ -159,6 +187,8 @@ public final class Simulation {
       runMessagingPhases();
     } else if (mode == Scenario.Mode.RESTORE) {
       runRestorePhases();
+    } else if (mode == Scenario.Mode.CHECKOUT) {
+      runCheckoutPhases();
     } else {
       // In a long run, replies expire while the faults go on.
       long endNanos =
@@ -217,6 +247,21 @@ public final class Simulation {
     checkConvergence();
     clients.stopTraffic();
     workload.finishRestores();
+  }
+
+  private void runCheckoutPhases() {
+    convergence.waitUntilNodesAreReady();
+    var workload =
+        new CheckoutWorkload(
+            world,
+            fleet,
+            taskAttempts,
+            () -> StoredCells.readCells(world.bucket(), CheckoutCell.TYPE));
+    workload.startOrders();
+    runActions();
+    checkConvergence();
+    clients.stopTraffic();
+    workload.finishOrders();
   }
 
   private void stopEveryNode() {

@@ -28,7 +28,8 @@ class SimulationTest {
     "CORRUPTION, 60",
     "MESSAGING, 20",
     "SUBSCRIPTIONS, 8",
-    "RESTORE, 12"
+    "RESTORE, 12",
+    "CHECKOUT, 12"
   })
   void keepsEveryInvariant(Mode mode, int seedCount) {
     List<String> failures =

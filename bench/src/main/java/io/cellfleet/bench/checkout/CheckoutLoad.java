@@ -3,6 +3,7 @@ package io.cellfleet.bench.checkout;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cellfleet.bench.fleet.Fleet;
+import io.cellfleet.bench.fleet.Polling;
 import io.cellfleet.bench.history.Json;
 import io.cellfleet.bench.report.LatencyRecorder;
 import io.cellfleet.client.CellClient;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -48,6 +50,14 @@ public final class CheckoutLoad implements AutoCloseable {
       String paymentToken,
       CompletableFuture<JsonNode> reply) {}
 
+  /** The latencies of one step by kind of order, and its checkouts that have no reply yet. */
+  private record StepRecorder(
+      Map<String, LatencyRecorder> latenciesByKind, AtomicInteger inFlightCount) {
+    StepRecorder() {
+      this(new ConcurrentSkipListMap<>(), new AtomicInteger());
+    }
+  }
+
   private final double rate;
   private final String idPrefix;
   private final RandomGenerator random;
@@ -59,10 +69,9 @@ public final class CheckoutLoad implements AutoCloseable {
   /** Owned by {@code thread} until it has ended. */
   private final List<Checkout> checkouts = new ArrayList<>();
 
-  /** The recorders of each step, by kind of order. */
-  private final Map<String, Map<String, LatencyRecorder>> latenciesByStep = new LinkedHashMap<>();
+  private final Map<String, StepRecorder> recordersByStep = new LinkedHashMap<>();
 
-  private volatile Map<String, LatencyRecorder> currentLatencies = new ConcurrentSkipListMap<>();
+  private volatile StepRecorder currentStep = new StepRecorder();
   private volatile boolean stopped;
 
   /** Stocks the products, and starts {@code rate} checkouts per second. */
@@ -88,9 +97,18 @@ public final class CheckoutLoad implements AutoCloseable {
     thread = Thread.ofPlatform().name("checkout-generator").daemon().start(this::runSchedule);
   }
 
-  /** Attributes the checkouts that are scheduled from now on to {@code step}. */
-  public void startStep(String step) {
-    currentLatencies = latenciesByStep.computeIfAbsent(step, _ -> new ConcurrentSkipListMap<>());
+  /**
+   * Waits for the checkouts of the previous step, so that a fault does not distort its figures.
+   * Then attributes further checkouts to {@code step}.
+   */
+  public void startStep(String step) throws InterruptedException {
+    StepRecorder previous = currentStep;
+    currentStep = new StepRecorder();
+    Polling.waitUntil(
+        "the previous step's checkouts have ended",
+        ClientOptions.MAX_RETRY_TIMEOUT.multipliedBy(3),
+        () -> previous.inFlightCount().get() == 0);
+    currentStep = recordersByStep.computeIfAbsent(step, _ -> new StepRecorder());
   }
 
   /** Schedules no more checkouts. Those in flight are still retried. */
@@ -116,9 +134,11 @@ public final class CheckoutLoad implements AutoCloseable {
           getInitialStock(product) - stocks.get(product).required("available").asLong());
     }
     List<CheckoutReport.Row> rows = new ArrayList<>();
-    latenciesByStep.forEach((step, byKind) ->
-        byKind.forEach((kind, recorder) ->
-            rows.add(new CheckoutReport.Row(step, kind, recorder.toLatency()))));
+    recordersByStep.forEach((step, stepRecorder) ->
+        stepRecorder
+            .latenciesByKind()
+            .forEach((kind, recorder) ->
+                rows.add(new CheckoutReport.Row(step, kind, recorder.toLatency()))));
     return new CheckoutReport(
         orders.size(),
         provider.getRequestCount(),
@@ -184,17 +204,26 @@ public final class CheckoutLoad implements AutoCloseable {
         new CompletableFuture<Void>()
             .completeOnTimeout(null, scheduledNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     CompletableFuture<JsonNode> reply =
-        due.thenApply(_ -> currentLatencies)
-            .thenCompose(latencies ->
+        due.thenCompose(_ ->
+            recordLatency(
+                scheduledNanos,
                 CompletableFuture.allOf(additions)
-                    .thenCompose(_ -> sendCommand("cart", cartId, "placeOrder", argument))
-                    .thenApply(order -> {
-                      latencies
-                          .computeIfAbsent(classifyOrder(order), _ -> new LatencyRecorder())
-                          .recordDuration((System.nanoTime() - scheduledNanos) / 1_000);
-                      return order;
-                    }));
+                    .thenCompose(_ -> sendCommand("cart", cartId, "placeOrder", argument))));
     checkouts.add(new Checkout(cartId, quantitiesBySku, paymentToken, reply));
+  }
+
+  private CompletableFuture<JsonNode> recordLatency(
+      long scheduledNanos, CompletableFuture<JsonNode> reply) {
+    StepRecorder step = currentStep;
+    step.inFlightCount().incrementAndGet();
+    return reply.whenComplete((order, _) -> {
+      if (order != null) {
+        step.latenciesByKind()
+            .computeIfAbsent(classifyOrder(order), _ -> new LatencyRecorder())
+            .recordDuration((System.nanoTime() - scheduledNanos) / 1_000);
+      }
+      step.inFlightCount().decrementAndGet();
+    });
   }
 
   private static String classifyOrder(JsonNode order) {

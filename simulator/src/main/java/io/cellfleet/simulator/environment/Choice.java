@@ -80,5 +80,9 @@ public enum Choice {
   BACKUPS,
   FULL_RESTART,
   NO_RESTART,
+  /** A restore in place undoes some orders of the checkout mode. */
+  RESTORED_ORDERS,
+  /** An operator discards random calls, handlers and tasks. */
+  DISCARDED_WORK,
   PURGE_CHECK
 }

@@ -5,12 +5,23 @@ import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.CommandSequence;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
+import io.cellfleet.core.spi.TaskExecutor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the test cell after a simulated delay, and always a whole batch of commands. */
-public record SimulatedExecutor(EventLoop loop, CellCode cell) implements CellExecutor {
+public record SimulatedExecutor(EventLoop loop, CellCode cell, TaskExecutor tasks)
+    implements CellExecutor {
+  public SimulatedExecutor(EventLoop loop, CellCode cell) {
+    this(loop, cell, cell.createTaskExecutor(loop));
+  }
+
+  @Override
+  public TaskExecutor getTaskExecutor() {
+    return tasks;
+  }
+
   @Override
   public CompletableFuture<ExecutionResult> execute(CellRequest request, StateSnapshot state) {
     return loop.runOnWorker(FaultKind.SLOW_CELL, () -> cell.execute(request, state));

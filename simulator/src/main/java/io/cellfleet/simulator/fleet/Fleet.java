@@ -1,6 +1,8 @@
 package io.cellfleet.simulator.fleet;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.StoreRequest;
@@ -23,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -217,5 +220,18 @@ public final class Fleet {
         network.createTransport(process),
         new SimulatedExecutor(loop, cellCode),
         new NoUnexpectedException(world.queue(), loop.getName()));
+  }
+
+  /** Sends {@code request} to a random ready node, if there is one. It may never be answered. */
+  public void sendRequest(CellRequest request, Consumer<CellResponse> responseHandler) {
+    pickProcess(NodeProcess::isReady)
+        .ifPresent(process ->
+            process
+                .getLoop()
+                .submit(() ->
+                    process
+                        .getLoop()
+                        .observeFuture(
+                            process.getNode().handleClientRequest(request), responseHandler)));
   }
 }

@@ -77,7 +77,9 @@ public record Scenario(
     /** The faults of {@link #MIXED}, with cells that use alarms, messages and deletion. */
     MESSAGING,
     /** The faults of {@link #MIXED}, with restores of cells that exchange messages. */
-    RESTORE
+    RESTORE,
+    /** The faults of {@link #MIXED}, with cells that use calls, deferred replies and tasks. */
+    CHECKOUT
   }
 
   /**
@@ -125,7 +127,9 @@ public record Scenario(
             ? Tuning.DEFAULT
             : mode == Mode.MESSAGING || mode == Mode.RESTORE
                 ? drawTuning(random, Tuning.DEFAULT.maxCellBytes(), drawMessageLimits(random))
-                : drawTuning(random, maxCellBytes, MessageLimits.DEFAULT),
+                : mode == Mode.CHECKOUT
+                    ? drawTuning(random, Tuning.DEFAULT.maxCellBytes(), drawCallLimits(random))
+                    : drawTuning(random, maxCellBytes, MessageLimits.DEFAULT),
         random.nextBoolean() || random.isForced(Choice.SMALL_MEMORY)
             ? (maxCellBytes + 4_096) * random.nextLogUniform(2, 16)
             : 256 << 20,
@@ -137,7 +141,9 @@ public record Scenario(
         random.nextInt(3, targeted ? 10 : 50),
         random.nextLogUniform(2 * Nanos.SECOND, 20 * Nanos.SECOND),
         !targeted && random.nextBoolean(0.02),
-        mode == Mode.RESTORE || !random.drawChoice(Choice.POSTPONED_FINALIZATION, 0.3));
+        mode == Mode.CHECKOUT
+            || mode == Mode.RESTORE
+            || !random.drawChoice(Choice.POSTPONED_FINALIZATION, 0.3));
   }
 
   /** Scripts multiply their messages, so the limit for handlers must stay out of their reach. */
@@ -147,6 +153,20 @@ public record Scenario(
             random.nextLogUniform(64, 512),
             MessageLimits.DEFAULT.handlerOutboxBytes(),
             random.nextLogUniform(32, 256),
+            random.nextLogUniform(16 << 10, 256 << 10),
+            random.nextDouble(0.005))
+        : MessageLimits.DEFAULT;
+  }
+
+  /**
+   * A call needs more of the outbox, and a larger receipt, than {@link #drawMessageLimits} allows.
+   */
+  private static MessageLimits drawCallLimits(SeededRandom random) {
+    return random.drawChoice(Choice.SMALL_MESSAGE_LIMITS, 0.3)
+        ? new MessageLimits(
+            random.nextLogUniform(32 << 10, 256 << 10),
+            MessageLimits.DEFAULT.handlerOutboxBytes(),
+            random.nextLogUniform(128, 512),
             random.nextLogUniform(16 << 10, 256 << 10),
             random.nextDouble(0.005))
         : MessageLimits.DEFAULT;

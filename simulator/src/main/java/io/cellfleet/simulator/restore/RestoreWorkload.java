@@ -7,8 +7,6 @@ import io.cellfleet.core.operations.restore.RestoreOptions;
 import io.cellfleet.core.operations.restore.RestorePlan;
 import io.cellfleet.core.operations.restore.RestoreRecordWriter;
 import io.cellfleet.core.operations.restore.RestoreRun;
-import io.cellfleet.core.proto.CellRequest;
-import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.RestoreRecord;
 import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.storage.bucket.Frames;
@@ -19,7 +17,6 @@ import io.cellfleet.core.storage.state.Outbox;
 import io.cellfleet.core.storage.state.RestoreSteps;
 import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.NoUnexpectedException;
-import io.cellfleet.simulator.environment.NodeProcess;
 import io.cellfleet.simulator.environment.SeededRandom;
 import io.cellfleet.simulator.environment.World;
 import io.cellfleet.simulator.fleet.Fleet;
@@ -31,7 +28,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -119,7 +115,7 @@ public final class RestoreWorkload {
             .filter(cell -> RestoreSteps.isLocked(cell.getValue().data()))
             .map(Map.Entry::getKey)
             .toList();
-    lockedCells.forEach(cell -> sendRequest(StockCell.createQuery(cell.id()), _ -> {}));
+    lockedCells.forEach(cell -> fleet.sendRequest(StockCell.createQuery(cell.id()), _ -> {}));
     return lockedCells.isEmpty();
   }
 
@@ -173,7 +169,7 @@ public final class RestoreWorkload {
     updateRecord();
     Set<Long> durableTransfers =
         RestoreRecordStore.isUnfinished(checkedRecord) ? new TreeSet<>() : recentTransfers;
-    sendRequest(
+    fleet.sendRequest(
         StockCell.createTransfer(amount, route),
         response -> {
           if (response.hasReply()) {
@@ -181,19 +177,6 @@ public final class RestoreWorkload {
             durableTransfers.add(amount);
           }
         });
-  }
-
-  private void sendRequest(CellRequest request, Consumer<CellResponse> responseHandler) {
-    fleet
-        .pickProcess(NodeProcess::isReady)
-        .ifPresent(process ->
-            process
-                .getLoop()
-                .submit(() ->
-                    process
-                        .getLoop()
-                        .observeFuture(
-                            process.getNode().handleClientRequest(request), responseHandler)));
   }
 
   private void takeBackup() {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.Node;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.operations.restore.RestoreTarget;
+import io.cellfleet.core.operations.restore.RestoreTarget.RequestSource;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
@@ -25,7 +26,7 @@ import java.util.function.Predicate;
  * The link from one run of {@code restore} to random nodes. It delays requests, and delivers copies
  * of some long after the run has ended.
  */
-final class SimulatedTarget implements RestoreTarget {
+public final class SimulatedTarget implements RestoreTarget {
   private static final long RETRY_DELAY_NANOS = 2 * Nanos.SECOND;
 
   /** A cell has refused a step for good, so the run fails. */
@@ -40,7 +41,7 @@ final class SimulatedTarget implements RestoreTarget {
   /** When this reaches 0, the run's process has crashed. */
   private long remainingRequestCount;
 
-  SimulatedTarget(World world, Fleet fleet, long requestCountUntilCrash) {
+  public SimulatedTarget(World world, Fleet fleet, long requestCountUntilCrash) {
     this.world = world;
     this.fleet = fleet;
     this.maxDelayNanos = world.random().nextLogUniform(Nanos.MILLISECOND, 2 * Nanos.SECOND);
