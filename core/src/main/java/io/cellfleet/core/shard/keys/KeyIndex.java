@@ -2,6 +2,7 @@ package io.cellfleet.core.shard.keys;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import io.cellfleet.core.base.async.Counters;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
@@ -125,8 +126,11 @@ public final class KeyIndex {
     List<IndexedRun> runs = filters.findLoadedRuns();
     CompletableFuture<KeyLookup> read =
         runs == null
-            ? filters.awaitLoads().thenApply(_ -> KeyLookup.UNDECIDED)
-            : readCandidateBlocks(runs, key);
+            ? filters
+                .readIndexesFor(key)
+                .map(early -> early.thenCompose(indexes -> readCandidateBlocks(indexes, key)))
+                .orElseGet(() -> filters.awaitLoads().thenApply(_ -> KeyLookup.UNDECIDED))
+            : readCandidateBlocks(Lists.transform(runs, IndexedRun::index), key);
     return CorruptObjectException.recoverWith(
         read,
         corruption ->
@@ -266,11 +270,11 @@ public final class KeyIndex {
     return true;
   }
 
-  private CompletableFuture<KeyLookup> readCandidateBlocks(List<IndexedRun> runs, SortKey key) {
+  private CompletableFuture<KeyLookup> readCandidateBlocks(List<RunIndex> indexes, SortKey key) {
     KeyRetention retention = clock.getRetention();
     List<RunIndex.Block> blocks =
-        runs.stream()
-            .map(run -> run.index().findCandidateBlock(key))
+        indexes.stream()
+            .map(index -> index.findCandidateBlock(key))
             .filter(Objects::nonNull)
             .toList();
     counters.increment(Counters.Event.KEY_FILE_LOOKUPS);

@@ -3,12 +3,14 @@ package io.cellfleet.core.shard.keys;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.async.WeightedSemaphore;
+import io.cellfleet.core.proto.LayerFile;
 import io.cellfleet.core.proto.LayerRun;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.keyfile.IndexedRun;
 import io.cellfleet.core.storage.keyfile.KeyFileStore;
 import io.cellfleet.core.storage.keyfile.RunIndex;
+import io.cellfleet.core.storage.keyfile.SortKey;
 import io.cellfleet.core.storage.ownership.ShardId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +43,9 @@ final class ShardFilters {
 
   /** By run id: runs that this node has written, and that the record does not list yet. */
   private final Map<Long, RunIndex> stagedIndexes = new LinkedHashMap<>();
+
+  /** By file key: the indexes that lookups have read ahead of the load of their runs. */
+  private final Map<String, CompletableFuture<RunIndex>> earlyReads = new LinkedHashMap<>();
 
   private List<LayerRun> runs = List.of();
   private @Nullable List<IndexedRun> loadedRuns = List.of();
@@ -121,6 +127,36 @@ final class ShardFilters {
             }
           });
     }
+  }
+
+  /**
+   * Returns indexes that decide {@code key} before all filters are loaded, so that a cell does not
+   * wait for those of a hot cell in its shard. Returns nothing if the remaining load is small, or
+   * {@code key} belongs to a cell that fills whole files: its commands need all of them anyway.
+   */
+  Optional<CompletableFuture<List<RunIndex>>> readIndexesFor(SortKey key) {
+    List<LayerRun> loading = runs.stream().filter(run -> findIndex(run.getId()).isEmpty()).toList();
+    List<LayerFile> files =
+        loading.stream().flatMap(run -> KeyFileStore.findFile(run, key).stream()).toList();
+    if (RunIndex.estimateHeapBytes(loading) <= MAX_READ_BYTES
+        || files.stream().anyMatch(KeyFileStore::hasKeysOfOneCell)
+        || !listFailures().isEmpty()) {
+      return Optional.empty();
+    }
+    List<RunIndex> loaded = runs.stream().flatMap(run -> findIndex(run.getId()).stream()).toList();
+    return Optional.of(
+        Futures.mapAll(files, this::readEarly)
+            .thenApply(read -> Stream.concat(loaded.stream(), read.stream()).toList()));
+  }
+
+  private CompletableFuture<RunIndex> readEarly(LayerFile file) {
+    CompletableFuture<RunIndex> read = earlyReads.get(file.getKey());
+    if (read == null) {
+      read = store.readIndex(file, shard, Priority.RESTORE);
+      earlyReads.put(file.getKey(), read);
+      scope.schedule(FAILURE_RETENTION, () -> earlyReads.keySet().remove(file.getKey()));
+    }
+    return read;
   }
 
   /** Completes when the loads that have started are done, and fails if a file is damaged. */

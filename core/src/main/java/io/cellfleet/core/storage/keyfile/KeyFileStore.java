@@ -121,6 +121,20 @@ public final class KeyFileStore {
     return selected;
   }
 
+  /** Returns the file of {@code run} whose key range contains {@code key}, if any. */
+  public static Optional<LayerFile> findFile(LayerRun run, SortKey key) {
+    return run.getFilesList().stream()
+        .filter(file ->
+            SortKey.decode(file.getFirstSortKey()).compareTo(key) <= 0
+                && key.compareTo(SortKey.decode(file.getLastSortKey())) <= 0)
+        .findFirst();
+  }
+
+  public static boolean hasKeysOfOneCell(LayerFile file) {
+    return SortKey.decode(file.getFirstSortKey())
+        .sharesCellWith(SortKey.decode(file.getLastSortKey()));
+  }
+
   /** Reads the index of the part of {@code run} in {@code shard}, with one GET per file. */
   public CompletableFuture<RunIndex> readIndex(
       LayerRun run, ShardId shard, WeightedSemaphore readBytes, Priority priority) {
@@ -129,6 +143,11 @@ public final class KeyFileStore {
             file ->
                 readBytes.submit(file.getIndexLength(), () -> readFileIndex(file, shard, priority)))
         .thenApply(RunIndex::new);
+  }
+
+  /** Reads the index of the part of one {@code file} in {@code shard}. */
+  public CompletableFuture<RunIndex> readIndex(LayerFile file, ShardId shard, Priority priority) {
+    return readFileIndex(file, shard, priority).thenApply(RunIndex::new);
   }
 
   /** Reads adjacent {@code blocks} of one file with one GET, and returns their sorted entries. */

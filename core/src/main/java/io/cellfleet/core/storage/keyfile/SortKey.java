@@ -31,6 +31,11 @@ public record SortKey(long high, long low) implements Comparable<SortKey> {
     return new SortKey(buffer.getLong(), buffer.getLong());
   }
 
+  /** Returns whether both keys have the same bits of a cell's hash. */
+  boolean sharesCellWith(SortKey other) {
+    return high >>> Integer.SIZE == other.high >>> Integer.SIZE;
+  }
+
   ByteString encode() {
     return ByteString.copyFrom(
         ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array());
