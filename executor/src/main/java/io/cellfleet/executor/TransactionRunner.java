@@ -6,6 +6,7 @@ import io.cellfleet.api.RejectionException;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
+import io.cellfleet.core.storage.state.PageMisses;
 import io.cellfleet.core.storage.state.Transaction;
 import io.cellfleet.executor.codec.Json;
 import java.util.Optional;
@@ -65,7 +66,9 @@ public final class TransactionRunner {
 
   /** Returns whether {@code result} ends a run that the node has aborted in order to repeat it. */
   public static boolean isRepeatedRun(ExecutionResult result) {
-    return TransactionContext.TIME_UNAVAILABLE.equals(result) || SchemaGuard.PENDING.equals(result);
+    return TransactionContext.TIME_UNAVAILABLE.equals(result)
+        || SchemaGuard.PENDING.equals(result)
+        || PageMisses.findMissingKey(result).isPresent();
   }
 
   ExecutionResult runMeteredTransaction(CellRequest request, MemoryMeter meter) {
@@ -82,11 +85,12 @@ public final class TransactionRunner {
           "The application version of the cell's owner has no %s %s"
               .formatted(request.getCommand() ? "command" : "query", formatMethod(request)));
     }
-    Transaction transaction = new Transaction(meter, meter::setWrittenBytes);
+    var misses = new PageMisses(meter);
+    Transaction transaction = new Transaction(misses, meter::setWrittenBytes);
     meter.getAccessMeter().setAllocationLimit(maxAllocatedBytes);
     var context =
         new TransactionContext(application, guard, request, transaction, meter.getAccessMeter());
-    ExecutionResult result = runMethod(method, request, context, transaction, meter);
+    ExecutionResult result = runMethod(method, request, context, transaction, meter, misses);
     context.flushLog(result);
     return result;
   }
@@ -96,7 +100,8 @@ public final class TransactionRunner {
       CellRequest request,
       TransactionContext context,
       Transaction transaction,
-      MemoryMeter meter) {
+      MemoryMeter meter,
+      PageMisses misses) {
     ExecutionResult result;
     try (var _ = new ContextClassLoaderScope(application.getClassLoader(request.getType()))) {
       meter.waitForHeap();
@@ -111,6 +116,9 @@ public final class TransactionRunner {
       Throwable thrown = HeapGuard.takeFailure(caught).orElse(caught);
       if (thrown instanceof VirtualMachineError || thrown instanceof LinkageError) {
         WorkerThread.markTainted();
+      }
+      if (misses.findFailure().isPresent()) {
+        return misses.findFailure().get();
       }
       if (context.getRefusal() != null) {
         return reportRefusal(request, context, context.getRefusal());
@@ -127,6 +135,10 @@ public final class TransactionRunner {
         return describeFailure(Failure.METHOD_BLOCKED, thrown, request);
       }
       result = convertThrowable(thrown, request);
+    }
+    // Cell code that has caught the error of a missing page may have taken its key for absent.
+    if (misses.findFailure().isPresent()) {
+      return misses.findFailure().get();
     }
     if (context.getRefusal() != null) {
       return reportRefusal(request, context, context.getRefusal());

@@ -112,7 +112,9 @@ public final class CellSubsystem {
             workNotifier,
             new ReplyWaiters(scope, config, shards, log.commitLog),
             new RestoreRecordStore(storage.bucket));
-    var evictor = new CellEvictor(scope, shards, memory, horizon, runner::isBusy, counters);
+    var evictor =
+        new CellEvictor(
+            scope, shards, memory, horizon, runner::isBusy, config.tuning().blockBytes(), counters);
     router =
         new Router(
             scope,
@@ -186,6 +188,7 @@ public final class CellSubsystem {
                 .handleAttempt(request.getForward(), waitedNanos)
                 .thenApply(response::setForward));
     registry.addStatusFields(status -> status.setWorkingSetBytes(evictor.getWorkingSetBytes()));
+    registry.addGauge("wakeup_index_bytes", wakeupScanner::sumIndexBytes);
     registry.addGauge("working_set_bytes", evictor::getWorkingSetBytes);
 
     registry.addPeerHandler(

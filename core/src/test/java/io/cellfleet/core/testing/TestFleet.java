@@ -21,6 +21,7 @@ import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.storage.bucket.Frames;
+import io.cellfleet.core.storage.state.PageMisses;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,7 +107,9 @@ public final class TestFleet {
                                   Frames.parsePayload("request", request, PeerRequest.parser())),
                               timeout,
                               new PeerResult.Indeterminate("timeout"))),
-                  (request, state) -> process.compute(() -> cellMethod.apply(request, state)),
+                  (request, state) ->
+                      process.compute(() ->
+                          PageMisses.runChecked(state, view -> cellMethod.apply(request, view))),
                   environment.invariantViolations::add,
                   JvmMonitor.NONE,
                   (stateBytes, cancellation) -> heap.prepareForState(stateBytes, cancellation)));

@@ -6,6 +6,7 @@ import io.cellfleet.core.spi.CommandSequence;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.spi.TaskExecutor;
+import io.cellfleet.core.storage.state.PageMisses;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +25,7 @@ public record SimulatedExecutor(EventLoop loop, CellCode cell, TaskExecutor task
 
   @Override
   public CompletableFuture<ExecutionResult> execute(CellRequest request, StateSnapshot state) {
-    return loop.runOnWorker(FaultKind.SLOW_CELL, () -> cell.execute(request, state));
+    return loop.runOnWorker(FaultKind.SLOW_CELL, () -> runCell(request, state));
   }
 
   @Override
@@ -38,12 +39,16 @@ public record SimulatedExecutor(EventLoop loop, CellCode cell, TaskExecutor task
               results.add(CommandSequence.SKIPPED);
               continue;
             }
-            results.add(cell.execute(command, sequence.getState()));
+            results.add(runCell(command, sequence.getState()));
             if (!sequence.finishCommand(results.getLast())) {
               break;
             }
           }
           return results.getFirst();
         });
+  }
+
+  private ExecutionResult runCell(CellRequest request, StateSnapshot state) {
+    return PageMisses.runChecked(state, view -> cell.execute(request, view));
   }
 }

@@ -7,6 +7,7 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
+import io.cellfleet.core.storage.state.MissingPageError;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -53,7 +54,7 @@ public final class TestCell {
         storedHash == null
             ? computeInitialHash(operation.cell())
             : Longs.fromByteArray(storedHash.toByteArray());
-    var observed = new ReplyBody(historyHash, computeDigest(state.scanFrom(ByteString.EMPTY)));
+    var observed = new ReplyBody(historyHash, digestIgnoringErrors(state));
     return switch (operation.kind()) {
       case QUERY, EMPTY_COMMAND -> new ExecutionResult.Returned(observed.encode(), Map.of());
       case WRITE, VERSIONED_WRITE, OVERSIZED_WRITE, KEY_REUSE -> executeWrite(operation, observed);
@@ -93,6 +94,15 @@ public final class TestCell {
       digest = mixHash(mixHash(digest, entry.getKey().hashCode()), entry.getValue().hashCode());
     }
     return digest;
+  }
+
+  /** Like cell code that catches every error, this takes a missing page for an empty state. */
+  private static long digestIgnoringErrors(StateSnapshot state) {
+    try {
+      return computeDigest(state.scanFrom(ByteString.EMPTY));
+    } catch (MissingPageError _) {
+      return 0;
+    }
   }
 
   private static ExecutionResult buildFailure(String code) {

@@ -2,6 +2,7 @@ package io.cellfleet.core.cell.execution;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.time.ExpiryHorizon;
 import io.cellfleet.core.base.time.StoreClock;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The one check between a request and a cell's state: the request's generation is the shard's, the
@@ -138,25 +140,36 @@ public final class CellAccess {
     }
     ResidentCell cell = shard.getCache().findCell(invocation.cellId());
     if (cell == null) {
-      invocation.timer().startStage(Stage.LOAD);
-      return CorruptObjectException.handleWith(
-          loader
-              .loadCell(shard, attempt.getCellHash())
-              .thenCompose(loaded -> {
-                if (loaded) {
-                  retainForRetry(invocation, shard);
-                  return accessCell(invocation, step);
-                }
-                invocation.refuseRequest(
-                    CellErrors.buildOverloadResponse("loads in progress or memory for cells"));
-                return completedFuture(null);
-              }),
-          corruption -> gate.releaseCorruption(invocation, corruption));
+      return awaitLoad(invocation, shard, () -> loader.loadCell(shard, invocation.cellId()), step);
     }
     long nowNanos = scope.readNanos();
     cell.recordAccess(nowNanos);
     invocation.timer().startStage(Stage.CODE, nowNanos);
     return step.run(shard, cell);
+  }
+
+  /** Like {@link #accessCell}, after loading the page with {@code key}, or else all pages. */
+  CompletableFuture<Void> accessAfterPageLoad(
+      Invocation invocation, Shard shard, ResidentCell cell, Optional<ByteString> key, Step step) {
+    return awaitLoad(
+        invocation, shard, () -> loader.getPageLoader().loadPages(shard, cell, key), step);
+  }
+
+  private CompletableFuture<Void> awaitLoad(
+      Invocation invocation, Shard shard, Supplier<CompletableFuture<Boolean>> load, Step step) {
+    invocation.timer().startStage(Stage.LOAD);
+    return CorruptObjectException.handleWith(
+        load.get()
+            .thenCompose(loaded -> {
+              if (loaded) {
+                retainForRetry(invocation, shard);
+                return accessCell(invocation, step);
+              }
+              invocation.refuseRequest(
+                  CellErrors.buildOverloadResponse("loads in progress or memory for cells"));
+              return completedFuture(null);
+            }),
+        corruption -> gate.releaseCorruption(invocation, corruption));
   }
 
   /**

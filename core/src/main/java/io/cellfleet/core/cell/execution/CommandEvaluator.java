@@ -7,6 +7,7 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.state.CellLimits;
+import io.cellfleet.core.storage.state.CellPages;
 import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.core.storage.state.IdempotencyRecords;
 import io.cellfleet.core.storage.state.IdempotencyRecords.IdempotencyRecord;
@@ -113,10 +114,12 @@ record CommandEvaluator(
   }
 
   /**
-   * Returns the outcome of a command whose cell code had {@code result} on {@code appliedState}.
+   * Returns the outcome of a command whose cell code had {@code uncheckedResult} on {@code
+   * appliedState}.
    */
   CommandOutcome evaluateResult(
-      Invocation invocation, CellState appliedState, ExecutionResult result) {
+      Invocation invocation, CellState appliedState, ExecutionResult uncheckedResult) {
+    ExecutionResult result = appliedState.data().checkWrites(uncheckedResult);
     if (!needsRecord(invocation, result)) {
       return new CommandOutcome.Observation(
           result, invocation.buildResponse(config.nodeId(), result, appliedState.version()));
@@ -140,6 +143,11 @@ record CommandEvaluator(
             config.tuning(), invocation.request(), state.data(), newState.data());
     if (violation.isPresent()) {
       return evaluateResult(invocation, appliedState, new ExecutionResult.Failed(violation.get()));
+    }
+    long dataBytes = newState.data().getEncodedBytes();
+    // 60a4fa4 would keep an outdated size when it merges changes.
+    if (usesFormat2 && CellPages.exceedsPageSize(dataBytes, config.tuning().blockBytes())) {
+      change = change.toBuilder().setDataBytes(dataBytes).build();
     }
     var _ = change.getSerializedSize(); // Memoized for the event loop.
     CellResponse response =

@@ -1,5 +1,6 @@
 package io.cellfleet.core.cell.execution;
 
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.shard.ownership.ResidentCell;
@@ -8,6 +9,7 @@ import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.storage.state.CellId;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
@@ -72,7 +74,7 @@ final class CommandRunner {
   private void runQueuedCommands(CellId cellId, CommandQueue queue) {
     while (queue.getSize() > 0) {
       CompletableFuture<Void> execution =
-          access.accessCell(queue.getFirst(), (shard, cell) -> runCommand(queue, shard, cell));
+          access.accessCell(queue.getFirst(), (shard, cell) -> runCommand(queue, shard, cell, 0));
       if (execution.state() != Future.State.SUCCESS) {
         scope.spawn(
             execution.thenRun(() -> {
@@ -86,16 +88,41 @@ final class CommandRunner {
     queues.remove(cellId);
   }
 
-  private CompletableFuture<Void> runCommand(CommandQueue queue, Shard shard, ResidentCell cell) {
+  /** The command stays first in {@code queue} while pages are loaded, so the order is kept. */
+  private CompletableFuture<Void> runCommand(
+      CommandQueue queue, Shard shard, ResidentCell cell, int loadCount) {
     shard.getRequestRate().countRequest(cell.getId().hash());
     Invocation invocation = queue.getFirst();
     if (invocation.request().getRestore()) {
       RestoreRequests.expireEarlierRestores(invocation, clock);
     }
+    if (PageCheck.lacksRequiredPages(invocation.request(), cell.getAppliedState())) {
+      return runAfterLoad(queue, shard, cell, Optional.empty(), loadCount);
+    }
     var turn =
         new CommandTurn(invocation, shard, cell.getAppliedState(), cell.getAppliedSequence());
     return queue
         .executeFirst(turn.state(), evaluators.createEvaluator(shard), scope, executor, dateCheck)
-        .thenCompose(outcome -> applier.applyOutcome(turn, outcome));
+        .thenCompose(outcome -> {
+          Optional<ByteString> missingKey = PageCheck.findMissingKey(outcome, turn.state());
+          return missingKey.isEmpty()
+              ? applier.applyOutcome(turn, outcome)
+              : runAfterLoad(
+                  queue,
+                  shard,
+                  cell,
+                  PageCheck.selectPage(missingKey.get(), loadCount, queue.getSize()),
+                  loadCount);
+        });
+  }
+
+  private CompletableFuture<Void> runAfterLoad(
+      CommandQueue queue, Shard shard, ResidentCell cell, Optional<ByteString> key, int loadCount) {
+    return access.accessAfterPageLoad(
+        queue.getFirst(),
+        shard,
+        cell,
+        key,
+        (currentShard, currentCell) -> runCommand(queue, currentShard, currentCell, loadCount + 1));
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.log.CommitLog;
 import io.cellfleet.core.proto.CellRequest;
@@ -13,6 +14,7 @@ import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.PageMisses;
 import io.cellfleet.core.storage.state.RestoreSteps;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -50,27 +52,56 @@ final class QueryRunner {
   }
 
   void startQuery(Invocation invocation) {
-    scope.spawn(access.accessCell(invocation, (shard, cell) -> runQuery(invocation, shard, cell)));
+    scope.spawn(
+        access.accessCell(invocation, (shard, cell) -> runQuery(invocation, shard, cell, 0)));
   }
 
   boolean hasQueries(CellId cellId) {
     return queriedCells.contains(cellId);
   }
 
-  private CompletableFuture<Void> runQuery(Invocation invocation, Shard shard, ResidentCell cell) {
+  private CompletableFuture<Void> runQuery(
+      Invocation invocation, Shard shard, ResidentCell cell, int loadCount) {
     CellState state = cell.advanceCommittedState(commitLog.getCommittedSequence());
     shard.getRequestRate().countRequest(cell.getId().hash());
+    if (PageCheck.lacksRequiredPages(invocation.request(), state)) {
+      return runAfterLoad(invocation, shard, cell, Optional.empty(), loadCount);
+    }
     CompletableFuture<ExecutionResult> execution = executeQuery(invocation, state);
     queriedCells.add(invocation.cellId());
-    return execution.thenAccept(result -> {
+    return execution.thenCompose(result -> {
       queriedCells.remove(invocation.cellId());
-      if (dateCheck.tryDefer(invocation, result, this::startQuery)) {
-        return;
+      Optional<ByteString> missingKey = PageMisses.findMissingKey(result);
+      if (missingKey.isPresent()) {
+        return runAfterLoad(
+            invocation,
+            shard,
+            cell,
+            PageCheck.selectPage(missingKey.get(), loadCount, /* waitingCount= */ 0),
+            loadCount);
       }
-      executor.retainResult(result, invocation.response());
-      gate.releaseObservation(
-          invocation, 0, invocation.buildResponse(nodeId, result, state.version()));
+      if (!dateCheck.tryDefer(invocation, result, this::startQuery)) {
+        executor.retainResult(result, invocation.response());
+        gate.releaseObservation(
+            invocation, 0, invocation.buildResponse(nodeId, result, state.version()));
+      }
+      return completedFuture(null);
     });
+  }
+
+  private CompletableFuture<Void> runAfterLoad(
+      Invocation invocation,
+      Shard shard,
+      ResidentCell cell,
+      Optional<ByteString> key,
+      int loadCount) {
+    return access.accessAfterPageLoad(
+        invocation,
+        shard,
+        cell,
+        key,
+        (currentShard, currentCell) ->
+            runQuery(invocation, currentShard, currentCell, loadCount + 1));
   }
 
   private CompletableFuture<ExecutionResult> executeQuery(Invocation invocation, CellState state) {

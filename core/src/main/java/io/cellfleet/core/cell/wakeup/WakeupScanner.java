@@ -1,5 +1,6 @@
 package io.cellfleet.core.cell.wakeup;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Range;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
@@ -9,6 +10,7 @@ import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.proto.BlockHandle;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.shard.memory.MemoryBudget;
+import io.cellfleet.core.shard.ownership.CellCache;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.shard.ownership.WakeupIndex;
@@ -17,6 +19,7 @@ import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.layer.Layers;
 import io.cellfleet.core.storage.layer.ShardContent;
+import io.cellfleet.core.storage.state.CellId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,14 +32,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Completes the {@link WakeupIndex} of a shard that arrived without all its cells. It reads layers
  * only shortly before their block handles say that a cell in them is due, so distant alarms add
- * nothing to a restore. It also trims indexes that exceed their budget, and completes them again in
- * the same way.
+ * nothing to a restore. It also drops the distant entries of cells that are not resident, trims
+ * indexes that exceed their budget, and completes them again in the same way.
  */
 public final class WakeupScanner {
   private static final Logger logger = LoggerFactory.getLogger(WakeupScanner.class);
@@ -44,6 +48,9 @@ public final class WakeupScanner {
   private static final Duration DAMAGE_RETRY_INTERVAL = Duration.ofSeconds(30);
   private static final long LOOKAHEAD_SECONDS = 5;
   private static final long MAX_SCAN_BYTES = 4 << 20;
+
+  /** A later wakeup of a cell that is not resident is dropped, and found again by a scan. */
+  private static final Duration INDEXED_PERIOD = Duration.ofMinutes(10);
 
   /** An index entry is up to three times as large as its stored cell. */
   private static final long INDEX_BYTES_PER_SCAN = 3 * MAX_SCAN_BYTES;
@@ -83,9 +90,31 @@ public final class WakeupScanner {
         () -> {
           scannedBlocks.keySet().removeIf(shard -> !shards.contains(shard));
           // No scan is running here, so none can mark a range as indexed from older layers.
+          dropDistantEntries();
           trimLargestIndexes();
           return scanDueRanges();
         });
+  }
+
+  /** Visits one shard per call, because that takes time in proportion to its cells and changes. */
+  private void dropDistantEntries() {
+    for (Shard shard : copyShuffled(shards.listShards())) {
+      CellCache cache = shard.getCache();
+      // A block of a damaged shard is scanned only once.
+      if (cache.getWakeups().hasGrown() && !cache.isComplete() && !shard.isDamaged()) {
+        Supplier<Set<CellId>> changedCells =
+            Suppliers.memoize(() ->
+                shard.listUncheckpointedChanges(Long.MAX_VALUE).stream()
+                    .map(CellId::of)
+                    .collect(Collectors.toSet()));
+        cache
+            .getWakeups()
+            .dropDistantEntries(
+                clock.getEarliestSeconds() + INDEXED_PERIOD.toSeconds(),
+                cell -> !cache.isResident(cell) && !changedCells.get().contains(cell));
+        return;
+      }
+    }
   }
 
   private void trimLargestIndexes() {
@@ -103,7 +132,11 @@ public final class WakeupScanner {
   }
 
   private long getFreeIndexBytes() {
-    return maxIndexBytes - shards.sumOverShards(WakeupScanner::getIndexBytes);
+    return maxIndexBytes - sumIndexBytes();
+  }
+
+  public long sumIndexBytes() {
+    return shards.sumOverShards(WakeupScanner::getIndexBytes);
   }
 
   private static long getIndexBytes(Shard shard) {
@@ -135,6 +168,7 @@ public final class WakeupScanner {
   private Optional<CompletableFuture<Void>> scanDueRange(Shard shard) {
     WakeupIndex index = shard.getCache().getWakeups();
     long limitDateSeconds = clock.getEarliestSeconds() + LOOKAHEAD_SECONDS;
+    index.requireScansUntil(limitDateSeconds);
     for (Layer listed : copyShuffled(shard.getLayers())) {
       if (listDueBlocks(listed, index, limitDateSeconds).isEmpty()) {
         continue;

@@ -17,9 +17,7 @@ import io.cellfleet.core.storage.keyfile.KeyFileStore;
 import io.cellfleet.core.storage.layer.Batches;
 import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.layer.LogRecords;
-import io.cellfleet.core.storage.ownership.LayerKeys;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
-import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.ownership.ShardOwner;
 import io.cellfleet.core.storage.state.CellChanges;
 import java.util.Iterator;
@@ -167,12 +165,8 @@ public final class TransferBuilder {
   private CompletableFuture<Void> spillChanges(
       OwnershipRecord.Builder transfer, List<CellChange> changes) {
     return layers
-        .writeIndexed(
-            LayerKeys.formatKey(
-                new ShardId(transfer.getShard()), transfer.getGeneration() - 1, scope.generateId()),
-            changes.stream().map(LogRecords::wrapChange).toList(),
-            Priority.RECOVERY)
-        .thenAccept(transfer::addLayers);
+        .writeCheckpoint(transfer.build(), transfer.getGeneration() - 1, changes, Priority.RECOVERY)
+        .thenAccept(transfer::addAllLayers);
   }
 
   private static long sumBytes(List<CellChange> changes) {

@@ -63,6 +63,8 @@ record ShardSnapshot(
     long remainingBytes = budgetBytes;
     for (ResidentCell cell : cells) {
       if (cell.getHeapBytes() <= Math.min(remainingBytes, MAX_CELL_BYTES)
+          // The target could not replay a change to a missing page.
+          && cell.getAppliedState().data().isComplete()
           && (cache.isComplete() || UsageProfile.isInUse(cell, nowNanos))) {
         remainingBytes -= cell.getHeapBytes();
         states.put(cell.getId(), cell.getAppliedState());

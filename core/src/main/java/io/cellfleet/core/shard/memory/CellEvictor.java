@@ -8,6 +8,7 @@ import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.ResidentCell;
 import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.storage.state.CellId;
+import io.cellfleet.core.storage.state.CellPages;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -21,7 +22,8 @@ import java.util.function.Predicate;
  * records.
  *
  * <p>It evicts the sampled cells with the highest product of idle time and size. Plain LRU would
- * evict thousands of small cells for one large one, and each of them would cost a load.
+ * evict thousands of small cells for one large one, and each of them would cost a load. A large
+ * cell first loses only its least recently used pages.
  */
 public final class CellEvictor {
   private static final Duration EVICTION_INTERVAL = Duration.ofMillis(50);
@@ -35,7 +37,7 @@ public final class CellEvictor {
   private static final long MAX_SCORED_BYTES = 128 << 10;
 
   /** Ordered by descending score. */
-  private record Candidate(CellCache cache, ResidentCell cell, double score)
+  private record Candidate(Shard shard, ResidentCell cell, double score)
       implements Comparable<Candidate> {
     @Override
     public int compareTo(Candidate other) {
@@ -53,6 +55,7 @@ public final class CellEvictor {
   private final MemoryBudget memory;
   private final ExpiryHorizon horizon;
   private final Predicate<CellId> isBusy;
+  private final int pageBytes;
   private final Counters counters;
   private final Map<Shard, Long> workingSetBytes = new LinkedHashMap<>();
   private int sweepCount;
@@ -63,8 +66,10 @@ public final class CellEvictor {
       MemoryBudget memory,
       ExpiryHorizon horizon,
       Predicate<CellId> isBusy,
+      int pageBytes,
       Counters counters) {
     this.isBusy = isBusy;
+    this.pageBytes = pageBytes;
     this.scope = scope;
     this.shards = shards;
     this.memory = memory;
@@ -100,10 +105,21 @@ public final class CellEvictor {
     int retainedCount = candidates.size() * 3 / 4;
     while (excessBytes > 0 && candidates.size() > retainedCount) {
       Candidate candidate = candidates.remove();
-      candidate.cache().evictCell(candidate.cell());
+      excessBytes -= evictCellOrPages(candidate.shard(), candidate.cell());
       counters.increment(Counters.Event.CELLS_EVICTED);
-      excessBytes -= candidate.cell().getHeapBytes();
     }
+  }
+
+  /** Returns the bytes that this has freed. */
+  private long evictCellOrPages(Shard shard, ResidentCell cell) {
+    long heapBytes = cell.getHeapBytes();
+    if (CellPages.exceedsPageSize(cell.getAppliedState().data().countEvictableBytes(), pageBytes)
+        && PageLoader.isStoredInPages(shard, cell.getId().hash())) {
+      shard.getCache().evictPages(cell);
+      return heapBytes - cell.getHeapBytes();
+    }
+    shard.getCache().evictCell(cell);
+    return heapBytes;
   }
 
   /** Returns the evictable cells of a random sample. */
@@ -118,7 +134,7 @@ public final class CellEvictor {
             && cache.isEvictable(cell)
             && !isBusy.test(cell.getId())) {
           double score = (double) idleNanos * Math.min(cell.getHeapBytes(), MAX_SCORED_BYTES);
-          candidates.add(new Candidate(cache, cell, score));
+          candidates.add(new Candidate(sample.shard(), cell, score));
         }
       }
     }

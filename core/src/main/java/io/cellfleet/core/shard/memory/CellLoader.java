@@ -10,24 +10,22 @@ import io.cellfleet.core.base.time.ExpiryHorizon;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.ResidentCell;
 import io.cellfleet.core.shard.ownership.Shard;
-import io.cellfleet.core.spi.memory.MemoryPool;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.layer.Layers;
 import io.cellfleet.core.storage.layer.ShardContent;
 import io.cellfleet.core.storage.ownership.ShardId;
+import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /**
  * Loads cells from a shard's layers.
@@ -37,8 +35,8 @@ import java.util.function.Supplier;
  * prefetched. Requests for a range that is being loaded share that load, so restore traffic is
  * bounded by the shard's size and not by the request rate.
  *
- * <p>Otherwise most stored cells are unused, so a miss loads only its own cell, and only {@link
- * ShardWarmer} reads ranges.
+ * <p>Otherwise most stored cells are unused, so a miss loads only its own cell or its first page,
+ * and only {@link ShardWarmer} reads ranges.
  */
 public final class CellLoader {
   private static final long RANGE_BYTES = 6 << 20;
@@ -47,21 +45,6 @@ public final class CellLoader {
 
   /** Layers hold overwritten values too, so they can exceed the cells' heap size by this factor. */
   private static final double SPACE_AMPLIFICATION = 1.5;
-
-  /** The requests for a damaged cell share one failed load for this long. */
-  private static final Duration FAILURE_RETENTION = Duration.ofSeconds(5);
-
-  /**
-   * A load that has waited this long is dropped, so the backlog cannot outgrow the requests'
-   * deadline.
-   */
-  private static final Duration MAX_QUEUE_DELAY = Duration.ofSeconds(4);
-
-  /**
-   * How long a load waits while {@code memory.isExhausted()}. Commands are refused in that state,
-   * so the cells in use become evictable after about one commit.
-   */
-  private static final Duration MAX_EXHAUSTION_WAIT = Duration.ofMillis(500);
 
   private final TaskScope scope;
   private final LayerStore layers;
@@ -72,8 +55,8 @@ public final class CellLoader {
 
   private final IntSupplier nodeCount;
   private final ShardWarmer warmer;
-
-  private int pendingLoadCount;
+  private final LoadQueue queue;
+  private final PageLoader pages;
 
   public CellLoader(
       TaskScope scope,
@@ -90,6 +73,8 @@ public final class CellLoader {
     this.memory = memory;
     this.counters = counters;
     this.nodeCount = nodeCount;
+    this.queue = new LoadQueue(scope, shards, memory);
+    this.pages = new PageLoader(scope, layers, shards, horizon, queue, counters);
     this.warmer = new ShardWarmer(scope, shards, horizon, memory, this);
   }
 
@@ -98,25 +83,36 @@ public final class CellLoader {
   }
 
   public int getPendingLoadCount() {
-    return pendingLoadCount;
+    return queue.getPendingCount();
   }
 
   /**
    * Completes with true when the caller should look for its cell again, and with false if the node
    * has too many loads, or no memory for this one. Fails with {@link CorruptObjectException} if a
-   * block that may hold a cell with {@code hash} is damaged.
+   * block that may hold the cell {@code id} is damaged.
    */
-  public CompletableFuture<Boolean> loadCell(Shard shard, long hash) {
+  public CompletableFuture<Boolean> loadCell(Shard shard, CellId id) {
+    long hash = id.hash();
     for (var load : shard.getCache().getLoads().entrySet()) {
       if (load.getKey().containsHash(hash)) {
         return load.getValue();
       }
     }
     if (!layers.mayContain(shard.getLayers(), hash)) {
-      return startLoad(shard, findRange(shard, hash, _ -> false), Priority.RESTORE, _ -> {});
+      return pages.loadFirstPage(shard, id);
     }
     warmer.countMiss(shard);
-    return startLoad(shard, chooseRange(shard, hash), Priority.RESTORE, _ -> {});
+    ShardId range = chooseRange(shard, hash);
+    boolean hasMemoryForCell =
+        range.isSplittable()
+            || (memory.getSpareBytes() > countBytes(shard, range) && fitsAllCells());
+    return hasMemoryForCell || !PageLoader.isStoredInPages(shard, hash)
+        ? startLoad(shard, range, Priority.RESTORE, _ -> {})
+        : pages.loadFirstPage(shard, id);
+  }
+
+  public PageLoader getPageLoader() {
+    return pages;
   }
 
   /**
@@ -128,7 +124,7 @@ public final class CellLoader {
         scope.spawn(prefetchRanges(shard, Priority.RESTORE));
       }
     }
-    return pendingLoadCount > 0;
+    return queue.getPendingCount() > 0;
   }
 
   private CompletableFuture<Void> prefetchOneShard() {
@@ -198,50 +194,15 @@ public final class CellLoader {
 
   private CompletableFuture<Boolean> startLoad(
       Shard shard, ShardId range, Priority priority, Consumer<ResidentCell> addedCells) {
-    Map<ShardId, CompletableFuture<Boolean>> loads = shard.getCache().getLoads();
-    long bytes = countBytes(shard, range);
-    long queuedNanos = scope.readNanos();
-    var loaded = new CompletableFuture<Boolean>();
-    loads.put(range, loaded);
-    pendingLoadCount++;
-    MemoryPool.Reservation reservation = memory.reserveIncomingState(bytes);
-    Supplier<CompletableFuture<Boolean>> load =
+    return queue.registerLoad(
+        shard,
+        range,
         () ->
-            awaitMemory(queuedNanos)
-                .thenCompose(admitted ->
-                    admitted
-                        ? loadRange(shard, range, priority, addedCells).thenApply(_ -> true)
-                        : completedFuture(false));
-    // A new cell needs no read, so it does not wait behind loads that do.
-    var _ =
-        (bytes == 0 ? load.get() : memory.runBuffered(bytes, load))
-            .whenComplete((started, failure) -> {
-              pendingLoadCount--;
-              reservation.close();
-              if (failure == null) {
-                loads.keySet().remove(range);
-                loaded.complete(started);
-              } else {
-                scope.schedule(FAILURE_RETENTION, () -> loads.keySet().remove(range));
-                loaded.completeExceptionally(failure);
-              }
-            });
-    return loaded;
-  }
-
-  /**
-   * Returns whether the load that was queued at {@code queuedNanos} may start. Waits up to {@code
-   * MAX_EXHAUSTION_WAIT} for memory instead of failing at once, because otherwise the loads of the
-   * same cells could be refused on every retry.
-   */
-  private CompletableFuture<Boolean> awaitMemory(long queuedNanos) {
-    long startNanos = scope.readNanos();
-    return scope
-        .waitUntil(() ->
-            !memory.isExhausted()
-                || scope.hasElapsed(startNanos, MAX_EXHAUSTION_WAIT)
-                || scope.hasElapsed(queuedNanos, MAX_QUEUE_DELAY))
-        .thenApply(_ -> !memory.isExhausted() && !scope.hasElapsed(queuedNanos, MAX_QUEUE_DELAY));
+            queue.readContent(
+                shard,
+                range,
+                countBytes(shard, range),
+                content -> loadRange(shard, content, range, priority, addedCells)));
   }
 
   private ShardId chooseRange(Shard shard, long hash) {
@@ -278,38 +239,22 @@ public final class CellLoader {
   }
 
   private CompletableFuture<Void> loadRange(
-      Shard shard, ShardId range, Priority priority, Consumer<ResidentCell> addedCells) {
+      Shard shard,
+      ShardContent content,
+      ShardId range,
+      Priority priority,
+      Consumer<ResidentCell> addedCells) {
     // A background load may have covered the range while this one was queued.
-    if (!shards.contains(shard)
-        || shard.getCache().findFirstUnloadedHash(range.getStartHash()).orElse(Long.MAX_VALUE)
-            >= range.getEndHash()) {
+    if (shard.getCache().findFirstUnloadedHash(range.getStartHash()).orElse(Long.MAX_VALUE)
+        >= range.getEndHash()) {
       return completedFuture(null);
     }
-    var content =
-        new ShardContent(shard.getLayers(), shard.listUncheckpointedChanges(Long.MAX_VALUE));
-    CompletableFuture<Void> load =
-        content
-            .readMerged(scope, layers, range.getHashRange(), horizon, priority)
-            .thenCompose(changes -> scope.compute(() -> CellState.buildStates(changes)))
-            .thenAccept(states -> {
-              shard.getCache().addLoadedRange(range.getHashRange(), states).forEach(addedCells);
-              counters.increment(Counters.Event.RANGES_LOADED);
-            });
-    return CorruptObjectException.handleWith(
-        load,
-        corruption -> {
-          boolean layersReplaced =
-              !shards.contains(shard)
-                  || shard.isFrozen()
-                  || !shard.getLayers().containsAll(content.layers());
-          if (layersReplaced) {
-            return;
-          }
-          // Later loads read single cells, so the damage fails only the cells of the damaged block.
-          shard.markDamaged(corruption);
-          if (!range.isSplittable()) {
-            throw corruption;
-          }
+    return content
+        .readMerged(scope, layers, range.getHashRange(), horizon, priority)
+        .thenCompose(changes -> scope.compute(() -> CellState.buildStates(changes)))
+        .thenAccept(states -> {
+          shard.getCache().addLoadedRange(range.getHashRange(), states).forEach(addedCells);
+          counters.increment(Counters.Event.RANGES_LOADED);
         });
   }
 }

@@ -8,6 +8,7 @@ import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.LoadedPage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -50,7 +51,7 @@ public final class CellCache {
   public CellCache(ShardId shardId, Iterable<Range<Long>> unloadedHashes) {
     this.shardId = shardId;
     this.unloadedHashes = TreeRangeSet.create(unloadedHashes);
-    this.wakeups = new WakeupIndex(unloadedHashes);
+    this.wakeups = new WakeupIndex(shardId, unloadedHashes);
   }
 
   /** Returns the cell, which is empty if it is new, or null if it must be loaded first. */
@@ -134,6 +135,18 @@ public final class CellCache {
   public boolean isEvictable(ResidentCell cell) {
     return cell.getAppliedSequence() == 0
         && loads.keySet().stream().noneMatch(range -> range.containsHash(cell.getId().hash()));
+  }
+
+  /** Adds {@code page} to every version of {@code cell}, unless the cell has been evicted. */
+  public void addPage(ResidentCell cell, LoadedPage page) {
+    if (cell.equals(cellsById.get(cell.getId()))) {
+      updateCell(cell, () -> cell.addPage(page));
+    }
+  }
+
+  /** Evicts a part of a large cell that {@link #isEvictable}. */
+  public void evictPages(ResidentCell cell) {
+    updateCell(cell, () -> cell.replaceCommittedState(CellState::evictPages));
   }
 
   public void evictCell(ResidentCell cell) {

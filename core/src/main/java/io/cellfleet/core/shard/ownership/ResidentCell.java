@@ -2,6 +2,7 @@ package io.cellfleet.core.shard.ownership;
 
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.LoadedPage;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -46,6 +47,11 @@ public final class ResidentCell {
     return uncommittedStates == null ? committedState : uncommittedStates.getLast().state();
   }
 
+  /** Returns the latest version that is known to be committed. */
+  public long getCommittedVersion() {
+    return committedState.version();
+  }
+
   /** Returns the sequence that must commit before a response may reveal the applied state. */
   public long getAppliedSequence() {
     return uncommittedStates == null ? 0 : uncommittedStates.getLast().sequence();
@@ -83,10 +89,21 @@ public final class ResidentCell {
   }
 
   void addUncommittedState(long sequence, CellState state) {
+    CellState adopted = state.adoptPages(getAppliedState());
     if (uncommittedStates == null) {
       uncommittedStates = new ArrayDeque<>(2);
     }
-    uncommittedStates.add(new UncommittedState(sequence, state));
+    uncommittedStates.add(new UncommittedState(sequence, adopted));
+  }
+
+  void addPage(LoadedPage page) {
+    committedState = page.addTo(committedState);
+    if (uncommittedStates != null) {
+      for (int count = uncommittedStates.size(); count > 0; count--) {
+        UncommittedState oldest = uncommittedStates.removeFirst();
+        uncommittedStates.add(new UncommittedState(oldest.sequence(), page.addTo(oldest.state())));
+      }
+    }
   }
 
   void replaceCommittedState(UnaryOperator<CellState> update) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.cellfleet.core.proto.CellChange;
+import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
 import java.util.Comparator;
@@ -12,19 +13,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The cells of one shard that have an alarm or an outbox entry, resident or not.
  *
- * <p>Invariant: such a cell has an entry no later than its wakeup, unless its hash is unindexed, in
- * which case a block handle of the shard's layers has one. An entry that is too early only costs a
- * load.
+ * <p>Invariant: such a cell has an entry no later than its wakeup. Or else a block handle of the
+ * shard's layers has one, and its hash is unindexed or becomes so by then ({@link RescanDates}). An
+ * entry that is too early only costs a load.
  */
 public final class WakeupIndex {
   private static final int ENTRY_BYTES = 200;
 
   private static final int MAX_UNINDEXED_RANGES = 256;
+  private static final int MIN_DROP_COUNT = 32;
   private static final CellId LOWEST_CELL = new CellId(-1, "", "");
 
   private record Wakeup(long dateSeconds, CellId cell) {}
@@ -67,9 +70,14 @@ public final class WakeupIndex {
           new Cursor(CellState.IMMEDIATE_WAKEUP, CellState.IMMEDIATE_WAKEUP),
           new Cursor(CellState.IMMEDIATE_WAKEUP + 1, Long.MAX_VALUE));
 
+  private final RescanDates rescanDates;
   private long heapBytes;
 
-  WakeupIndex(Iterable<Range<Long>> unindexedHashes) {
+  /** The number of entries at which {@link #dropDistantEntries} is next worth its cost. */
+  private int nextDropCount = MIN_DROP_COUNT;
+
+  WakeupIndex(ShardId shard, Iterable<Range<Long>> unindexedHashes) {
+    this.rescanDates = new RescanDates(shard);
     this.unindexedHashes = TreeRangeSet.create(unindexedHashes);
   }
 
@@ -84,6 +92,30 @@ public final class WakeupIndex {
     wakeups.clear();
     heapBytes = 0;
     unindexedHashes.addAll(newUnindexedHashes);
+  }
+
+  /** Returns whether the index has grown by half since {@link #dropDistantEntries}. */
+  public boolean hasGrown() {
+    return wakeups.size() >= nextDropCount;
+  }
+
+  /**
+   * Drops the entries from {@code minDateSeconds} on whose cells are {@code droppable}. The layers
+   * must hold the latest change of those cells.
+   */
+  public void dropDistantEntries(long minDateSeconds, Predicate<CellId> droppable) {
+    for (Wakeup wakeup : List.copyOf(wakeups.tailSet(new Wakeup(minDateSeconds, LOWEST_CELL)))) {
+      if (droppable.test(wakeup.cell())) {
+        rescanDates.addDate(wakeup.cell().hash(), wakeup.dateSeconds());
+        setWakeup(wakeup.cell(), 0);
+      }
+    }
+    nextDropCount = MIN_DROP_COUNT + wakeups.size() * 3 / 2;
+  }
+
+  /** Marks the hashes as unindexed whose dropped entries are due by {@code dateSeconds}. */
+  public void requireScansUntil(long dateSeconds) {
+    rescanDates.takeDueRanges(dateSeconds, unindexedHashes::add);
   }
 
   public boolean isIndexed(Range<Long> hashes) {

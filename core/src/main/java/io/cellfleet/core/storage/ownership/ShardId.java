@@ -29,6 +29,11 @@ public record ShardId(long bits) {
     return new ShardId(record.getShard());
   }
 
+  /** Returns the range that has only {@code hash}. */
+  public static ShardId ofHash(long hash) {
+    return new ShardId((1L << CellId.HASH_BITS) | hash);
+  }
+
   /** The inverse of {@link #toString}. */
   static ShardId parse(String name) {
     return new ShardId(Long.parseLong("1" + name.substring(1), 2));

@@ -1,6 +1,7 @@
 package io.cellfleet.core.storage.state;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
@@ -33,7 +34,8 @@ public final class ApplicationState {
 
   /** Returns whether {@code cell} has never had state or an alarm, or has none left. */
   public static boolean isEmpty(CellState cell) {
-    return cell.data().findCeiling(SystemKeys.ALARM_PREFIX) == null;
+    Table data = cell.data();
+    return data.getEncodedBytes() == data.countBytes(ByteString.EMPTY, SystemKeys.ALARM_PREFIX);
   }
 
   /** Returns the application state of {@code cell} as a sorted run. */
@@ -106,6 +108,7 @@ public final class ApplicationState {
   }
 
   private static Iterable<Map.Entry<ByteString, Optional<ByteString>>> scanEntries(Table table) {
+    checkState(table.isComplete(), "Cannot compare a cell that is only partly resident");
     return () ->
         Iterators.transform(
             table.scanFrom(SystemKeys.ALARM_PREFIX),
@@ -123,7 +126,7 @@ public final class ApplicationState {
           cursor.getOffset());
       previousKey = key;
     }
-    Table table = Table.EMPTY.applyRun(run);
+    Table table = BTree.EMPTY.applyRun(run);
     var _ = Alarms.listDueAlarms(table, Long.MAX_VALUE, Integer.MAX_VALUE);
     return table;
   }

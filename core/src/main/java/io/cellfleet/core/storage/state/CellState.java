@@ -25,7 +25,7 @@ public record CellState(long version, Table data, Table replies, long wakeupDate
    */
   public static final long IMMEDIATE_WAKEUP = 1;
 
-  public static final CellState EMPTY = new CellState(0, Table.EMPTY, Table.EMPTY, 0);
+  public static final CellState EMPTY = new CellState(0, BTree.EMPTY, BTree.EMPTY, 0);
 
   /**
    * Decodes whole states, as {@link #toChange} or a merge of all of a cell's changes yields them.
@@ -108,6 +108,28 @@ public record CellState(long version, Table data, Table replies, long wakeupDate
     return remaining.getEncodedBytes() == replies.getEncodedBytes()
         ? this
         : new CellState(version, data, remaining, wakeupDateSeconds);
+  }
+
+  /** Returns this version without the least recently used half of its resident data, or more. */
+  public CellState evictPages() {
+    return withData(data.evictPages());
+  }
+
+  /**
+   * Returns this version with the pages that were loaded into {@code previous}, the preceding
+   * version, while this one was being computed.
+   */
+  @SuppressWarnings("ReferenceEquality") // Speculative commands depend on the state's identity.
+  public CellState adoptPages(CellState previous) {
+    if (data instanceof PagedTable table && previous.data instanceof PagedTable previousTable) {
+      Table adopted = table.adoptPages(previousTable);
+      return adopted == data ? this : withData(adopted);
+    }
+    return this;
+  }
+
+  CellState withData(Table newData) {
+    return new CellState(version, newData, replies, wakeupDateSeconds);
   }
 
   public long getHeapBytes() {

@@ -194,7 +194,7 @@ public final class IdempotencyRecords {
 
   /** Returns the start of the epoch of each record of {@code change}. */
   public static LongStream streamDatesSeconds(CellChange change) {
-    return Streams.stream(Table.EMPTY.applyRun(change.getReplies()).scanFrom(ByteString.EMPTY))
+    return Streams.stream(BTree.EMPTY.applyRun(change.getReplies()).scanFrom(ByteString.EMPTY))
         .mapToLong(entry -> (long) decodeEpoch(entry.getKey()) * EPOCH_SECONDS);
   }
 
@@ -203,7 +203,7 @@ public final class IdempotencyRecords {
    * of a {@code void} command does not count.
    */
   public static long findResultEndSeconds(CellChange change) {
-    return Streams.stream(Table.EMPTY.applyRun(change.getReplies()).scanFrom(ByteString.EMPTY))
+    return Streams.stream(BTree.EMPTY.applyRun(change.getReplies()).scanFrom(ByteString.EMPTY))
         .filter(entry ->
             SystemKeys.parseValue(entry.getValue(), StoredReply.parser()).getBody().size()
                 > "{}".length())

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 /** A node with more due work than its budgets admit at once. */
 class WakeupBacklogTest {
   private static final long LARGE_MEMORY_BYTES = 1L << 30;
+  private static final long EXPIRY_SECONDS = 900;
 
   private final TestEnvironment environment = new TestEnvironment(1);
   private final Multiset<String> succeededIds = HashMultiset.create();
@@ -88,6 +89,24 @@ class WakeupBacklogTest {
     assertThat(succeededIds).hasSize(1_500).doesNotHaveDuplicates();
   }
 
+  @Test
+  void keepsNoDistantAlarmOfEvictedCellsInMemoryAndFiresEachInTime() {
+    int cellCount = 6_000;
+    startNode(/* memoryLimitBytes= */ 4 << 20);
+    for (int index = 0; index < cellCount; index += 100) {
+      sendCommands("writeWithExpiry", index, 100);
+      environment.loop.runFor(Duration.ofSeconds(2));
+    }
+    environment.loop.runFor(Duration.ofSeconds(60));
+    assertThat(succeededIds).isEmpty();
+    // An entry for every cell would take 1.2 MB.
+    assertThat(node.getReport().gauges().get("wakeup_index_bytes")).isLessThan(600_000);
+
+    environment.loop.runFor(Duration.ofSeconds(EXPIRY_SECONDS - 45));
+
+    assertThat(succeededIds).hasSize(cellCount).doesNotHaveDuplicates();
+  }
+
   private void startNode(long memoryLimitBytes) {
     node = environment.startNode(memoryLimitBytes, this::executeRequest);
   }
@@ -127,6 +146,10 @@ class WakeupBacklogTest {
       case "setFailingAlarm" -> setAlarm(transaction, "fail", 0);
       case "setAlarm" -> setAlarm(transaction, "succeed", request.getDateSeconds() + 5);
       case "setDistantAlarm" -> setAlarm(transaction, "succeed", request.getDateSeconds() + 100);
+      case "writeWithExpiry" -> {
+        transaction.writeKey(request.getMethodBytes(), ByteString.copyFrom(new byte[4_000]));
+        setAlarm(transaction, "succeed", request.getDateSeconds() + EXPIRY_SECONDS);
+      }
       case "repeatMessage" -> addMessage(transaction, request.getId(), "repeatMessage");
       case "sendFanOut" -> {
         for (int index = 0; index < 5_000; index++) {

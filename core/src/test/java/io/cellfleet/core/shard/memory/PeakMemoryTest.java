@@ -138,10 +138,13 @@ class PeakMemoryTest {
   @Test
   void evictsOtherCellsBeforeLoadOfCellThatExceedsBuffers() {
     fleet.cellMethod =
-        (request, state) ->
-            request.getMethod().equals("return")
-                ? new ExecutionResult.Returned(ByteString.copyFrom(new byte[MIB]), Map.of())
-                : TestFleet.writeZeros(request, state);
+        (request, state) -> {
+          // The read makes the cell's value resident.
+          var _ = state.get(request.getMethodBytes());
+          return request.getMethod().equals("return")
+              ? new ExecutionResult.Returned(ByteString.copyFrom(new byte[MIB]), Map.of())
+              : TestFleet.writeZeros(request, state);
+        };
     TestNode first = fleet.startNode("first");
     for (int index = 0; index < 48; index++) {
       assertThat(

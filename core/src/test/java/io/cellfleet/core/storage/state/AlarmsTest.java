@@ -11,14 +11,14 @@ import org.junit.jupiter.api.Test;
 class AlarmsTest {
   @Test
   void listsDueAlarmsInPages() {
-    var transaction = new Transaction(Table.EMPTY);
+    var transaction = new Transaction(BTree.EMPTY);
     transaction.allowWrites();
     for (int date = 5; date > 0; date--) {
       Alarms.setAlarm(
           transaction, Alarm.newBuilder().setName("a" + date).setDateSeconds(date).build());
     }
     Table state =
-        Table.EMPTY.applyResult(
+        BTree.EMPTY.applyResult(
             new ExecutionResult.Returned(ByteString.EMPTY, transaction.takeMutations()));
 
     List<Alarm> firstPage = Alarms.listDueAlarms(state, 4, 3);

@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 class ApplicationStateTest {
   @Test
   void replacesKeysAndAlarmsButNoMessageState() {
-    Table backup = addActivity(Table.EMPTY, "old");
-    Table current = addActivity(addActivity(Table.EMPTY, "new"), "newer");
+    Table backup = addActivity(BTree.EMPTY, "old");
+    Table current = addActivity(addActivity(BTree.EMPTY, "new"), "newer");
 
     Table restored = current.applyResult(restoreRun(current, extractRun(backup)));
 
@@ -32,8 +32,8 @@ class ApplicationStateTest {
 
   @Test
   void writesNoMoreThanBackupToCellThatHasGrown() {
-    Table backup = addRows(Table.EMPTY, 10);
-    Table current = addRows(addActivity(Table.EMPTY, "new"), 10_000);
+    Table backup = addRows(BTree.EMPTY, 10);
+    Table current = addRows(addActivity(BTree.EMPTY, "new"), 10_000);
     ByteString run = extractRun(backup);
 
     var result = (ExecutionResult.Returned) restoreRun(current, run);
@@ -51,8 +51,8 @@ class ApplicationStateTest {
 
   @Test
   void writesOnlyDifferencesIfTheyAreSmallerThanBackup() {
-    ByteString run = extractRun(addRows(addActivity(Table.EMPTY, "old"), 1_000));
-    Table current = addRows(addActivity(Table.EMPTY, "new"), 1_002);
+    ByteString run = extractRun(addRows(addActivity(BTree.EMPTY, "old"), 1_000));
+    Table current = addRows(addActivity(BTree.EMPTY, "new"), 1_002);
 
     ExecutionResult result = restoreRun(current, run);
 
@@ -62,7 +62,7 @@ class ApplicationStateTest {
 
   @Test
   void rejectsReservedKeysAndMalformedRuns() {
-    Table data = addActivity(Table.EMPTY, "old");
+    Table data = addActivity(BTree.EMPTY, "old");
     ByteString run = extractRun(data);
 
     assertThat(
@@ -82,7 +82,7 @@ class ApplicationStateTest {
   }
 
   private static ByteString extractRun(Table data) {
-    return ApplicationState.extractRun(new CellState(1, data, Table.EMPTY, 0));
+    return ApplicationState.extractRun(new CellState(1, data, BTree.EMPTY, 0));
   }
 
   private static ExecutionResult restoreRun(Table data, ByteString run) {

@@ -41,8 +41,8 @@ class CellLimitsTest {
       case "acknowledgement" -> command.setAcknowledgement(Acknowledgement.getDefaultInstance());
       default -> {}
     }
-    Table oldData = writeValue(Table.EMPTY, SystemKeys.OUTBOX_PREFIX, oldSize);
-    Table newData = writeValue(Table.EMPTY, SystemKeys.OUTBOX_PREFIX, newSize);
+    Table oldData = writeValue(BTree.EMPTY, SystemKeys.OUTBOX_PREFIX, oldSize);
+    Table newData = writeValue(BTree.EMPTY, SystemKeys.OUTBOX_PREFIX, newSize);
 
     assertThat(checkWrite(command.build(), oldData, newData)).isEqualTo(expected);
   }
@@ -50,7 +50,7 @@ class CellLimitsTest {
   @ParameterizedTest
   @CsvSource({"31, 3, accepted", "33, 3, cell_too_large", "31, 5, inbox_full"})
   void limitsStateAndReceiptsApartFromOutbox(int stateSize, int receiptSize, String expected) {
-    Table oldData = writeValue(Table.EMPTY, SystemKeys.OUTBOX_PREFIX, 15);
+    Table oldData = writeValue(BTree.EMPTY, SystemKeys.OUTBOX_PREFIX, 15);
     Table withState = writeValue(oldData, ByteString.copyFromUtf8("state"), stateSize);
     Table newData = writeValue(withState, SystemKeys.RECEIPT_PREFIX, receiptSize);
 

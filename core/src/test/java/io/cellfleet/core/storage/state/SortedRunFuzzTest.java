@@ -24,7 +24,7 @@ public class SortedRunFuzzTest {
   public static void fuzzerTestOneInput(byte[] run) {
     Table table;
     try {
-      table = Table.EMPTY.applyRun(VALID_RUN).applyRun(ByteString.copyFrom(run));
+      table = BTree.EMPTY.applyRun(VALID_RUN).applyRun(ByteString.copyFrom(run));
     } catch (RuntimeException _) {
       return;
     }

@@ -18,7 +18,7 @@ class TableTest {
     var random = new SplittableRandom(seed);
     var model = new TableModel(random);
     int writeCount = random.nextBoolean() ? 10_000 : random.nextInt(300);
-    Table initial = applyMutations(Table.EMPTY, model.writeEntries(writeCount));
+    Table initial = applyMutations(BTree.EMPTY, model.writeEntries(writeCount));
     byte[] initialRun = initial.toRun().toByteArray();
 
     Table table = initial;
@@ -34,7 +34,7 @@ class TableTest {
       model.assertMatches(table);
     }
 
-    model.assertMatches(Table.EMPTY.applyRun(table.toRun()));
+    model.assertMatches(BTree.EMPTY.applyRun(table.toRun()));
     assertThat(initial.toRun().toByteArray()).isEqualTo(initialRun);
   }
 
@@ -43,23 +43,23 @@ class TableTest {
     ByteString lockKey = ByteString.copyFromUtf8("lock");
     Table unlocked =
         applyMutations(
-            Table.EMPTY,
+            BTree.EMPTY,
             Map.of(
                 ByteString.copyFromUtf8("value"),
                 Optional.of(ByteString.copyFrom(new byte[1 << 20]))));
     Table locked = applyMutations(unlocked, Map.of(lockKey, Optional.of(lockKey)));
 
-    assertThat(unlocked.countUnsharedBytes(Table.EMPTY)).isGreaterThan(1 << 20);
+    assertThat(unlocked.countUnsharedBytes(BTree.EMPTY)).isGreaterThan(1 << 20);
     assertThat(locked.countUnsharedBytes(unlocked)).isBetween(1L, 1_000L);
     assertThat(applyMutations(locked, Map.of(lockKey, Optional.empty())).countUnsharedBytes(locked))
         .isZero();
-    assertThat(Table.EMPTY.countUnsharedBytes(locked)).isZero();
+    assertThat(BTree.EMPTY.countUnsharedBytes(locked)).isZero();
   }
 
   @Test
   void holdsNoMemoryAfterEveryKeyIsDeleted() {
     var model = new TableModel(new SplittableRandom(1));
-    Table table = applyMutations(Table.EMPTY, model.writeEntries(10_000));
+    Table table = applyMutations(BTree.EMPTY, model.writeEntries(10_000));
     for (ByteString key : model.entries.descendingKeySet()) {
       table = applyMutations(table, Map.of(key, Optional.empty()));
     }
@@ -70,7 +70,7 @@ class TableTest {
   void rangeTombstoneDeletesOnlyOlderEntriesAboveIt(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     var model = new TableModel(random);
-    Table table = Table.EMPTY;
+    Table table = BTree.EMPTY;
     for (int step = 0; step < 4; step++) {
       Table before =
           applyMutations(
@@ -80,7 +80,7 @@ class TableTest {
       table = applyMutations(before, model.deleteCell(random.nextBoolean() ? 0 : 100));
 
       model.assertMatches(table);
-      model.assertMatches(Table.EMPTY.applyRun(table.toRun()));
+      model.assertMatches(BTree.EMPTY.applyRun(table.toRun()));
       assertThat(before.toRun().toByteArray()).isEqualTo(runBefore);
     }
   }

@@ -25,7 +25,7 @@ class TransactionTest {
     var random = new SplittableRandom(seed);
     var model = new TableModel(random);
     Table snapshot =
-        TableModel.applyMutations(Table.EMPTY, model.writeEntries(random.nextInt(300)));
+        TableModel.applyMutations(BTree.EMPTY, model.writeEntries(random.nextInt(300)));
     var transaction = new Transaction(snapshot);
     transaction.allowWrites();
 
@@ -46,7 +46,7 @@ class TransactionTest {
 
   @Test
   void refusesDeletionInQuery() {
-    assertThatThrownBy(new Transaction(Table.EMPTY)::deleteCell)
+    assertThatThrownBy(new Transaction(BTree.EMPTY)::deleteCell)
         .isInstanceOf(IllegalStateException.class);
   }
 
@@ -58,7 +58,7 @@ class TransactionTest {
     Map<ByteString, Optional<ByteString>> entries = new HashMap<>();
     IntStream.range(0, entryCount)
         .forEach(index -> entries.put(createKey(index), Optional.of(ByteString.EMPTY)));
-    Table table = TableModel.applyMutations(Table.EMPTY, entries);
+    Table table = TableModel.applyMutations(BTree.EMPTY, entries);
     var readCount = new AtomicInteger();
     var transaction =
         new Transaction(
