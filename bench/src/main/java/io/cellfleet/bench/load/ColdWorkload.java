@@ -23,6 +23,8 @@ public record ColdWorkload(
       new ColdWorkload(0, 2, Duration.ofMinutes(10), 100, 25, 1);
   private static final ColdWorkload SALE_THREE =
       new ColdWorkload(5_000_000, 2, Duration.ofDays(1), 100, 25, 1);
+  private static final ColdWorkload FULL_CACHE =
+      new ColdWorkload(60_000, 2, Duration.ofDays(1), 30, 8, 0.3);
 
   public ColdWorkload {
     checkArgument(dormantCellCount >= 0, "dormant-cells=%s must not be negative", dormantCellCount);
@@ -35,7 +37,10 @@ public record ColdWorkload(
   }
 
   public static ColdWorkload getPreset(Workload workload) {
-    return workload.isSale() ? SALE_THREE : NONE;
+    if (workload.isSale()) {
+      return SALE_THREE;
+    }
+    return workload.name().equals("full-cache") ? FULL_CACHE : NONE;
   }
 
   public boolean isEnabled() {
