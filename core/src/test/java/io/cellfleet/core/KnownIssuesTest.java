@@ -86,7 +86,11 @@ class KnownIssuesTest {
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void loadsLargeCellWhileLayerOfAnotherIsUnreadable() {
-    fleet.cellMethod = TestFleet::writeZeros;
+    fleet.cellMethod =
+        (request, state) -> {
+          var _ = state.get(request.getMethodBytes());
+          return TestFleet.writeZeros(request, state);
+        };
     TestNode writer = startNodeWithShards();
     List<String> ids = List.of("a", "b", "c");
     for (String id : ids) {
@@ -101,7 +105,7 @@ class KnownIssuesTest {
     environment.store.handler =
         request -> {
           if (request instanceof StoreRequest.GetRange range && range.key().startsWith("layers/")) {
-            if (unreadableKeys.isEmpty()) {
+            if (unreadableKeys.isEmpty() && range.length() > 1 << 20) {
               unreadableKeys.add(range.key());
             }
             if (unreadableKeys.contains(range.key())) {
@@ -111,7 +115,7 @@ class KnownIssuesTest {
           return environment.store.applyRequest(request);
         };
     var dependent = reader.node.handleClientRequest(buildQuery("a").build());
-    fleet.runSeconds(1);
+    fleet.runSeconds(2);
     checkState(!dependent.isDone() && !unreadableKeys.isEmpty());
 
     CellResponse response = reader.sendRequest(buildQuery("b"));
