@@ -16,7 +16,8 @@ final class BenchWorkloadOptions {
   @Option(
       names = "--workload",
       paramLabel = "NAME",
-      description = "tenth, rumbold, dense, throttled, heavy, memory, full-cache, large-cells, growth or sale-three.")
+      description =
+          "tenth, rumbold, dense, throttled, heavy, memory, full-cache, large-cells, growth or sale-three.")
   String workloadName = "tenth";
 
   @Option(names = "--nodes", paramLabel = "COUNT", description = "Number of nodes.")

@@ -90,7 +90,12 @@ class BlockedAlarmTest {
 
   @Test
   void firesAlarmOfCellWhoseLoadOutlastsDeadlineWhileCacheIsFull() {
-    fleet.cellMethod = this::runMethod;
+    fleet.cellMethod =
+        (request, state) -> {
+          // The read needs the page with the large value.
+          var _ = state.get(buildWrite("slow", 0).getMethodBytes());
+          return runMethod(request, state);
+        };
     TestNode node = fleet.createNode("node", 24 * MIB).start();
     node.sendRequest(buildWrite("slow", 8 * MIB));
     node.sendRequest(buildAlarms("slow", 1, 60));

@@ -82,9 +82,13 @@ class FullCacheTest {
   void claimAfterCrashLoadsTheCellsInUseWithFewReads() {
     Lists.partition(ACTIVE_IDS, 50).forEach(this::writeCells);
     leaving.kill();
-    fleet.runSeconds(8);
+    fleet.runSeconds(1);
 
-    assertThat(countLoadsOfActiveCells(survivor)).isZero();
+    for (List<String> batch : Lists.partition(ACTIVE_IDS, 40)) {
+      assertThat(sendRequests(survivor, batch, TestFleet::buildQuery))
+          .allMatch(response -> response.getReply().getVersion() == 2);
+    }
+
     // Half of the cells have moved, and a load of a single one needs at least one read.
     assertThat(layerReadCount).isLessThan(ACTIVE_IDS.size() / 2);
   }

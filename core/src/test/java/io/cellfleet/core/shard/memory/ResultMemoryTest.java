@@ -14,6 +14,7 @@ import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
+import io.cellfleet.core.storage.state.PageMisses;
 import io.cellfleet.core.storage.state.Table;
 import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
@@ -114,6 +115,12 @@ class ResultMemoryTest {
             request.getMethod().equals("return")
                 ? new ExecutionResult.Returned(largeResult, Map.of())
                 : TestFleet.writeZeros(request, state));
+      }
+      ExecutionResult read =
+          PageMisses.runChecked(
+              state, view -> new ExecutionResult.Rejected(view.get(request.getMethodBytes())));
+      if (PageMisses.findMissingKey(read).isPresent()) {
+        return environment.loop.compute(() -> read);
       }
       long stateBytes = ((Table) state).getEncodedBytes();
       queriedBytes += stateBytes;
