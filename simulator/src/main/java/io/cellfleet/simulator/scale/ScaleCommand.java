@@ -62,10 +62,11 @@ final class ScaleCommand implements Callable<Integer> {
                 options.cellsPerNode,
                 options.maxUnavailable,
                 options.steadySeconds,
+                options.storePercent,
                 threadCount)
             < 1) {
       System.err.println(
-          "Expected at least 3 for --nodes, and at least 1 for --rate, --cells, --max-unavailable, --steady-seconds and --threads");
+          "Expected at least 3 for --nodes, and at least 1 for --rate, --cells, --max-unavailable, --steady-seconds, --store-percent and --threads");
       return CommandLine.ExitCode.USAGE;
     }
     // Parallel streams use the pool of the thread that starts them.

@@ -60,6 +60,12 @@ final class ScaleOptions {
       description = "The store's reads/s from the phase throttle on.")
   int throttledReadRate = 1_000;
 
+  @Option(
+      names = "--store-percent",
+      description =
+          "The store admits this share of 3,500 writes and 5,500 reads per second, so that a small fleet meets the limits of a large one.")
+  int storePercent = 100;
+
   @Option(names = "--seed", description = "Determines every event of the run.")
   long seed;
 

@@ -42,7 +42,9 @@ final class ScaleRun {
     this.options = options;
     var random = new SplittableRandom(options.seed);
     ownership = new OwnershipObserver(controller, () -> measurements);
-    store = new ThrottledStore(controller, random.split(), () -> measurements, ownership);
+    store =
+        new ThrottledStore(
+            options.storePercent, controller, random.split(), () -> measurements, ownership);
     store.addRetiredIncarnations(options.historyDays * options.nodeCount);
     store.addReleasedShards(options.shardDepth);
     fleet = new MeteredFleet(options, system, random.split(), store, () -> measurements);

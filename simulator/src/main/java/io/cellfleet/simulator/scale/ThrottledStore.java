@@ -21,9 +21,9 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
- * A bucket with 20 to 150 ms of uniform latency that admits 3,500 writes and 5,500 reads per
- * second, with bursts of one second's worth. A listing and each key of a batch delete count as a
- * write. The controller owns it.
+ * A bucket with 20 to 150 ms of uniform latency that admits a percentage of 3,500 writes and 5,500
+ * reads per second, with bursts of one second's worth. A listing and each key of a batch delete
+ * count as a write. The controller owns it.
  */
 final class ThrottledStore {
   static final long START_DATE_SECONDS = 1_800_000_000L;
@@ -34,14 +34,17 @@ final class ThrottledStore {
   private final Supplier<Measurements> measurements;
   private final OwnershipObserver ownership;
   private final Bucket bucket = new Bucket(PAGE_SIZE);
-  private RateLimit writeLimit = new RateLimit(3_500);
-  private RateLimit readLimit = new RateLimit(5_500);
+  private RateLimit writeLimit;
+  private RateLimit readLimit;
 
   ThrottledStore(
+      int limitPercent,
       Actor controller,
       RandomGenerator random,
       Supplier<Measurements> measurements,
       OwnershipObserver ownership) {
+    writeLimit = new RateLimit(3_500 * limitPercent / 100);
+    readLimit = new RateLimit(5_500 * limitPercent / 100);
     this.controller = controller;
     this.random = random;
     this.measurements = measurements;
