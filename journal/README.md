@@ -62,6 +62,8 @@ failures follow, as they were written at the time; a note at the top says what a
 ## A node under load
 
 - [One memory plan](memory-plan.md)
+- [Moving shards between full caches](full-caches.md)
+- [Loading and evicting large cells by page](paged-cells.md)
 - [I/O threads around one protocol loop](threads.md)
 - [Three nodes through a deploy](dense-deploy.md)
 - [One admission queue](admission-queue.md)

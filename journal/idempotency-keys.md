@@ -62,7 +62,7 @@ Both that and the lookup run on a worker thread. Its log record grows by 27 byte
 A `dense` fleet does not fit machines of 4 GiB: by calculation, the budget would last about 14 hours, and the forecast would warn within the first hour.
 
 Three real nodes on four shared cores served 800 keyed commands per second through a deploy without a refusal, and kept every promise through a kill and a pause.
-The load of 460 MB of filters, before a handoff or after a crash, is not measured. At 1 Gbit/s it takes at least 3.7 s.
+The load of 460 MB of filters, before a handoff or after a crash, was [measured later](full-caches.md#a-hot-shards-key-filters). At 1 Gbit/s it takes at least 3.7 s.
 
 ## Failures and wrong guesses
 

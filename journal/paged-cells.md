@@ -1,0 +1,49 @@
+# Loading and evicting large cells by page
+
+**Decision.** A large cell in memory is a list of key ranges, each resident or missing. A call that touches a missing range ends without effect, and runs again
+once that page is loaded.
+
+## Problem
+
+A write of 30 KB to an evicted cell of 10 MiB read all of it. With three times the memory limit in such cells, a fleet read 41 bytes per byte written, and a node
+refused all commands for 6-20 s. The refusals came from checkpoints that waited behind those loads, which the [layer format](layer-format.md) removed.
+
+## Design
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| A miss in cell code | Throw, and run the call again. Calls are pure, and already repeat for the time and the schema | Blocking the worker: the watchdog would count the store's latency, and workers are few |
+| Code that catches the error | `PageMisses` remembers the miss, and replaces the result | An error alone: `catch (Throwable)` would turn a missing page into an absent key |
+| Where the gaps are known | In the table itself, so every caller gets the error | Beside the table: a new caller that forgot them would read absent keys |
+| A write to a missing range | It loads the range first | An overlay of writes: the size limit needs the size of the overwritten value |
+| The size of a partly resident cell | Each change of a large cell records it | The sum of the pages' sizes: runs overlap |
+| The runtime's keys | Always resident, with the replies, in the first page | Paging them: alarms and the outbox are read on the event loop |
+| A command that waits for a page | It stays first in its queue | Leaving the queue: alarms and messages would lose their order |
+| Scans | The fifth miss of a call loads all pages, as does a miss with more than 16 waiting commands | Page by page: 20 MiB would take 320 round trips |
+| Eviction | The least recently used half of the ranges, and at last the cell | A mark in each tree node: it would enlarge small cells too |
+| Handoff | A partly resident cell is omitted | Sending it: the target could not replay a change to a missing range |
+
+Because a write needs its range, a missing range is the same in every version that lacks it. So one load fills the committed state and all uncommitted ones, and they share its tree.
+
+Two races needed a rule:
+
+- A deletion is the one write that needs no page. A load that included an uncommitted deletion would fill the committed state with nothing, and a query would see that. Loads therefore stop at the committed version.
+- A command that runs during a query's load produces a version without that page. On a busy cell the query would never succeed, so the new version adopts the pages of its predecessor.
+
+A first request to an evicted cell reads its first page, and then one page for each distant key: two or three round trips instead of one large read. A node with room for the cell still loads it whole.
+
+## Checks
+
+The simulator's test cell catches the error and continues with an empty state. Four mutations are detected within 18 seeds: accepting that result, reading a missing range as
+empty, omitting logged changes from a page, and filling beyond a page's end. That cell scans its whole state before each write, so `PagedCellTest` and
+`PagedTableTest` cover writes to partly resident cells.
+
+Four older tests assumed that any query loads the whole cell. Their methods now read the large value.
+
+## Limits
+
+- A page is at least one entry, so a single value of 10 MiB is loaded whole.
+- A cell that was loaded whole has no access order, so its first eviction drops all pages.
+- A cell that always has a call in progress is not evicted.
+- A cell that still has more than 512 KiB in layers of format 1 is loaded whole, as is every cell before finalization.
+- The first page holds all replies, alarms and outgoing messages, however large they are.
