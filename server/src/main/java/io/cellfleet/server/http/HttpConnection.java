@@ -65,6 +65,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private boolean isFirstRead = true;
   private boolean isAuthenticated;
   private long decoderBytes;
+  private long waitingInputBytes;
   private boolean hasResponded;
   private boolean hasServedCell;
   private Duration lingerTimeout = LINGER_TIMEOUT;
@@ -117,6 +118,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   void closeChannel() {
     channel.close();
+  }
+
+  /** Notes the memory of decoded input that waits for the verification of a token. */
+  void setWaitingInputBytes(long bytes) {
+    waitingInputBytes = bytes;
+    reportMemory();
   }
 
   /** Notes the memory that the decoder holds after a read. */
@@ -240,7 +247,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   }
 
   void reportMemory() {
-    long bytes = decoderBytes + writer.getUnreservedBytes() + pipeline.countUnreservedBytes();
+    long bytes =
+        decoderBytes
+            + waitingInputBytes
+            + writer.getUnreservedBytes()
+            + pipeline.countUnreservedBytes();
     (isAuthenticated ? group.authenticatedBudget : group.unauthenticatedBudget)
         .setBytes(this, isClosed() ? 0 : bytes);
   }

@@ -2,6 +2,7 @@ package io.cellfleet.server.http;
 
 import com.google.common.base.Splitter;
 import io.cellfleet.server.token.TokenVerifier;
+import io.netty.buffer.ByteBufHolder;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -20,7 +21,8 @@ import java.util.concurrent.CompletableFuture;
  * Replaces each request that has a scoped token by a {@link ScopedRequest}.
  *
  * <p>Invariant: input keeps its order. While a token is being verified, the socket is not read, and
- * the rest of the last read waits here.
+ * the rest of the last read waits here. That input counts toward the connection's memory, because
+ * its sender may have no valid token.
  *
  * <p>Not thread-safe. The channel's I/O loop owns each instance.
  */
@@ -30,6 +32,9 @@ final class ScopedTokenHandler extends ChannelInboundHandlerAdapter {
   /** A JSON Web Token starts with the Base64 encoding of an opening brace and a quotation mark. */
   private static final String JWT_PREFIX = "ey";
 
+  /** The objects that represent one message or header field. */
+  private static final int OBJECT_BYTES = 256;
+
   /** A token, and the request's URI without it. */
   private record Credential(String token, String uri) {}
 
@@ -37,6 +42,7 @@ final class ScopedTokenHandler extends ChannelInboundHandlerAdapter {
   private final BearerToken apiToken;
   private final Queue<Object> waitingInput = new ArrayDeque<>(0);
   private boolean isVerifying;
+  private long waitingBytes;
 
   ScopedTokenHandler(TokenVerifier verifier, BearerToken apiToken) {
     this.verifier = verifier;
@@ -45,8 +51,12 @@ final class ScopedTokenHandler extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    waitingInput.add(message);
-    passInput(context);
+    if (isVerifying) {
+      waitingInput.add(message);
+      setWaitingBytes(context, waitingBytes + estimateBytes(message));
+    } else {
+      passMessage(context, message);
+    }
   }
 
   @Override
@@ -65,18 +75,32 @@ final class ScopedTokenHandler extends ChannelInboundHandlerAdapter {
     context.fireChannelInactive();
   }
 
-  private void passInput(ChannelHandlerContext context) {
-    while (!isVerifying && !waitingInput.isEmpty()) {
-      switch (waitingInput.remove()) {
-        case ChannelInputShutdownEvent event -> context.fireUserEventTriggered(event);
-        case HttpRequest request when request.decoderResult().isSuccess() ->
-            findCredential(request)
-                .ifPresentOrElse(
-                    credential -> verifyRequest(context, request, credential),
-                    () -> context.fireChannelRead(request));
-        case Object other -> context.fireChannelRead(other);
+  private void passMessage(ChannelHandlerContext context, Object message) {
+    switch (message) {
+      case ChannelInputShutdownEvent event -> context.fireUserEventTriggered(event);
+      case HttpRequest request when request.decoderResult().isSuccess() ->
+          findCredential(request)
+              .ifPresentOrElse(
+                  credential -> verifyRequest(context, request, credential),
+                  () -> context.fireChannelRead(request));
+      default -> context.fireChannelRead(message);
+    }
+  }
+
+  private void setWaitingBytes(ChannelHandlerContext context, long bytes) {
+    waitingBytes = bytes;
+    context.pipeline().get(HttpConnection.class).setWaitingInputBytes(bytes);
+  }
+
+  private static long estimateBytes(Object message) {
+    long bytes = OBJECT_BYTES;
+    if (message instanceof HttpRequest request) {
+      bytes += request.uri().length();
+      for (var fields = request.headers().iteratorCharSequence(); fields.hasNext(); ) {
+        bytes += OBJECT_BYTES + fields.next().getValue().length();
       }
     }
+    return bytes + (message instanceof ByteBufHolder chunk ? chunk.content().readableBytes() : 0);
   }
 
   private void verifyRequest(
@@ -91,6 +115,7 @@ final class ScopedTokenHandler extends ChannelInboundHandlerAdapter {
       return;
     }
     isVerifying = true;
+    setWaitingBytes(context, waitingBytes + estimateBytes(request));
     context.channel().config().setAutoRead(false);
     var _ = verified.thenAcceptAsync(scoped -> resumeInput(context, scoped), context.executor());
   }
@@ -99,7 +124,12 @@ final class ScopedTokenHandler extends ChannelInboundHandlerAdapter {
     isVerifying = false;
     if (context.channel().isOpen()) {
       context.fireChannelRead(request);
-      passInput(context);
+      while (!isVerifying && !waitingInput.isEmpty()) {
+        passMessage(context, waitingInput.remove());
+      }
+      if (!isVerifying) {
+        setWaitingBytes(context, 0);
+      }
       context.fireChannelReadComplete();
       // Netty's epoll transport closes a channel that starts to read after the end of its input.
       if (!isVerifying && !((DuplexChannel) context.channel()).isInputShutdown()) {

@@ -80,8 +80,8 @@ final class SubscriptionGroup {
     awaitingNextRead.remove(subscriber);
   }
 
-  boolean isEmpty() {
-    return active.isEmpty() && awaitingCurrentRead.isEmpty() && awaitingNextRead.isEmpty();
+  int getSubscriberCount() {
+    return active.size() + awaitingCurrentRead.size() + awaitingNextRead.size();
   }
 
   boolean isClosed() {

@@ -109,6 +109,10 @@ public final class SubscriptionGroups {
     List.copyOf(groupsByQuery.values()).forEach(group -> failGroup(group, error));
   }
 
+  long countSubscribers() {
+    return groupsByQuery.values().stream().mapToLong(SubscriptionGroup::getSubscriberCount).sum();
+  }
+
   int getGroupCount() {
     return groupsByQuery.size();
   }
@@ -211,7 +215,7 @@ public final class SubscriptionGroups {
   }
 
   private void closeIfEmpty(SubscriptionGroup group) {
-    if (group.isEmpty() && !group.isClosed()) {
+    if (group.getSubscriberCount() == 0 && !group.isClosed()) {
       group.close();
       groupsByQuery.remove(group.query.request());
       unconfirmedGroups.remove(group);

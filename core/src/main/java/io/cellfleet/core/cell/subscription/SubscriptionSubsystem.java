@@ -71,6 +71,7 @@ public final class SubscriptionSubsystem {
             PeerRequest.BodyCase.SUBSCRIPTION,
             (request, _, _) ->
                 registry.handleRequest(request.getSender(), request.getSubscription()));
+    context.registry().addGauge("subscriptions", groups::countSubscribers);
     context.registry().addGauge("subscribed_queries", groups::getGroupCount);
     context.registry().addGauge("query_registrations", registry::getRegistrationCount);
   }
