@@ -60,7 +60,9 @@ class BackupCommandsIT {
 
   @Test
   void restoresOnlyChosenCellsFromBackupOfRunningFleet() {
-    runSuccessfully("backup", "--to", COPY_URL);
+    runSuccessfully("backup", "--incremental", "--to", COPY_URL);
+    addNote("a2", "updated");
+    runSuccessfully("backup", "--incremental", "--to", COPY_URL);
     List.of("a1", "b1", "large").forEach(id -> addNote(id, "wrong"));
 
     assertThat(
@@ -71,7 +73,7 @@ class BackupCommandsIT {
     runSuccessfully("restore", "--from", COPY_URL, "notebook/large");
 
     assertThat(exportLatestNotes())
-        .isEqualTo(Map.of("a1", "original", "a2", "original", "b1", "wrong", "large", LARGE_TEXT));
+        .isEqualTo(Map.of("a1", "original", "a2", "updated", "b1", "wrong", "large", LARGE_TEXT));
     assertThat(countNotes("large")).isEqualTo(12);
     assertThat(fleet.runCommand("restore", "--from", COPY_URL, "notebook/absent").stderr())
         .contains("has no cell notebook/absent");

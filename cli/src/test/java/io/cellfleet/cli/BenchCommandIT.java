@@ -35,6 +35,9 @@ class BenchCommandIT {
         "--cells=300",
         "--size-scale=0.2",
         "--rate=100",
+        "--dormant-cells=3000",
+        "--dormant-rate=2",
+        "--new-cell-rate=1",
         "--checkout-rate=5",
         "--scenario=steady:2s,deploy+stutter:2s@1s,kill,pause:8s",
         "--base-port=" + basePort,
@@ -60,6 +63,9 @@ class BenchCommandIT {
     JsonNode checkouts = Json.MAPPER.readTree(directory.resolve("checkouts.json"));
     assertThat(checkouts.required("providerRequestCount").asLong()).isPositive();
     assertThat(checkouts.required("violations")).isEmpty();
+    assertThat(directory.resolve("cold-cells.txt"))
+        .content()
+        .containsPattern("dormant_read +[1-9]");
     assertThat(arePortsFree(basePort)).as("all child processes have ended").isTrue();
     runCommand("check", directory.toString());
   }

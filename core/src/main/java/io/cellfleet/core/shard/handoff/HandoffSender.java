@@ -9,6 +9,7 @@ import io.cellfleet.core.cluster.membership.PeerClient;
 import io.cellfleet.core.proto.HandoffOffer;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.shard.checkpoint.Checkpointer;
+import io.cellfleet.core.shard.checkpoint.IndexExchange;
 import io.cellfleet.core.shard.keys.KeyIndex;
 import io.cellfleet.core.shard.memory.MemoryBudget;
 import io.cellfleet.core.shard.ownership.Shard;
@@ -54,6 +55,7 @@ public final class HandoffSender {
   private final TaskScope scope;
   private final HandoffCommitter committer;
   private final Checkpointer checkpointer;
+  private final IndexExchange indexes;
 
   private final MemoryBudget memory;
   private final PeerClient peers;
@@ -66,12 +68,14 @@ public final class HandoffSender {
       Tuning tuning,
       HandoffCommitter committer,
       Checkpointer checkpointer,
+      IndexExchange indexes,
       MemoryBudget memory,
       PeerClient peers,
       KeyIndex keys) {
     this.scope = scope;
     this.committer = committer;
     this.checkpointer = checkpointer;
+    this.indexes = indexes;
 
     this.memory = memory;
     this.peers = peers;
@@ -147,6 +151,9 @@ public final class HandoffSender {
             ? Long.MAX_VALUE
             : reservedBytes;
     var snapshot = ShardSnapshot.capture(shard.getCache(), budgetBytes, scope.readNanos());
+    if (!snapshot.unloadedHashes().isEmpty()) {
+      indexes.sendIndexes(shard, target);
+    }
     return new StateStream(scope, memory, peers, target, offer.getHandoffId(), stateDeadlineNanos)
         .sendSnapshot(snapshot)
         .thenCombine(

@@ -57,6 +57,7 @@ public final class HandoffSubsystem {
                 cluster.peers,
                 moves),
             shardState.checkpointer,
+            shardState.indexExchange,
             shardState.memory,
             cluster.peers,
             shardState.keyIndex);
