@@ -55,14 +55,14 @@ final class RecordKeeper {
                 .formatted(Hashing.sha256().hashString(String.join("\0", command), UTF_8)));
   }
 
-  /** The file applies if it names a node of {@code fleet}, and the bucket has nothing newer. */
+  /** The file applies if it concerns {@code fleet}, and the bucket has nothing newer. */
   Optional<RolloutRecord> loadRecord(FleetView fleet) {
     Optional<RolloutObject> stored = client.findRolloutObject();
     Optional<RolloutObject> local =
         readFile()
             .filter(object -> stored.isEmpty() || stored.get().etag().equals(object.etag()))
             .filter(object ->
-                parseRecord(object).filter(record -> namesNodeOf(record, fleet)).isPresent());
+                parseRecord(object).filter(record -> record.concernsFleet(fleet)).isPresent());
     etag = stored.or(() -> local).map(RolloutObject::etag).orElse("");
     return local.or(() -> stored).flatMap(RecordKeeper::parseRecord);
   }
@@ -135,12 +135,5 @@ final class RecordKeeper {
 
   private static Optional<RolloutRecord> parseRecord(RolloutObject object) {
     return StoredRollout.parseDocument(object.document()).map(StoredRollout::record);
-  }
-
-  private static boolean namesNodeOf(RolloutRecord record, FleetView fleet) {
-    return record.listAllNodes().stream()
-        .anyMatch(node ->
-            fleet.findNode(node.nodeId()).isPresent()
-                || fleet.findNode(node.successorId()).isPresent());
   }
 }

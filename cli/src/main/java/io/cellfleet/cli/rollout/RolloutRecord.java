@@ -1,6 +1,7 @@
 package io.cellfleet.cli.rollout;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.cellfleet.cli.operator.FleetView;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -82,6 +83,19 @@ record RolloutRecord(
 
   List<NodeProgress> listAllNodes() {
     return Stream.concat(nodes.stream(), earlierNodes.stream()).toList();
+  }
+
+  /**
+   * Returns false if {@code fleet} runs none of this record's nodes with one of its two versions.
+   */
+  boolean concernsFleet(FleetView fleet) {
+    return fleet.nodes().stream()
+        .filter(
+            node -> node.appVersion().equals(toVersion) || node.appVersion().equals(fromVersion))
+        .map(FleetView.Node::nodeId)
+        .anyMatch(id ->
+            listAllNodes().stream()
+                .anyMatch(node -> node.nodeId().equals(id) || node.successorId().equals(id)));
   }
 
   /** Returns the version to which a rollback leads, unless the fleet has since left it. */

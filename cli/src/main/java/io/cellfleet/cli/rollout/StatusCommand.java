@@ -70,7 +70,10 @@ public final class StatusCommand implements Runnable {
             + "\n"
             + Output.escapeText(fleet.formatClusterVersion())
             + "\n"
-            + rollout.map(stored -> formatRollout(stored, nodes)).orElse("")
+            + rollout
+                .filter(stored -> stored.record().concernsFleet(fleet))
+                .map(stored -> formatRollout(stored, nodes))
+                .orElse("")
             + formatRolloutGate(gate, fleet));
 
     List<String> unreachable =

@@ -200,7 +200,7 @@ final class DashboardTest {
   void showsProgressOfRollout() {
     listeners.getFirst().node.rolloutJson =
         """
-        {"updateTime": "2027-01-10T08:00:00Z", "record": {"toVersion": "<b>v2", "state": "running", "nodes": [
+        {"updateTime": "2027-01-10T08:00:00Z", "record": {"fromVersion": "v1", "toVersion": "<b>v2", "state": "running", "nodes": [
           {"nodeId": "node-0", "phase": "skipped"}, {"nodeId": "node-1", "phase": "done"},
           {"nodeId": "node-2", "phase": "replacing"}, {"nodeId": "node-3", "phase": "awaiting_drain"}]}}
         """;

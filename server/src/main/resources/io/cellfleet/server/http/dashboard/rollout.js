@@ -10,12 +10,18 @@ export async function updateRollout(nodes) {
   if (isFetching) return;
   isFetching = true;
   const text = await fetchRollout()
-    .then((stored) => (stored ? describeRollout(stored, nodes) : ""))
+    .then((stored) => (stored && concernsFleet(stored.record, nodes) ? describeRollout(stored, nodes) : ""))
     .catch(() => "");
   isFetching = false;
   element.hidden = text === "";
   // Replacing an unchanged text would clear a selection in it.
   if (element.textContent !== text) element.textContent = text;
+}
+
+/** Other tools may have deployed since the record was written. */
+function concernsFleet(record, nodes) {
+  const recordedIds = new Set(record.nodes.flatMap(({ nodeId, successorId }) => [nodeId, successorId]));
+  return nodes.some(({ nodeId, appVersion }) => recordedIds.has(nodeId) && [record.fromVersion, record.toVersion].includes(appVersion));
 }
 
 /** Returns an empty string for a rollout that has reached every node without a failure. */
