@@ -65,6 +65,12 @@ final class Call {
   private boolean isBudgetedRetry;
   private boolean followsOverloadRefusal;
 
+  /**
+   * Whether the call has waited for a connection in vain. It then does not queue again, because a
+   * backlog of such calls would delay every new one until that backlog is gone.
+   */
+  private boolean needsFreeConnection;
+
   Call(
       ClientOptions options,
       HedgeBudget hedgeBudget,
@@ -122,6 +128,10 @@ final class Call {
     if (endpoint == null) {
       var failure = new Failure(FailureKind.NOT_SENT, "no endpoint is available");
       handleAttempt(pending, Attempt.createUnsent(null, failure));
+      return;
+    }
+    if (needsFreeConnection && pools.isSaturated(endpoint)) {
+      handleAttempt(pending, Attempt.createUnsent(endpoint, ConnectionPools.NO_FREE_CONNECTION));
       return;
     }
     boolean isDiscovered = selector.isEndpointDiscovered();
@@ -274,7 +284,10 @@ final class Call {
       completeCall(lastOutcome);
       return;
     }
-    followsOverloadRefusal = lastOutcome instanceof Response response && response.status() == 429;
+    needsFreeConnection = lastOutcome.equals(ConnectionPools.NO_FREE_CONNECTION);
+    followsOverloadRefusal =
+        needsFreeConnection
+            || (lastOutcome instanceof Response response && response.status() == 429);
     isBudgetedRetry = retryBudget != null && indicatesOverload(lastOutcome);
     if (retryBudget != null && isBudgetedRetry && !retryBudget.tryAcquireRetry()) {
       scheduleRetry(lastOutcome);

@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed release closes the connection.
 final class ConnectionPools {
   private static final int CONNECT_TIMEOUT_MS = 2_000;
-  private static final int ACQUIRE_TIMEOUT_MS = 2_000;
+  static final int ACQUIRE_TIMEOUT_MS = 2_000;
   private static final int MAX_HANDSHAKE_TIMEOUT_MS = 10_000;
   private static final int MAX_PENDING_ACQUIRES = 10_000;
   private static final int IDLE_TIMEOUT_SECONDS = 20;
@@ -40,9 +41,12 @@ final class ConnectionPools {
   /** A listing can return a whole cell, and JSON escapes enlarge it. */
   private static final int MAX_RESPONSE_BYTES = 256 << 20;
 
+  static final Failure NO_FREE_CONNECTION =
+      new Failure(FailureKind.NOT_SENT, "all of maxConnectionsPerEndpoint connections are busy");
+
   final EventLoop eventLoop;
   private final ClientOptions options;
-  private final Map<InetSocketAddress, ChannelPool> pools = new HashMap<>();
+  private final Map<InetSocketAddress, FixedChannelPool> pools = new HashMap<>();
   private final Set<InetSocketAddress> recentEndpoints = new HashSet<>();
 
   ConnectionPools(EventLoop eventLoop, ClientOptions options) {
@@ -69,8 +73,7 @@ final class ConnectionPools {
     acquisition.addListener(future -> {
       if (!acquisition.isSuccess()) {
         callback.accept(
-            Attempt.createUnsent(
-                endpoint, new Failure(FailureKind.NOT_SENT, acquisition.cause().toString())));
+            Attempt.createUnsent(endpoint, describeFailedAcquisition(acquisition.cause())));
         return;
       }
       Channel channel = acquisition.getNow();
@@ -84,6 +87,25 @@ final class ConnectionPools {
               })
           .startAttempt();
     });
+  }
+
+  /** Returns whether an attempt would have to wait for a connection to {@code endpoint}. */
+  boolean isSaturated(InetSocketAddress endpoint) {
+    FixedChannelPool pool = pools.get(endpoint);
+    return pool != null && pool.acquiredChannelCount() >= getPoolSize();
+  }
+
+  private int getPoolSize() {
+    return (options.maxConnectionsPerEndpoint() - 1) / options.threadCount() + 1;
+  }
+
+  /**
+   * A pool's queue reports a timeout or an overflow. A failed connect is an {@code IOException}.
+   */
+  private static Failure describeFailedAcquisition(Throwable cause) {
+    return cause instanceof TimeoutException || cause instanceof IllegalStateException
+        ? NO_FREE_CONNECTION
+        : new Failure(FailureKind.NOT_SENT, cause.toString());
   }
 
   /** Connects a channel in which {@code responseDecoder} sees each part of a response first. */
@@ -127,7 +149,7 @@ final class ConnectionPools {
         .addLast(new HttpObjectAggregator(MAX_RESPONSE_BYTES), new ConnectionHandler(channel));
   }
 
-  private ChannelPool createPool(InetSocketAddress endpoint) {
+  private FixedChannelPool createPool(InetSocketAddress endpoint) {
     var initializer =
         new AbstractChannelPoolHandler() {
           @Override
@@ -141,7 +163,7 @@ final class ConnectionPools {
         ChannelHealthChecker.ACTIVE,
         FixedChannelPool.AcquireTimeoutAction.FAIL,
         ACQUIRE_TIMEOUT_MS,
-        (options.maxConnectionsPerEndpoint() - 1) / options.threadCount() + 1,
+        getPoolSize(),
         MAX_PENDING_ACQUIRES) {
       // Skips closed connections in a loop. The superclass recurses for each, so thousands of them
       // overflow the stack, and the acquisition then never notifies its listener.

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -99,6 +100,12 @@ final class FleetDirectory implements AutoCloseable {
   /** Updates {@code endpoint} with the outcome of a request to it. */
   void recordOutcome(Endpoint endpoint, Outcome outcome) {
     if (outcome instanceof Failure failure && failure.kind() == FailureKind.ABANDONED) {
+      return;
+    }
+    // Avoiding a busy owner would only make another node forward the request to it.
+    if (outcome.equals(ConnectionPools.NO_FREE_CONNECTION)) {
+      endpoint.markUnreachableIfSilentSince(
+          System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ConnectionPools.ACQUIRE_TIMEOUT_MS));
       return;
     }
     if (isFromPinnedFleet(outcome)) {

@@ -13,6 +13,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -102,6 +103,35 @@ class RetryBudgetTest {
 
     assertThat(node.requests).hasSize(3);
     assertThat(acquireAllRetries()).isEqualTo(1);
+  }
+
+  @Test
+  void callThatFoundNoFreeConnectionIsMarkedAsRetry() {
+    var response = new CompletableFuture<Void>();
+    node.beforeResponse = response::join;
+    var options = new ClientOptions("", 1, 1, TIMEOUT, TIMEOUT, TIMEOUT, /* tlsContext= */ null);
+    var address = BaseUrl.parse(node.getUrl()).address();
+    List<Attempt> attempts = new CopyOnWriteArrayList<>();
+
+    try (var transport = new CellClient(options, InstantSource.system(), budget)) {
+      var _ = transport.sendRequest(createQuery("first"), _ -> address, _ -> {});
+      await().atMost(TIMEOUT).until(() -> node.requests.size() == 1);
+      var delayed = transport.sendRequest(createQuery("delayed"), _ -> address, attempts::add);
+      await().atMost(TIMEOUT).until(() -> !attempts.isEmpty());
+      response.complete(null);
+
+      assertThat(delayed).succeedsWithin(TIMEOUT);
+    } finally {
+      response.complete(null);
+    }
+    assertThat(attempts.getFirst().outcome()).isEqualTo(ConnectionPools.NO_FREE_CONNECTION);
+    assertThat(node.requests)
+        .extracting(request -> request.headers().containsKey("Cell-Retry"))
+        .containsExactly(false, true);
+  }
+
+  private static CellRequest createQuery(String id) {
+    return CellRequest.createQuery("cart", id, "listItems", Map.of());
   }
 
   private FleetClient.Builder createBuilder() {

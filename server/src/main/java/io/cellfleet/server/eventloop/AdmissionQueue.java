@@ -83,8 +83,6 @@ public final class AdmissionQueue {
   /** A backlog of fewer tenants does not exclude the retries of the others. */
   private static final int MIN_GENERAL_OVERLOAD_TENANTS = 8;
 
-  private static final IntPredicate NO_TENANT = _ -> false;
-
   private record Entry(Request request, Source source, int tenantHash, long submitNanos) {}
 
   /**
@@ -94,7 +92,7 @@ public final class AdmissionQueue {
    * @param isAffected tests a tenant's hash
    */
   private record Forecast(int length, IntPredicate isAffected) {
-    static final Forecast NONE = new Forecast(Integer.MAX_VALUE, NO_TENANT);
+    static final Forecast NONE = new Forecast(Integer.MAX_VALUE, _ -> false);
   }
 
   private final Scheduler scheduler;
@@ -116,7 +114,7 @@ public final class AdmissionQueue {
   private volatile Forecast forecast = Forecast.NONE;
 
   /** Tests whether a tenant's retry would delay requests that the latest slice has left waiting. */
-  private volatile IntPredicate refusesRetry = NO_TENANT;
+  private volatile IntPredicate refusesRetry = _ -> false;
 
   /**
    * Creates an empty queue.
@@ -188,7 +186,7 @@ public final class AdmissionQueue {
     refusesRetry =
         hasBacklog && (isStanding(nowNanos) || shedder.isAtLimit())
             ? selectTenants(/* minSize= */ 1, /* minCountForAll= */ MIN_GENERAL_OVERLOAD_TENANTS)
-            : NO_TENANT;
+            : _ -> false;
     if (hasBacklog && isSliceExhausted) {
       scheduler.schedule(NodeEventLoop.AFTER_NEXT_POLL, this::runSlice);
       return;
