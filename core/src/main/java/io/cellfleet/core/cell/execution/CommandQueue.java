@@ -26,7 +26,11 @@ import java.util.concurrent.CompletableFuture;
  */
 final class CommandQueue {
   private static final int MAX_BATCH_COMMANDS = 512;
-  private static final int MAX_COMMANDS = 4_096;
+  private static final int MAX_STANDING_COMMANDS = 4_096;
+
+  /** A longer queue is accepted for this time, which covers the backlog that a handoff releases. */
+  private static final Duration MAX_BURST_WAIT = Duration.ofMillis(1_500);
+
   private static final Duration MAX_WAIT = Duration.ofSeconds(3);
 
   private final Queue<Invocation> invocations = new ArrayDeque<>(2);
@@ -55,8 +59,10 @@ final class CommandQueue {
    * Returns whether a further command would probably expire in the queue, with an unknown outcome
    * for its client.
    */
-  boolean isFull() {
-    return invocations.size() >= MAX_COMMANDS || latestWaitNanos > MAX_WAIT.toNanos();
+  boolean isFull(TaskScope scope) {
+    return latestWaitNanos > MAX_WAIT.toNanos()
+        || (invocations.size() >= MAX_STANDING_COMMANDS
+            && scope.hasElapsed(getFirst().arrivalNanos(), MAX_BURST_WAIT));
   }
 
   void addCommand(Invocation invocation) {

@@ -64,7 +64,7 @@ final class CommandRunner {
 
   boolean isQueueFull(CellId cellId) {
     CommandQueue queue = queues.get(cellId);
-    return queue != null && queue.isFull();
+    return queue != null && queue.isFull(scope);
   }
 
   boolean hasCommands(CellId cellId) {

@@ -4,10 +4,13 @@ import static io.cellfleet.core.testing.TestFleet.buildQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.base.async.Futures;
+import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,6 +65,24 @@ class HotCellTest {
 
     assertThat(findOwner()).startsWith("old");
     assertThat(countSplits()).isGreaterThan(splitCount);
+  }
+
+  /** A pause of 400 ms at 15,000 commands/s leaves such a backlog. */
+  @Test
+  void refusesNoCommandOfBacklogThatHandoffReleases() {
+    fleet.environment.scope.spawn(youngNode.node.drain());
+    var command = TestFleet.buildCommand(ids.getFirst()).build();
+
+    List<CellResponse> responses =
+        fleet.environment.loop.awaitResult(
+            Futures.mapAll(
+                Collections.nCopies(6_000, command),
+                oldNodes.getFirst().node::handleClientRequest));
+
+    assertThat(responses).extracting(response -> response.getError().getDetail()).containsOnly("");
+    assertThat(responses)
+        .extracting(response -> response.getReply().getVersion())
+        .doesNotHaveDuplicates();
   }
 
   /** The arguments differ, so that no query is coalesced. */
