@@ -93,11 +93,17 @@ public final class TokenCommand implements Callable<Integer> {
     }
     var keys = new KeyDirectory(keyDirectory);
     boolean isNewKey = !Files.exists(keys.getPrivateKeyFile());
-    System.out.println(keys.loadOrCreateKey().signToken(issuer, audience, claims));
+    command
+        .commandLine()
+        .getOut()
+        .println(keys.loadOrCreateKey().signToken(issuer, audience, claims));
     if (isNewKey) {
-      System.err.printf(
-          "Created %s. Start the nodes with --jwks-file %s%n",
-          keys.getPrivateKeyFile(), keys.getKeySetFile());
+      command
+          .commandLine()
+          .getErr()
+          .printf(
+              "Created %s. Start the nodes with --jwks-file %s%n",
+              keys.getPrivateKeyFile(), keys.getKeySetFile());
     }
     return ExitCode.OK;
   }
