@@ -3,6 +3,7 @@ package io.cellfleet.bench;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import io.cellfleet.bench.check.CheckResult;
 import io.cellfleet.bench.check.HistoryChecker;
@@ -12,6 +13,8 @@ import io.cellfleet.bench.checkout.MockPaymentProvider;
 import io.cellfleet.bench.coordination.Barrier;
 import io.cellfleet.bench.coordination.Coordinator;
 import io.cellfleet.bench.coordination.Follower;
+import io.cellfleet.bench.feed.FeedChecker;
+import io.cellfleet.bench.feed.FeedFollower;
 import io.cellfleet.bench.fleet.Fleet;
 import io.cellfleet.bench.fleet.FleetOptions;
 import io.cellfleet.bench.fleet.LaunchPlan;
@@ -23,6 +26,7 @@ import io.cellfleet.bench.history.EventType;
 import io.cellfleet.bench.history.HistoryReader;
 import io.cellfleet.bench.history.HistoryWriter;
 import io.cellfleet.bench.history.Json;
+import io.cellfleet.bench.history.Operation;
 import io.cellfleet.bench.load.BulkTransfer;
 import io.cellfleet.bench.load.CellPopulation;
 import io.cellfleet.bench.load.ColdLoad;
@@ -58,6 +62,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param preloadConcurrency the most requests in flight during the preload and the read-back
  * @param checkoutRate the checkouts per second beside the workload, which need a local fleet
+ * @param checksFeed whether history is on and its change feed is checked, which needs a local fleet
  * @param progress receives one line at the start of each phase
  */
 public record Benchmark(
@@ -71,6 +76,7 @@ public record Benchmark(
     int preloadConcurrency,
     boolean routeToOwner,
     double checkoutRate,
+    boolean checksFeed,
     Path outputDirectory,
     Consumer<String> progress) {
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofSeconds(60);
@@ -88,6 +94,7 @@ public record Benchmark(
     CellPopulation population = subscriptionCount > 0 ? cells.withHotInventory() : cells;
     String failure = null;
     var probeSamples = new ArrayList<NetworkProbe.Sample>();
+    var feedChecker = new FeedChecker();
     Instant historyStartTime = Instant.now();
     try (var _ = new SoftHeapLimit();
         var history = new HistoryWriter(historyDirectory);
@@ -103,6 +110,7 @@ public record Benchmark(
                 getToken("CELLFLEET_API_TOKEN"),
                 routeToOwner);
         var subscriptions = new SubscriptionLoad(fleet, history);
+        var feed = new FeedFollower(fleet, history, feedChecker, getToken("CELLFLEET_API_TOKEN"));
         var coldLoad = new ColdLoad(coldWorkload, fleet, seed)) {
       if (fleetOptions instanceof FleetOptions.Local) {
         fleet.waitUntilReady(fleet.getNodes());
@@ -111,6 +119,10 @@ public record Benchmark(
       }
       barrier.waitForPartitions(Barrier.Phase.FLEET_READY);
       try {
+        if (checksFeed) {
+          reportProgress(history, "Turning history on");
+          feed.startFeed(outputDirectory.resolve("logs/history.log"));
+        }
         runPhases(
             population,
             fleet,
@@ -122,6 +134,9 @@ public record Benchmark(
             random,
             provider,
             probeSamples);
+        if (checksFeed) {
+          feed.finishFeed();
+        }
       } catch (IOException | IllegalStateException e) {
         // The history up to a failure is the best evidence of its cause, so it is still checked.
         failure =
@@ -136,7 +151,17 @@ public record Benchmark(
     EventLog events = new HistoryReader(historyDirectory).readEvents();
     var statistics = new RunStatistics(events);
     probeSamples.forEach(statistics::addProbeSample);
-    CheckResult check = HistoryChecker.checkHistory(historyDirectory, statistics::addCell);
+    Consumer<List<Operation>> cellVisitor = statistics::addCell;
+    boolean hasFeed = checksFeed && failure == null;
+    feedChecker.addSteps(events);
+    CheckResult check =
+        HistoryChecker.checkHistory(
+            historyDirectory, hasFeed ? cellVisitor.andThen(feedChecker::checkCell) : cellVisitor);
+    if (hasFeed) {
+      Files.writeString(outputDirectory.resolve("feed.txt"), feedChecker.formatReport());
+      progress.accept(feedChecker.formatReport());
+      failure = Strings.emptyToNull(String.join("; ", feedChecker.listViolations()));
+    }
     if (partition.count() > 1) {
       statistics.mergeMinorTailGroups();
     }

@@ -1,5 +1,6 @@
 package io.cellfleet.cli;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ImmutableList;
@@ -17,8 +18,10 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,6 +34,9 @@ import java.util.stream.IntStream;
  */
 final class NotebookFleet implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  static final Path EXAMPLE_JAR =
+      Path.of("../examples/target/cellfleet-examples.jar").toAbsolutePath();
 
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -48,9 +54,14 @@ final class NotebookFleet implements AutoCloseable {
 
   NotebookFleet(Path directory, int nodeCount, Class<?> cellClass, List<String> nodeFlags)
       throws IOException {
+    this(directory, nodeCount, TestProcesses.writeApplicationJar(directory, cellClass), nodeFlags);
+  }
+
+  NotebookFleet(Path directory, int nodeCount, Path applicationJar, List<String> nodeFlags)
+      throws IOException {
     this.directory = directory;
     this.nodeFlags = nodeFlags;
-    applicationJar = TestProcesses.writeApplicationJar(directory, cellClass);
+    this.applicationJar = applicationJar;
     ports = TestProcesses.findFreePorts(nodeCount);
   }
 
@@ -70,6 +81,24 @@ final class NotebookFleet implements AutoCloseable {
                     .filter(line -> line.matches("n\\d +ready .*"))
                     .count()
                 == ports.nodeCount());
+  }
+
+  /** Returns once the history can be read. A restart saves the wait for a poll of the settings. */
+  void startNodesWithHistory() {
+    startNodes();
+    CommandResult result = runCommand("history", "set-retention", "6h");
+    checkState(result.exitCode() == 0, "Cannot turn history on: %s", result.stderr());
+    startNodes();
+    await().atMost(TIMEOUT).until(() -> findLatestTime().isPresent());
+  }
+
+  /** Returns the latest time that the history can restore. */
+  Optional<Instant> findLatestTime() {
+    return runCommand("history", "status", "--json")
+        .parseJson()
+        .path("latestTime")
+        .stringValueOpt()
+        .map(Instant::parse);
   }
 
   void restartNode(String nodeId, String version) {

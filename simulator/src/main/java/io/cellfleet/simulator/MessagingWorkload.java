@@ -99,6 +99,10 @@ final class MessagingWorkload {
     return backups::stopBackups;
   }
 
+  HistoryWorkload createHistoryWorkload(boolean faultFree) {
+    return new HistoryWorkload(world, scriptCell, history, faultFree);
+  }
+
   /** Checks that the bucket of a fleet without processes holds exactly what will be recovered. */
   void checkStoredCells() {
     history.checkStates(readCells());

@@ -185,6 +185,8 @@ public final class Simulation {
     }
     if (mode == Scenario.Mode.MESSAGING) {
       runMessagingPhases();
+    } else if (mode == Scenario.Mode.HISTORY) {
+      runHistoryPhases();
     } else if (mode == Scenario.Mode.RESTORE) {
       runRestorePhases();
     } else if (mode == Scenario.Mode.CHECKOUT) {
@@ -233,6 +235,33 @@ public final class Simulation {
     }
     workload.waitUntilQuiescent();
     if (random.drawChoice(Choice.PURGE_CHECK, 0.3)) {
+      workload.checkPurge();
+    }
+  }
+
+  private void runHistoryPhases() {
+    SeededRandom random = world.random();
+    var workload = new MessagingWorkload(world, scriptCell);
+    HistoryWorkload history = workload.createHistoryWorkload(scenario.faultKinds().isEmpty());
+    clients.setAttemptListener(workload::drawRequest);
+    convergence.waitUntilNodesAreReady();
+    history.startHistory();
+    if (random.nextBoolean(0.7)) {
+      history.waitUntilReadable();
+    }
+    runActions();
+    checkConvergence();
+    clients.stopTraffic();
+    clients.setAttemptListener(_ -> {});
+    if (random.nextBoolean(0.3)) {
+      crashEveryNode().run();
+      startNodes(random.nextInt(1, 4));
+      convergence.waitUntilNodesAreReady();
+    }
+    workload.waitUntilQuiescent();
+    history.finishHistory();
+    if (random.drawChoice(Choice.PURGE_CHECK, 0.1)) {
+      world.queue().runFor(history.getErasureDelayNanos());
       workload.checkPurge();
     }
   }

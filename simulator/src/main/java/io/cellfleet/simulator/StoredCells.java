@@ -40,8 +40,12 @@ final class StoredCells {
     return cells;
   }
 
-  /** Reads {@code bucket} on an event queue of its own, so the fleet's time does not advance. */
   static Map<CellId, CellState> readCells(Bucket bucket, String type) {
+    return new TreeMap<>(Maps.filterKeys(readAllCells(bucket), cell -> cell.type().equals(type)));
+  }
+
+  /** Reads {@code bucket} on an event queue of its own, so the fleet's time does not advance. */
+  static Map<CellId, CellState> readAllCells(Bucket bucket) {
     var queue = new EventQueue(0);
     var world =
         new World(
@@ -58,7 +62,7 @@ final class StoredCells {
     while (hash < endHash) {
       BucketReader.StoredShard shard =
           queue.runUntilDone(reader.readShard(ShardId.ROOT, Range.closedOpen(hash, endHash)));
-      cells.putAll(Maps.filterKeys(shard.cells(), cell -> cell.type().equals(type)));
+      cells.putAll(shard.cells());
       hash = ShardId.of(shard.record()).getEndHash();
     }
     return cells;

@@ -61,6 +61,12 @@ public final class StoreControl {
         logFile);
   }
 
+  /** Runs {@code cellfleet history set-retention} on the bucket of a local fleet. */
+  public void enableHistory(Path logFile) throws IOException, InterruptedException {
+    checkState(bucketPath != null, "History cannot be turned on with --upstream");
+    runCommand("history", bucketPath, List.of("set-retention", "6h"), logFile);
+  }
+
   /** Runs {@code cellfleet seed} on the bucket of a local fleet. */
   public void runSeeder(List<String> arguments, Path logFile)
       throws IOException, InterruptedException {

@@ -75,6 +75,12 @@ public final class BenchCommand implements Callable<Integer> {
   double checkoutRate;
 
   @Option(
+      names = "--check-feed",
+      description =
+          "Turns history on, and checks the change feed against the run. It needs a local fleet.")
+  boolean checksFeed;
+
+  @Option(
       names = "--seed",
       paramLabel = "NUMBER",
       description = "Determines the cells and the requests. New for each run by default.")
@@ -133,6 +139,9 @@ public final class BenchCommand implements Callable<Integer> {
                 && local.workerdBinary() == null),
         "--checkout-rate=%s must be positive, and needs a local fleet of cellfleet nodes",
         checkoutRate);
+    checkArgument(
+        !checksFeed || (fleet instanceof FleetOptions.Local local && local.workerdBinary() == null),
+        "--check-feed needs a local fleet of cellfleet nodes");
     String startTime = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString().replace(":", "");
     List<Step> steps =
         ScenarioParser.parseScenario(scenario, new DurationConverter()::convert, fleet);
@@ -152,6 +161,7 @@ public final class BenchCommand implements Callable<Integer> {
             BulkTransfer.getDefaultConcurrency(workload.nodeCount(), partition)),
         routeToOwner,
         checkoutRate,
+        checksFeed,
         requireNonNullElse(outputDirectory, Path.of("results", startTime)),
         commandLine.getErr()::println);
   }

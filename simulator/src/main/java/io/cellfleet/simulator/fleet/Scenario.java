@@ -79,7 +79,11 @@ public record Scenario(
     /** The faults of {@link #MIXED}, with restores of cells that exchange messages. */
     RESTORE,
     /** The faults of {@link #MIXED}, with cells that use calls, deferred replies and tasks. */
-    CHECKOUT
+    CHECKOUT,
+    /**
+     * The faults of one of the first three modes, with the change feed and backups of past times.
+     */
+    HISTORY
   }
 
   /**
@@ -125,7 +129,7 @@ public record Scenario(
             : Integer.MAX_VALUE,
         random.nextBoolean(0.05)
             ? Tuning.DEFAULT
-            : mode == Mode.MESSAGING || mode == Mode.RESTORE
+            : mode == Mode.MESSAGING || mode == Mode.RESTORE || mode == Mode.HISTORY
                 ? drawTuning(random, Tuning.DEFAULT.maxCellBytes(), drawMessageLimits(random))
                 : mode == Mode.CHECKOUT
                     ? drawTuning(random, Tuning.DEFAULT.maxCellBytes(), drawCallLimits(random))
@@ -138,11 +142,12 @@ public record Scenario(
         random.nextLogUniform(4 * Nanos.MILLISECOND, 150 * Nanos.MILLISECOND),
         load,
         drawFaultKinds(mode, random),
-        random.nextInt(3, targeted ? 10 : 50),
+        random.nextInt(3, targeted || mode == Mode.HISTORY ? 10 : 50),
         random.nextLogUniform(2 * Nanos.SECOND, 20 * Nanos.SECOND),
-        !targeted && random.nextBoolean(0.02),
+        !targeted && random.nextBoolean(0.02) && mode != Mode.HISTORY,
         mode == Mode.CHECKOUT
             || mode == Mode.RESTORE
+            || mode == Mode.HISTORY
             || !random.drawChoice(Choice.POSTPONED_FINALIZATION, 0.3));
   }
 
@@ -195,6 +200,11 @@ public record Scenario(
       if (random.isForced(single.getKey())) {
         return EnumSet.of(single.getValue());
       }
+    }
+    if (mode == Mode.HISTORY) {
+      return drawFaultKinds(
+          random.pickElement(List.of(Mode.MIXED, Mode.MIXED, Mode.FENCING, Mode.OWNERSHIP)),
+          random);
     }
     if (mode == Mode.FENCING) {
       return EnumSet.of(FaultKind.ZOMBIE);

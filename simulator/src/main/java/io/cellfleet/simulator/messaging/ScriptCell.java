@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -148,6 +149,15 @@ public final class ScriptCell {
     return new Observation(
         parseField(state.get(EXECUTION_KEY), 0),
         new CellContent(readBalance(state), markers, alarms));
+  }
+
+  /** Returns the content of a cell with the application {@code entries}, without alarms. */
+  static CellContent decodeContent(NavigableMap<ByteString, ByteString> entries) {
+    Map<String, String> markers = new TreeMap<>();
+    entries
+        .tailMap(MARKER_PREFIX)
+        .forEach((key, value) -> markers.put(key.toStringUtf8(), value.toStringUtf8()));
+    return new CellContent(parseField(entries.get(BALANCE_KEY), 0), markers, Map.of());
   }
 
   /** Returns one of the numbers that spaces separate in {@code text}, or 0 if it is null. */

@@ -3,7 +3,6 @@ package io.cellfleet.core.operations.history;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
@@ -77,7 +76,7 @@ record ChunkSelector(HistoryStore store, List<StreamPosition> streams) {
               .forEach(listed::add);
           long epoch =
               listed.size() > MAX_CHUNK_COUNT
-                  ? Math.min(watermark, Iterables.get(listed, MAX_CHUNK_COUNT).getEpoch())
+                  ? Math.min(watermark, List.copyOf(listed).get(MAX_CHUNK_COUNT).getEpoch())
                   : watermark;
           ListMultimap<String, ChunkId> chunks = Multimaps.index(listed, ChunkId::getIncarnation);
           Optional<CorruptObjectException> missing =

@@ -1,0 +1,266 @@
+package io.cellfleet.core.operations.history;
+
+import static io.cellfleet.core.testing.TestFleet.buildWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.base.async.Futures;
+import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.proto.RestoreRecord;
+import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.core.storage.bucket.Bucket;
+import io.cellfleet.core.storage.bucket.Frames;
+import io.cellfleet.core.storage.history.HistoryKeys;
+import io.cellfleet.core.storage.history.HistorySettings;
+import io.cellfleet.core.storage.restore.RestoreRecordStore;
+import io.cellfleet.core.storage.settings.SettingsStore;
+import io.cellfleet.core.testing.TestEnvironment;
+import io.cellfleet.core.testing.TestFleet;
+import io.cellfleet.core.testing.TestFleet.TestNode;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The orders of events and the sizes that the simulator's history mode does not reach. */
+class ChangeFeedTest {
+  private final TestFleet fleet = new TestFleet();
+  private final TestEnvironment environment = fleet.environment;
+  private final Bucket bucket = environment.createBucket();
+  private final ChangeFeed feed = new ChangeFeed(environment.scope, bucket);
+  private FeedPosition position = new FeedPosition.Snapshot("", "");
+  private int pageCount;
+
+  @BeforeEach
+  void setCellMethod() {
+    fleet.cellMethod = TestFleet::writeZeros;
+  }
+
+  @AfterEach
+  void checkNoViolation() {
+    assertThat(environment.invariantViolations).isEmpty();
+  }
+
+  @Test
+  void sendsNoRequestForHistoryWhileItIsOff() {
+    List<StoreRequest> requests = new ArrayList<>();
+    environment.store.handler =
+        request -> {
+          requests.add(request);
+          return environment.store.applyRequest(request);
+        };
+    writeCell(fleet.startNode("a"), "cell", 1);
+    fleet.runSeconds(150);
+
+    assertThat(requests).noneMatch(request -> request.toString().contains(HistoryKeys.PREFIX));
+    assertRefusal(HistoryException.Reason.HISTORY_DISABLED);
+  }
+
+  @Test
+  void dividesLargeSnapshotAndLargeEpochIntoPages() {
+    TestNode node = fleet.startNode("a");
+    writeLargeValues(node, 12, 1);
+    setRetention(Duration.ofHours(6));
+    assertRefusal(HistoryException.Reason.HISTORY_STARTING);
+    fleet.runSeconds(90);
+    writeLargeValues(node, 4, 3);
+    fleet.runSeconds(5);
+
+    List<FeedChange> changes = readChanges();
+
+    assertThat(pageCount).isGreaterThanOrEqualTo(6);
+    assertThat(changes.subList(0, 12)).allMatch(FeedChange::reset);
+    assertThat(changes).hasSize(24);
+    assertThat(changes)
+        .filteredOn(change -> change.id().equals("cell2"))
+        .extracting(FeedChange::version)
+        .containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void returnsOnlyLaterChangesThatMatchFilterFromNow() {
+    TestNode node = startWithHistory(Duration.ofHours(6));
+    writeCell(node, "m7:early", 1);
+    fleet.runSeconds(5);
+    position = new FeedPosition.Now("type", "m7:");
+    assertThat(readChanges()).isEmpty();
+
+    writeCell(node, "m70:other", 1);
+    writeCell(node, "m7:late", 1);
+    fleet.runSeconds(5);
+
+    assertThat(readChanges()).extracting(FeedChange::id).containsExactly("m7:late");
+  }
+
+  @Test
+  void reportsMissingChunkAndContinuesAfterItsRepair() {
+    writeCell(startWithHistory(Duration.ofHours(6)), "cell", 1);
+    fleet.runSeconds(5);
+    String key = Iterables.getOnlyElement(listKeys("/chunks/"));
+    ByteString chunk = environment.store.objects.remove(key);
+
+    assertThatThrownBy(this::readChanges).hasStackTraceContaining(key + " is missing");
+    environment.store.putObject(key, chunk);
+    assertThat(readChanges()).hasSize(1);
+  }
+
+  @Test
+  void stallsAtChunkThatIsLostBeforeItsManifest() {
+    TestNode node = startWithHistory(Duration.ofHours(6));
+    environment.store.handler =
+        request -> {
+          StoreResult result = environment.store.applyRequest(request);
+          listKeys("/chunks/").stream()
+              .filter(key -> key.endsWith("-000000000000"))
+              .forEach(environment.store.objects::remove);
+          return result;
+        };
+    writeCell(node, "cell", 1);
+    fleet.runSeconds(5);
+    writeCell(node, "cell", 1);
+    fleet.runSeconds(10);
+
+    assertThat(readChanges()).isEmpty();
+  }
+
+  @Test
+  void stallsAfterNodeHasServedWithDamagedSettings() {
+    TestNode first = startWithHistory(Duration.ofHours(6));
+    ByteString settings = environment.store.objects.get(SettingsStore.KEY);
+    environment.store.putObject(SettingsStore.KEY, ByteString.copyFromUtf8("damaged"));
+    TestNode second = fleet.startNode("b");
+    first.stop();
+    writeCell(second, "cell", 1);
+    environment.store.putObject(SettingsStore.KEY, settings);
+    fleet.runSeconds(60);
+    writeCell(second, "cell", 1);
+    fleet.runSeconds(10);
+
+    assertThat(readChanges()).isEmpty();
+
+    setRetention(Duration.ZERO);
+    setRetention(Duration.ofHours(6));
+    fleet.runSeconds(90);
+    assertRefusal(HistoryException.Reason.CURSOR_EXPIRED);
+    position = new FeedPosition.Snapshot("", "");
+    assertThat(readChanges()).extracting(FeedChange::version).containsExactly(2L);
+  }
+
+  @Test
+  void expiresCursorAndObjectsAfterRetention() {
+    TestNode node = startWithHistory(Duration.ofMinutes(2));
+    assertThat(readChanges()).isEmpty();
+    writeCell(node, "cell", 1);
+    fleet.runSeconds(400);
+
+    assertRefusal(HistoryException.Reason.CURSOR_EXPIRED);
+    assertThat(listKeys("/chunks/")).isEmpty();
+    position = new FeedPosition.Snapshot("", "");
+    assertThat(readChanges()).hasSize(1);
+
+    setRetention(Duration.ZERO);
+    fleet.runSeconds(120);
+    assertThat(listKeys(HistoryKeys.PREFIX)).isEmpty();
+  }
+
+  @Test
+  void continuesAfterFleetHasBeenDownForLongerThanRetention() {
+    TestNode node = startWithHistory(Duration.ofMinutes(2));
+    assertThat(readChanges()).isEmpty();
+    writeCell(node, "cell", 1);
+    node.kill();
+    fleet.runSeconds(3_600);
+    fleet.startNode("b");
+    fleet.runSeconds(60);
+
+    position = new FeedPosition.Snapshot("", "");
+    assertThat(readChanges()).extracting(FeedChange::version).containsExactly(1L);
+  }
+
+  @Test
+  void refusesCutFromTimeOfRestore() {
+    startWithHistory(Duration.ofHours(6));
+    Instant before = Instant.ofEpochSecond(environment.store.getDateSeconds() - 4);
+    RestoreRecord.Builder restore = RestoreRecord.newBuilder().setNumber(1).setReplacing(true);
+    putRestoreRecord(restore);
+    fleet.runSeconds(10);
+    putRestoreRecord(restore.setEndedNumber(1));
+    fleet.runSeconds(20);
+
+    assertThat(readCut(before)).isNotEmpty();
+    assertThatThrownBy(() -> readCut(before.plusSeconds(10)))
+        .hasStackTraceContaining("A restore was running");
+    assertThat(readCut(before.plusSeconds(25))).isNotEmpty();
+  }
+
+  private void putRestoreRecord(RestoreRecord.Builder record) {
+    environment.store.putObject(
+        RestoreRecordStore.KEY, Frames.encode(RestoreRecordStore.KEY, record.build()));
+  }
+
+  private List<OwnershipRecord> readCut(Instant time) {
+    return environment.loop.awaitResult(
+        HistoryCutReader.readCut(
+            environment.scope, bucket, time, CompletableFuture::completedFuture));
+  }
+
+  private TestNode startWithHistory(Duration retention) {
+    setRetention(retention);
+    TestNode node = fleet.startNode("a");
+    fleet.runSeconds(10);
+    return node;
+  }
+
+  private void setRetention(Duration retention) {
+    environment.loop.awaitResult(
+        new SettingsStore(environment.scope, bucket)
+            .updateSettings(settings ->
+                HistorySettings.setRetention(
+                    settings, retention, environment.store.getDateSeconds(), environment.random)));
+  }
+
+  private static void writeCell(TestNode node, String id, int byteCount) {
+    assertThat(node.sendRequest(buildWrite(id, byteCount)).hasReply()).isTrue();
+  }
+
+  /** Three of these writes fill a page. */
+  private static void writeLargeValues(TestNode node, int cellCount, int roundCount) {
+    for (int index = 0; index < cellCount * roundCount; index++) {
+      writeCell(node, "cell" + index % cellCount, 1 << 20);
+    }
+  }
+
+  /** Follows the feed from {@code position} to the present. */
+  private List<FeedChange> readChanges() {
+    List<FeedChange> changes = new ArrayList<>();
+    while (true) {
+      FeedPage page = environment.loop.awaitResult(feed.readPage(position, Duration.ZERO));
+      assertThat(page.changes().stream().mapToLong(FeedChange::countBytes).sum())
+          .isLessThanOrEqualTo(4 << 20);
+      pageCount++;
+      changes.addAll(page.changes());
+      position = new FeedPosition.Cursor(page.cursor());
+      if (page.completeTime().isPresent()) {
+        return changes;
+      }
+    }
+  }
+
+  private void assertRefusal(HistoryException.Reason reason) {
+    assertThatThrownBy(this::readChanges)
+        .extracting(Futures::unwrapFailure)
+        .isInstanceOfSatisfying(
+            HistoryException.class, refusal -> assertThat(refusal.getReason()).isEqualTo(reason));
+  }
+
+  private List<String> listKeys(String part) {
+    return environment.store.objects.keySet().stream().filter(key -> key.contains(part)).toList();
+  }
+}

@@ -1,0 +1,121 @@
+#!/usr/bin/env python3
+"""Mirrors the state of all cells into the PostgreSQL table cell_entries, from the change feed.
+
+Each page and its cursor commit in one transaction, so a sink that is killed at any moment neither
+skips nor repeats a change. It needs psycopg 3, and reads the API token from CELLFLEET_API_TOKEN.
+"""
+
+import argparse
+import http.client
+import itertools
+import json
+import os
+import re
+import sys
+import time
+import urllib.error
+import urllib.parse
+import urllib.request
+from collections.abc import Iterator
+from pathlib import Path
+
+import psycopg
+
+RETRYABLE_STATUSES = {429, 502, 503, 504}
+REQUEST_TIMEOUT_SECONDS = 40
+# Matches each escape sequence of JSON, so that an escaped backslash before "u0000" is not misread.
+JSON_ESCAPE = re.compile(r"\\(?:u0000|.)")
+
+# PostgreSQL parses the page, so numbers keep every digit. A StoredValue gets the key ''.
+LOAD_PAGE = """
+INSERT INTO page_changes
+SELECT position, change->>'type', change->>'id', (change->>'reset')::boolean, change->'entries'
+FROM jsonb_array_elements(%s::jsonb->'changes') WITH ORDINALITY AS changes (change, position)
+"""
+
+APPLY_RESETS = """
+DELETE FROM cell_entries USING page_changes
+WHERE page_changes.reset AND (cell_entries.type, cell_entries.id) = (page_changes.type, page_changes.id)
+"""
+
+# Applies the last write of each key that no later reset of its cell removes.
+APPLY_WRITES = """
+MERGE INTO cell_entries AS stored
+USING (
+  SELECT DISTINCT ON (type, id, state, key)
+    type, id, entry->>'state' AS state, coalesce(entry->>'key', '') AS key, entry->'value' AS value
+  FROM (
+    SELECT *, max(position) FILTER (WHERE reset) OVER (PARTITION BY type, id) AS last_reset FROM page_changes
+  ) AS changes, jsonb_array_elements(entries) AS entry
+  WHERE position >= coalesce(last_reset, 0)
+  ORDER BY type, id, state, key, position DESC
+) AS written
+ON (stored.type, stored.id, stored.state, stored.key) = (written.type, written.id, written.state, written.key)
+WHEN MATCHED AND written.value = 'null' THEN DELETE
+WHEN MATCHED THEN UPDATE SET value = written.value
+WHEN NOT MATCHED AND written.value <> 'null' THEN
+  INSERT VALUES (written.type, written.id, written.state, written.key, written.value)
+"""
+
+
+def fetch_page(node_urls: Iterator[str], cursor: str | None) -> str:
+    """Returns the JSON of the page after cursor. Tries the next node while an error is temporary."""
+    query = urllib.parse.urlencode({"cursor": cursor} if cursor else {"start": "snapshot"})
+    token = os.environ.get("CELLFLEET_API_TOKEN", "").strip()
+    headers = {"Authorization": f"Bearer {token}"} if token else {}
+    while True:
+        node_url = next(node_urls)
+        request = urllib.request.Request(f"{node_url.rstrip('/')}/v1/changes?{query}", headers=headers)
+        try:
+            with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_SECONDS) as response:
+                body: bytes = response.read()
+                return body.decode()
+        except urllib.error.HTTPError as error:
+            if error.code not in RETRYABLE_STATUSES:
+                sys.exit(f"{node_url} answered {error.code}: {error.read().decode(errors='replace')}")
+            print(f"{node_url} answered {error.code}; retrying", file=sys.stderr)
+        except (OSError, http.client.HTTPException) as error:
+            print(f"{node_url} did not answer: {error}; retrying", file=sys.stderr)
+        time.sleep(1)
+
+
+def replace_null_characters(page: str) -> str:
+    """PostgreSQL cannot store U+0000, so it becomes U+FFFD."""
+    return JSON_ESCAPE.sub(lambda match: "\ufffd" if match[0] == "\\u0000" else match[0], page)
+
+
+def apply_page(connection: psycopg.Connection, page: str, previous_cursor: str | None) -> str:
+    """Applies the page that follows previous_cursor, and returns its cursor."""
+    fields = json.loads(page)
+    cursor: str = fields["cursor"]
+    with connection.transaction():
+        advanced = connection.execute(
+            "UPDATE feed_position SET cursor = %s, change_count = change_count + %s,"
+            " complete_time = coalesce(%s::timestamptz, complete_time) WHERE cursor IS NOT DISTINCT FROM %s",
+            (cursor, len(fields["changes"]), fields.get("completeTime"), previous_cursor),
+        )
+        if advanced.rowcount != 1:
+            sys.exit("Another sink has advanced feed_position; run only one for each database")
+        connection.execute(LOAD_PAGE, (replace_null_characters(page),))
+        connection.execute(APPLY_RESETS)
+        connection.execute(APPLY_WRITES)
+    return cursor
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--nodes", required=True, help="the URLs of cell APIs, separated by commas")
+    parser.add_argument("--database", default="", help="a libpq connection string (default: the PG variables)")
+    arguments = parser.parse_args()
+    node_urls = itertools.cycle(arguments.nodes.split(","))
+    with psycopg.connect(arguments.database, autocommit=True) as connection:
+        connection.execute(Path(__file__).with_name("schema.sql").read_bytes())
+        # The lock waits for the last transaction of a killed sink, which may still be committing.
+        row = connection.execute("SELECT cursor FROM feed_position FOR UPDATE").fetchone()
+        cursor: str | None = row[0] if row else None
+        while True:
+            cursor = apply_page(connection, fetch_page(node_urls, cursor), cursor)
+
+
+if __name__ == "__main__":
+    main()
