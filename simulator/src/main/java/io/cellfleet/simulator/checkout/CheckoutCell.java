@@ -1,5 +1,7 @@
 package io.cellfleet.simulator.checkout;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.base.Splitter;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
@@ -170,6 +172,11 @@ public record CheckoutCell(RandomGenerator random) {
   /** Returns the new value. */
   private static String appendWord(Transaction transaction, String key, String word) {
     ByteString previous = transaction.readKey(ByteString.copyFromUtf8(key));
+    // A step that repeats for ever would otherwise be found only after the workload's timeout.
+    checkState(
+        previous == null || !previous.toStringUtf8().endsWith(FINISHED),
+        "A step runs on the finished %s",
+        key);
     String value = previous == null ? word : previous.toStringUtf8() + " " + word;
     transaction.writeKey(ByteString.copyFromUtf8(key), ByteString.copyFromUtf8(value));
     return value;

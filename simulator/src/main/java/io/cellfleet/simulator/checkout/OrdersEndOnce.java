@@ -1,6 +1,5 @@
 package io.cellfleet.simulator.checkout;
 
-import com.google.common.collect.Iterables;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
@@ -107,7 +106,7 @@ final class OrdersEndOnce {
     List<String> expected = new ArrayList<>(List.of(CheckoutCell.PLACED));
     expected.addAll(reserved);
     if (order.number % 2 == 1) {
-      String taskKey = Iterables.get(words, expected.size(), "");
+      String taskKey = words.size() > expected.size() ? words.get(expected.size()) : "";
       expected.add(taskKey);
       if (discards && words.equals(expected)) {
         return;

@@ -1,0 +1,49 @@
+package io.cellfleet.core.cell.wakeup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellfleet.core.storage.settings.SettingsPoller;
+import io.cellfleet.core.storage.settings.SettingsStore;
+import io.cellfleet.core.testing.TestEnvironment;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class TaskGateTest {
+  private final TestEnvironment environment = new TestEnvironment(1);
+  private final SettingsStore store =
+      new SettingsStore(environment.scope, environment.createBucket());
+
+  @Test
+  void opensOnlyForBucketOfFirstTaskUntilCopyIsResumed() {
+    assertThat(isOpenAfterRefresh(createGate("s3://shop/live"))).isTrue();
+
+    TaskGate copy = createGate("s3://shop/staging");
+    assertThat(isOpenAfterRefresh(copy)).isFalse();
+    assertThat(copy.findPauseReason().orElseThrow()).contains("copy of s3://shop/live");
+
+    environment.loop.awaitResult(
+        store.updateSettings(settings -> settings.setTaskBucket("s3://shop/staging")));
+    assertThat(isOpenAfterRefresh(copy)).isTrue();
+  }
+
+  @Test
+  void staysClosedUntilSettingsAreRead() {
+    assertThat(
+            new TaskGate(environment.scope, new SettingsPoller(environment.scope, store), "")
+                .checkOpen())
+        .isFalse();
+  }
+
+  private TaskGate createGate(String bucketLocation) {
+    var poller = new SettingsPoller(environment.scope, store);
+    environment.loop.awaitResult(poller.pollSettings());
+    return new TaskGate(environment.scope, poller, bucketLocation);
+  }
+
+  private boolean isOpenAfterRefresh(TaskGate gate) {
+    environment.loop.runFor(Duration.ofSeconds(6));
+    var _ = gate.checkOpen();
+    environment.loop.runFor(Duration.ofSeconds(6));
+    return gate.checkOpen();
+  }
+}
