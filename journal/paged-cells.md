@@ -31,6 +31,7 @@ Two races needed a rule:
 - A command that runs during a query's load produces a version without that page. On a busy cell the query would never succeed, so the new version adopts the pages of its predecessor.
 
 A first request to an evicted cell reads its first page, and then one page for each distant key: two or three round trips instead of one large read. A node with room for the cell still loads it whole.
+So is a cell of up to 1 MiB. The first version paged from 128 KiB, which would have given about 0.7% of the cells a second round trip to save a few milliseconds of transfer.
 
 ## Checks
 

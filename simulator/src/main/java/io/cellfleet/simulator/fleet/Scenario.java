@@ -186,7 +186,7 @@ public record Scenario(
         maxShardCells,
         random.nextLogUniform(1 << 10, 256 << 10),
         maxCellBytes,
-        (int) random.nextLogUniform(64, 8 << 10),
+        random.applyFocus(Choice.SMALL_BLOCKS, 32, (int) random.nextLogUniform(64, 8 << 10)),
         (int) random.nextLogUniform(128, 8 << 10),
         random.applyFocus(Choice.SMALL_RECORDS, 16L, random.nextLogUniform(256, 64 << 10)),
         Duration.ofMillis(random.nextLogUniform(200, 30_000)),

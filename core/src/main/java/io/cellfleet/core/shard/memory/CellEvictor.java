@@ -9,6 +9,7 @@ import io.cellfleet.core.shard.ownership.ResidentCell;
 import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellPages;
+import io.cellfleet.core.storage.state.Table;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -113,7 +114,9 @@ public final class CellEvictor {
   /** Returns the bytes that this has freed. */
   private long evictCellOrPages(Shard shard, ResidentCell cell) {
     long heapBytes = cell.getHeapBytes();
-    if (CellPages.exceedsPageSize(cell.getAppliedState().data().countEvictableBytes(), pageBytes)
+    Table data = cell.getAppliedState().data();
+    if (PageLoader.isWorthPaging(data.getEncodedBytes(), pageBytes)
+        && CellPages.exceedsPageSize(data.countEvictableBytes(), pageBytes)
         && PageLoader.isStoredInPages(shard, cell.getId().hash())) {
       shard.getCache().evictPages(cell);
       return heapBytes - cell.getHeapBytes();

@@ -27,8 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * Loads one cell at a time: first its first page, which is all of a small cell, and then the pages
- * that its calls need. A cell has one load at a time.
+ * Loads one cell at a time: all of a small cell, or the first page of a large one and then the
+ * pages that its calls need. A cell has one load at a time.
  *
  * <p>Each method's result is that of {@link CellLoader#loadCell}. Not thread-safe. The node's event
  * loop owns each instance.
@@ -36,6 +36,9 @@ import java.util.function.Consumer;
 public final class PageLoader {
   /** Each page would read all of a cell that has more bytes than this in layers of format 1. */
   private static final long MAX_UNPAGED_BYTES = 512 << 10;
+
+  /** Reading this many pages at once takes less time than a second round trip. */
+  private static final int MAX_UNPAGED_PAGE_COUNT = 16;
 
   private final TaskScope scope;
   private final LayerStore layers;
@@ -57,6 +60,11 @@ public final class PageLoader {
     this.horizon = horizon;
     this.queue = queue;
     this.counters = counters;
+  }
+
+  /** Returns whether a cell of {@code cellBytes} may be left partly resident. */
+  static boolean isWorthPaging(long cellBytes, int pageBytes) {
+    return cellBytes > (long) MAX_UNPAGED_PAGE_COUNT * pageBytes;
   }
 
   /** Returns whether a page of a cell with {@code hash} can be read without the rest of it. */
@@ -94,7 +102,14 @@ public final class PageLoader {
         shard,
         ShardId.ofHash(id.hash()),
         () ->
-            addCell(shard, id, Optional.of(ByteString.EMPTY))
+            countBytes(shard.getLayers(), id.hash(), Optional.empty())
+                .thenCompose(bytes ->
+                    addCell(
+                        shard,
+                        id,
+                        isWorthPaging(bytes, layers.getBlockBytes())
+                            ? Optional.of(ByteString.EMPTY)
+                            : Optional.empty()))
                 .thenCompose(admitted ->
                     admitted && !shard.getCache().isResident(id)
                         ? addCell(shard, id, Optional.empty())
@@ -128,7 +143,8 @@ public final class PageLoader {
                 ShardId.ofHash(id.hash()),
                 bytes,
                 content ->
-                    readMerged(selectCommitted(content, id, resident), id, key)
+                    selectCommitted(content, id, resident)
+                        .thenCompose(committed -> readMerged(committed, id, key))
                         .thenCompose(merged -> scope.compute(() -> new LoadedPage(merged)))
                         .thenAccept(page -> {
                           // After a split, the child may have evicted or changed the cell.
@@ -146,14 +162,16 @@ public final class PageLoader {
    * Omits the changes of {@code id} that are not committed. The page is added to the committed
    * state too, which must not reveal a later deletion of the cell.
    */
-  private static ShardContent selectCommitted(
+  private CompletableFuture<ShardContent> selectCommitted(
       ShardContent content, CellId id, Optional<ResidentCell> resident) {
     long maxVersion = resident.map(ResidentCell::getCommittedVersion).orElse(Long.MAX_VALUE);
-    return new ShardContent(
-        content.layers(),
-        content.laterChanges().stream()
-            .filter(change -> change.getHash() == id.hash() && change.getVersion() <= maxVersion)
-            .toList());
+    return scope.compute(() ->
+        new ShardContent(
+            content.layers(),
+            content.laterChanges().stream()
+                .filter(
+                    change -> change.getHash() == id.hash() && change.getVersion() <= maxVersion)
+                .toList()));
   }
 
   private CompletableFuture<CellChange> readMerged(

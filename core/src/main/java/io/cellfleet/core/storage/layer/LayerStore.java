@@ -89,6 +89,10 @@ public final class LayerStore {
     this.indexes = indexes;
   }
 
+  public int getBlockBytes() {
+    return blockBytes;
+  }
+
   /** Returns the bound on a layer with several cells: 8 MiB, with blocks of 64 KiB. */
   public long getMaxFileBytes() {
     return (long) MAX_FILE_BLOCKS * blockBytes;
