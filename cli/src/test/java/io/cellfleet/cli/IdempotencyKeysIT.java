@@ -65,7 +65,7 @@ class IdempotencyKeysIT {
 
     fleet.setBucketUrl(COPY_URL);
     assertThat(fleet.runCommand("settings", "--json").stdout())
-        .isEqualTo("{\"keyRetentionSeconds\":172800}\n");
+        .isEqualTo("{\"keyRetentionSeconds\":172800,\"erasurePeriodSeconds\":86400}\n");
     assertThat(fleet.runCommand("doctor").exitCode()).isZero();
     String key = listKeyFiles("copy/").getFirst();
     byte[] body = fleet.getBucket().readObject(key);
