@@ -7,7 +7,7 @@ enum AppendOutcome {
   OVERLOADED,
   /** A recovery of the client has begun. */
   CLIENT_FENCED,
-  /** The log is sealed or stopped, or its check for a seal has failed. */
+  /** The log is sealed or stopped. */
   NOT_LOGGED,
   /** The request was a probe, which has nothing to log. */
   PROBE_ANSWERED

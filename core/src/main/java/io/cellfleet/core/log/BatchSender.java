@@ -37,8 +37,8 @@ final class BatchSender {
   private static final Duration WRITER_TIMEOUT = Duration.ofMillis(700);
 
   /**
-   * Multiplies the delays in {@link #isOverdue} while the store is throttled or congested, because
-   * sending to more logs would add to its load.
+   * Multiplies the delays while the store is throttled or congested, because sending to more logs
+   * would add to its load.
    */
   private static final int THROTTLED_DELAY_FACTOR = 4;
 
@@ -64,7 +64,7 @@ final class BatchSender {
   /** The send times of each log's unanswered calls, oldest first. No queue is empty. */
   private final Map<LogDescriptor, Queue<Long>> unansweredCalls = new HashMap<>();
 
-  private boolean writerThrottled;
+  
   private CommitTiming latestTiming = CommitTiming.NONE;
 
   BatchSender(
@@ -99,8 +99,18 @@ final class BatchSender {
         .thenApply(AppendOutcome.DURABLE::equals);
   }
 
+  /**
+   * Returns the delay after which a call is overdue. A throttled writer's latency varies too much to
+   * show a stall, and a second log would halve the first one's share of the store.
+   */
   Duration getHedgeDelay() {
-    return hedgeDelay.getDelay();
+    return scaleDelay(bucket.isFleetThrottled() ? WRITER_TIMEOUT : hedgeDelay.getDelay());
+  }
+
+  private Duration scaleDelay(Duration delay) {
+    return bucket.isFleetThrottled() || bucket.isCongested()
+        ? delay.multipliedBy(THROTTLED_DELAY_FACTOR)
+        : delay;
   }
 
   /** Returns how long the oldest unconfirmed batch has waited. */
@@ -123,7 +133,7 @@ final class BatchSender {
     List<LogDescriptor> logs = selector.getLogs();
     int count = 1;
     while (count < logs.size()
-        && isOverdue(logs.get(count - 1), count == 1 ? hedgeDelay.getDelay() : WRITER_TIMEOUT)) {
+        && isOverdue(logs.get(count - 1), count == 1 ? getHedgeDelay() : scaleDelay(WRITER_TIMEOUT))) {
       count++;
     }
     return logs.subList(0, count);
@@ -131,12 +141,7 @@ final class BatchSender {
 
   private boolean isOverdue(LogDescriptor log, Duration delay) {
     Queue<Long> sendNanos = unansweredCalls.get(log);
-    return sendNanos != null
-        && scope.hasElapsed(
-            sendNanos.element(),
-            writerThrottled || bucket.isCongested()
-                ? delay.multipliedBy(THROTTLED_DELAY_FACTOR)
-                : delay);
+    return sendNanos != null && scope.hasElapsed(sendNanos.element(), delay);
   }
 
   private void checkPendingBatches() {
@@ -147,7 +152,7 @@ final class BatchSender {
     // Report firstLog as slow only if no pending batch is old, which shows that another log
     // confirms them. Otherwise the store itself is slow, and another writer would not help.
     LogDescriptor firstLog = selector.getLogs().getFirst();
-    if (isOverdue(firstLog, WRITER_TIMEOUT)
+    if (isOverdue(firstLog, scaleDelay(WRITER_TIMEOUT))
         && getOldestAge().compareTo(WRITER_TIMEOUT.dividedBy(2)) < 0) {
       selector.reportFailure(firstLog, "is slow");
     }
@@ -205,7 +210,7 @@ final class BatchSender {
             unansweredCalls.remove(log);
           }
           response.ifPresent(answer -> {
-            writerThrottled = answer.getThrottled();
+            if (answer.getThrottled()) { bucket.recordWriterThrottle(); }
             latestTiming =
                 new CommitTiming(
                     sendNanos - firstSendNanos, scope.readNanos() - sendNanos, answer.getTiming());

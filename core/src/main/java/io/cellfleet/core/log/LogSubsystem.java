@@ -48,8 +48,7 @@ public final class LogSubsystem {
     Membership membership = cluster.membership;
     archiver = new RecordArchiver(scope, storage, this::awaitCommit);
     rollUps =
-        new RollUpWriter(
-            scope,
+        new RollUpWriter(scope, bucket,
             storage.layers,
             lease,
             new RecordObjects(scope, bucket, storage.deletions, context.incarnation()),

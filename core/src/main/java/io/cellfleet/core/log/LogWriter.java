@@ -102,7 +102,7 @@ final class LogWriter {
 
   /** Accepts a serialized {@link LogBatch} and returns its index, counted from 1. */
   long appendBatch(ByteString batch, int recordCount) {
-    pacer.addDemand(recordCount);
+    pacer.addDemand(recordCount, scope.readNanos());
     remainingAttemptCount =
         Math.max(1, recordCount > 0 ? pacer.getMinAttemptCount() : remainingAttemptCount);
     writeTask.requestRun();

@@ -1,5 +1,7 @@
 package io.cellfleet.core.log;
 
+import io.cellfleet.core.base.async.DecayingRate;
+
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
@@ -39,7 +41,7 @@ final class RequestPacer {
   private static final int SAMPLES_PER_PREDICTION = 128;
 
   /** Short, so that a standby log reaches its full rate as soon as it gets the load. */
-  private static final double RATE_PERIOD_SECONDS = 0.1;
+  private static final Duration DEMAND_PERIOD = Duration.ofMillis(100);
 
   private final Supplier<Duration> minInterval;
   private final BooleanSupplier throttled;
@@ -49,9 +51,10 @@ final class RequestPacer {
   /** The logarithm of the mean wait for each of {@code INTERVAL_FACTORS}. */
   private final double[] predictions = new double[INTERVAL_FACTORS.length];
 
-  private long sampleCount;
-  private double demandPerSecond;
-  private long demandNanos;
+  private final DecayingRate demand = new DecayingRate(DEMAND_PERIOD);
+
+private long sampleCount;
+  
   private boolean repeatsHelp = true;
 
   /** While {@code throttled} returns true, a lone arrival gets only one request. */
@@ -62,8 +65,7 @@ final class RequestPacer {
   }
 
   /** Counts {@code count} records or barriers that wait for a request. */
-  void addDemand(int count) {
-    demandPerSecond += count / RATE_PERIOD_SECONDS;
+  void addDemand(int count, long nowNanos) { demand.addEvents(count, nowNanos);
   }
 
   void recordLatency(long latencyNanos) {
@@ -84,11 +86,10 @@ final class RequestPacer {
   }
 
   Duration computeInterval(long nowNanos) {
-    demandPerSecond *= StrictMath.exp((demandNanos - nowNanos) / 1e9 / RATE_PERIOD_SECONDS);
-    demandNanos = nowNanos;
+    
     // The price falls with the square root of the demand, not linearly, so that a lightly loaded
     // fleet is still fast.
-    double minIntervalPrice = price / Math.sqrt(1 + demandPerSecond) / getMinMillis();
+    double minIntervalPrice = price / Math.sqrt(1 + demand.getRate(nowNanos)) / getMinMillis();
     int bestIndex = 0;
     for (int index = 1; index < INTERVAL_FACTORS.length; index++) {
       if (sampleCount >= SAMPLES_PER_PREDICTION

@@ -1,5 +1,7 @@
 package io.cellfleet.core.log;
 
+import io.cellfleet.core.storage.bucket.Bucket;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
@@ -34,7 +36,7 @@ public final class RollUpWriter {
   private static final Duration INTERVAL = Duration.ofSeconds(2);
 
   /**
-   * Caps the roll-up interval in a large fleet. If a log's writer fails together with its clients,
+   * Caps the roll-up interval in a large or throttled fleet. If a log's writer fails together with its clients,
    * each client's recovery must read that log back to the client's last roll-up.
    */
   private static final Duration MAX_INTERVAL = Duration.ofSeconds(4);
@@ -42,7 +44,8 @@ public final class RollUpWriter {
   private static final Duration EARLY_CHECK_INTERVAL = Duration.ofMillis(100);
 
   private final TaskScope scope;
-  private final LayerStore layers;
+  private final Bucket bucket;
+private final LayerStore layers;
   private final LeaseKeeper lease;
   private final Membership membership;
   private final RecordObjects objects;
@@ -67,14 +70,14 @@ public final class RollUpWriter {
   private boolean awaitsRenewal;
 
   RollUpWriter(
-      TaskScope scope,
-      LayerStore layers,
+      TaskScope scope, Bucket bucket, LayerStore layers,
       LeaseKeeper lease,
       RecordObjects objects,
       Membership membership,
       LongSupplier firstUncheckpointedSequence) {
     this.scope = scope;
-    this.layers = layers;
+    this.bucket = bucket;
+this.layers = layers;
     this.lease = lease;
     this.membership = membership;
     this.objects = objects;
@@ -83,7 +86,7 @@ public final class RollUpWriter {
 
   public void startTimers() {
     scope.repeatSequentially(
-        () -> Comparators.min(membership.scaleInterval(INTERVAL), MAX_INTERVAL), this::startRollUp);
+        () -> Comparators.min(bucket.stretchInterval(membership.scaleInterval(INTERVAL)), MAX_INTERVAL), this::startRollUp);
     objects.startTimers(membership);
   }
 

@@ -1,5 +1,8 @@
 package io.cellfleet.core.log;
 
+import io.cellfleet.core.storage.bucket.Frames;
+import java.time.Duration;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.base.async.CoalescingTask;
@@ -26,6 +29,10 @@ import java.util.function.Predicate;
  */
 final class SealChecker {
   private static final int MAX_IN_FLIGHT = 128;
+private static final int MAX_THROTTLED_IN_FLIGHT = 4;
+
+  /** Failed GETs are repeated at this interval, while a segment may also confirm their barriers. */
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(25);
 
   /**
    * The barriers that arrived before the start of both GET {@code checkNumber} and {@code slot}.
@@ -38,6 +45,7 @@ final class SealChecker {
   private final LogWriter writer;
   private final RequestPacer pacer;
   private final CoalescingTask checkTask;
+private final CoalescingTask retryTask;
   private final Deque<BarrierGroup> groups = new ArrayDeque<>();
 
   private long startedCount;
@@ -53,17 +61,17 @@ final class SealChecker {
     this.pacer = pacer;
     this.checkTask =
         new CoalescingTask(scope, () -> pacer.computeInterval(scope.readNanos()), this::checkIfDue);
+this.retryTask = new CoalescingTask(scope, RETRY_INTERVAL, this::retryIfIdle);
   }
 
   /**
-   * Completes with true if no sealing was complete at this call, or with false if the log stops or
-   * the GETs fail before that is known.
+   * Completes with true if no sealing was complete at this call, or with false if the log stops first.
    */
   CompletableFuture<Boolean> confirmBarrier() {
     if (writer.isStopped()) {
       return completedFuture(false);
     }
-    pacer.addDemand(1);
+    pacer.addDemand(1, scope.readNanos());
     long slot = writer.getLatestSlot() + 1;
     BarrierGroup group = groups.peekLast();
     if (group == null || group.checkNumber() <= startedCount || group.slot() < slot) {
@@ -73,7 +81,7 @@ final class SealChecker {
     if (slot > awaitedSlot) {
       awaitedSlot = slot;
       scope.spawn(
-          writer.awaitSlot(slot).thenRun(() -> finishGroups(other -> other.slot() <= slot, true)));
+          writer.awaitSlot(slot).thenRun(() -> finishGroups(other -> other.slot() <= slot)));
     }
     checkTask.requestRun();
     return group.result();
@@ -81,26 +89,34 @@ final class SealChecker {
 
   private void checkIfDue() {
     if (groups.isEmpty()
+        || inFlightCount >= (bucket.isReadThrottled() ? MAX_THROTTLED_IN_FLIGHT : MAX_IN_FLIGHT)
         || startedCount + 1 >= groups.getLast().checkNumber() + pacer.getMinAttemptCount()) {
       checkTask.discountRun();
-      if (inFlightCount == 0) {
-        finishGroups(_ -> true, false);
-      }
-      return;
+    } else {
+      startCheck();
+      checkTask.requestRun();
     }
-    checkTask.requestRun();
-    if (inFlightCount < MAX_IN_FLIGHT) {
-      long checkNumber = ++startedCount;
-      writer.findUnstartedSlot().ifPresent(slot -> scope.spawn(checkSlot(checkNumber, slot)));
+  }
+
+  private void retryIfIdle() {
+    if (!groups.isEmpty() && inFlightCount == 0) {
+      startCheck();
     }
+  }
+
+  private void startCheck() {
+    long checkNumber = ++startedCount;
+    writer
+        .findUnstartedSlot()
+        .ifPresentOrElse(slot -> scope.spawn(checkSlot(checkNumber, slot)), retryTask::requestRun);
   }
 
   private CompletableFuture<Void> checkSlot(long checkNumber, long slot) {
     inFlightCount++;
     counters.increment(Counters.Event.BARRIER_READS);
     long startNanos = scope.readNanos();
-    // One byte suffices, and keeps the response small if the writer fills the slot meanwhile.
-    var request = new StoreRequest.GetRange(LogKeys.getSlotKey(writer.getDescriptor(), slot), 0, 1);
+    // Only the header, which keeps the response small if the writer fills the slot meanwhile.
+    var request = new StoreRequest.GetRange(LogKeys.getSlotKey(writer.getDescriptor(), slot), 0, Frames.HEADER_BYTES);
     return bucket
         .getSender()
         .attemptRead(request, /* failureCount= */ 0, Priority.BARRIER)
@@ -108,20 +124,18 @@ final class SealChecker {
           inFlightCount--;
           pacer.recordLatency(scope.readNanos() - startNanos);
           if (result instanceof StoreResult.NotFound) {
-            finishGroups(group -> group.checkNumber() <= checkNumber, true);
+            finishGroups(group -> group.checkNumber() <= checkNumber);
           } else if (result instanceof StoreResult.Found && slot > writer.getLatestSlot()) {
             writer.handleSeal();
           }
-          if (!groups.isEmpty()) {
-            checkTask.requestRun();
-          }
+          if (!groups.isEmpty()) { checkTask.requestRun(); if (inFlightCount == 0) { retryTask.requestRun(); } }
         });
   }
 
   /** A stopped log confirms nothing, because its cleanup may have deleted the slot. */
-  private void finishGroups(Predicate<BarrierGroup> finished, boolean unsealed) {
+  private void finishGroups(Predicate<BarrierGroup> finished) {
     while (!groups.isEmpty() && finished.test(groups.getFirst())) {
-      groups.removeFirst().result().complete(unsealed && !writer.isStopped());
+      groups.removeFirst().result().complete(!writer.isStopped());
     }
   }
 }

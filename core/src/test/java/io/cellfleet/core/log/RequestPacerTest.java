@@ -63,7 +63,7 @@ class RequestPacerTest {
   private double computeIntervalMillis(int recordsPerSecond, IntToDoubleFunction latencyMillis) {
     Duration interval = Duration.ZERO;
     for (int index = 0; index < 2_000; index++) {
-      pacer.addDemand(recordsPerSecond / 50);
+      pacer.addDemand(recordsPerSecond / 50, nowNanos + 10_000_000);
       pacer.recordLatency((long) (latencyMillis.applyAsDouble(index) * 1e6));
       nowNanos += 20_000_000;
       interval = pacer.computeInterval(nowNanos);

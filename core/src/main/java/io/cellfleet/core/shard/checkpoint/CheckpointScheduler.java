@@ -1,5 +1,7 @@
 package io.cellfleet.core.shard.checkpoint;
 
+import io.cellfleet.core.storage.bucket.Bucket;
+
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Range;
 import com.google.common.math.IntMath;
@@ -50,7 +52,8 @@ final class CheckpointScheduler {
 
   private final TaskScope scope;
   private final Tuning tuning;
-  private final OwnedShards shards;
+  private final Bucket bucket;
+private final OwnedShards shards;
   private final CommitLog commitLog;
   private final Checkpointer checkpointer;
   private final ShardSplitter splitter;
@@ -73,8 +76,7 @@ final class CheckpointScheduler {
 
   CheckpointScheduler(
       TaskScope scope,
-      NodeConfig config,
-      OwnedShards shards,
+      NodeConfig config, Bucket bucket, OwnedShards shards,
       CommitLog commitLog,
       Checkpointer checkpointer,
       ShardSplitter splitter,
@@ -83,7 +85,8 @@ final class CheckpointScheduler {
       BooleanSupplier releasingShards) {
     this.scope = scope;
     this.tuning = config.tuning();
-    this.shards = shards;
+    this.bucket = bucket;
+this.shards = shards;
     // Release 60a4fa4 compacts a whole shard in memory.
     this.maxFormat1ShardBytes =
         Math.min(tuning.maxShardBytes(), config.getMaxUncheckpointedBytes() / 2);
@@ -195,10 +198,10 @@ final class CheckpointScheduler {
         || checkpointer.isMaintenanceUrgent(shard)
         || commitLog.countBytesFrom(shard.getFirstUncheckpointedSequence()) >= logTargetBytes
         || (scope.hasElapsed(period.startNanos(), period.length())
-            && (scope.hasElapsed(period.startNanos(), intervalByShards) || hasDeadline(shard)));
+            && (scope.hasElapsed(period.startNanos(), Comparators.max(intervalByShards, bucket.stretchInterval(period.length()))) || hasDeadline(shard)));
   }
 
-  /** The erasure of a deleted cell has a time limit, which does not grow with the shard count. */
+  /** The erasure of a deleted cell has a time limit, which does not grow with the shard count or with throttling. */
   private boolean hasDeadline(Shard shard) {
     return !shard.listUncheckpointedDeletions().isEmpty();
   }

@@ -1,17 +1,19 @@
 package io.cellfleet.core.storage.bucket;
 
+import io.cellfleet.core.base.async.DecayingRate;
+
 import io.cellfleet.core.base.async.TaskScope;
 import java.time.Duration;
 
 /**
  * A token bucket that discovers this node's share of the store's request rate.
  *
- * <p>There is no limit until the store throttles. Each throttling episode cuts the rate to a
- * fraction of what the node was sending; the rate then grows slowly at first, since the limit is
+ * <p>There is no limit until the store throttles. Each throttling episode cuts the rate by the share of requests that were throttled. A log's writer, which sends many, thus yields little, and a node that sends few yields much. The rate then grows slowly at first, since the limit is
  * near, and ever faster while no further episode occurs.
  */
 final class AdaptiveRateLimit {
-  private static final double DECREASE_FACTOR = 0.75;
+  private static final double MIN_DECREASE_FACTOR = 0.5;
+  private static final double MAX_DECREASE_FACTOR = 0.97;
   private static final double DOUBLING_SECONDS = 2;
   private static final double MIN_RATE = 4;
   private static final double MIN_BURST = 3;
@@ -28,8 +30,9 @@ final class AdaptiveRateLimit {
   private long refillNanos;
   private double tokens;
 
-  /** Requests per second, as an exponential moving average with a time constant of one second. */
-  private double sendRate;
+  private final DecayingRate sendRate = new DecayingRate(Duration.ofSeconds(1));
+  private final DecayingRate episodeSendRate = new DecayingRate(EPISODE);
+  private final DecayingRate episodeThrottleRate = new DecayingRate(EPISODE);
 
   AdaptiveRateLimit(TaskScope scope) {
     this.scope = scope;
@@ -49,14 +52,19 @@ final class AdaptiveRateLimit {
 
   void takeToken() {
     tokens = Math.max(0, tokens - 1);
-    sendRate++;
+    sendRate.addEvents(1, refillNanos);
+episodeSendRate.addEvents(1, refillNanos);
   }
 
   void recordThrottle() {
+    long nowNanos = scope.readNanos();
+    episodeThrottleRate.addEvents(1, nowNanos);
     if (scope.hasElapsed(decreaseNanos, EPISODE)) {
       refillTokens();
-      double currentRate = isLimited() ? Math.min(getRate(), sendRate) : sendRate;
-      decreasedRate = Math.max(MIN_RATE, DECREASE_FACTOR * currentRate);
+      double currentRate = Math.min(isLimited() ? getRate() : Double.MAX_VALUE, sendRate.getRate(nowNanos));
+      double throttledShare = episodeThrottleRate.getRate(nowNanos) / (1 + episodeSendRate.getRate(nowNanos));
+      double factor = Math.max(MIN_DECREASE_FACTOR, MAX_DECREASE_FACTOR - throttledShare);
+      decreasedRate = Math.max(MIN_RATE, factor * currentRate);
       decreaseNanos = scope.readNanos();
     }
   }
@@ -70,7 +78,7 @@ final class AdaptiveRateLimit {
     long nowNanos = scope.readNanos();
     double seconds = Math.max(0, nowNanos - refillNanos) / 1e9;
     refillNanos = nowNanos;
-    sendRate *= StrictMath.exp(-seconds);
+    
     tokens =
         isLimited()
             ? Math.min(tokens + seconds * getRate(), MIN_BURST + BURST_SECONDS * getRate())

@@ -34,10 +34,15 @@ public final class Bucket {
   /** Each key counts against the store's write rate, so a large batch would throttle commits. */
   static final int DELETE_BATCH_SIZE = 25;
 
+  private static final Duration WRITER_THROTTLE_TTL = Duration.ofSeconds(5);
+  private static final int THROTTLED_INTERVAL_FACTOR = 4;
+
   private final TaskScope scope;
   private final StoreClock clock;
   private final RequestSender sender;
   private final RangeReader ranges;
+
+private long writerThrottleNanos;
 
   public Bucket(TaskScope scope, ObjectStore store, StoreClock clock, Counters counters) {
     this.scope = scope;
@@ -63,6 +68,21 @@ public final class Bucket {
   /** Returns whether the store has recently throttled a write of this node. */
   public boolean isThrottled() {
     return sender.isWriteThrottled();
+  }
+
+  /** Notes that a log's writer is throttled, which a node with few writes might not notice. */
+  public void recordWriterThrottle() {
+    writerThrottleNanos = scope.readNanos();
+  }
+
+  /** Returns whether the store has recently throttled a write of this node or of its log's writer. */
+  public boolean isFleetThrottled() {
+    return isThrottled() || !scope.hasElapsed(writerThrottleNanos, WRITER_THROTTLE_TTL);
+  }
+
+  /** Lengthens the {@code interval} of background work while commits are short of writes. */
+  public Duration stretchInterval(Duration interval) {
+    return isFleetThrottled() ? interval.multipliedBy(THROTTLED_INTERVAL_FACTOR) : interval;
   }
 
   public boolean isReadThrottled() {
@@ -229,6 +249,18 @@ public final class Bucket {
               _ -> sender.sendUntilDefinite(new StoreRequest.Delete(batch), Priority.DELETION));
     }
     return Futures.discardResult(deletion);
+  }
+
+  /** Deletes one batch of {@code keys}, or returns false if the store throttles it. */
+  CompletableFuture<Boolean> deleteUnlessThrottled(List<String> keys) {
+    return keys.isEmpty()
+        ? completedFuture(true)
+        : sender
+            .sendWithRetries(
+                new StoreRequest.Delete(keys),
+                Priority.DELETION,
+                result -> RequestSender.isIndefinite(result) && !(result instanceof StoreResult.Throttled))
+            .thenApply(StoreResult.Deleted.class::isInstance);
   }
 
   /** See {@link StoreClock#getDateSeconds}. */

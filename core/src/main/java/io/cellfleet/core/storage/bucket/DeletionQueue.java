@@ -19,22 +19,24 @@ import java.util.function.Consumer;
  *
  * <p>Deletes share the store's write rate with commits, so they never come in bursts. The queue
  * spreads its backlog evenly over a period, which makes its rate follow the rate at which keys
- * arrive. That period is longer while the store throttles this node, and a backlog from before is
- * then spread over minutes.
+ * arrive. While the store throttles, that period is longer, and deletes get only a share of the writes that this node still achieves.
  */
 public final class DeletionQueue {
   private static final Duration PERIOD = Duration.ofSeconds(5);
   private static final Duration THROTTLED_PERIOD = Duration.ofSeconds(30);
 
-  /** The time over which a backlog from before the throttling is spread. */
-  private static final Duration CATCH_UP_PERIOD = Duration.ofMinutes(3);
+  /**
+   * The deleted keys per stored object while the store throttles. A log deletes one key per two
+   * PUTs, and the rest reduces the backlog from before.
+   */
+  private static final double THROTTLED_KEYS_PER_PUT = 0.6;
 
   private static final int MAX_BATCHES_IN_FLIGHT = 8;
   private static final int THROTTLED_BATCHES_PER_SECOND = 10;
   private static final int MIN_BATCH_SIZE = 5;
 
   /** {@code erased} completes once no write can create {@code key} again. */
-  private record Entry(String key, CompletableFuture<Void> erased) {}
+  private record Entry(String key, Deque<Entry> queue, CompletableFuture<Void> erased) {}
 
   private record Repeat(DualClockTimer timer, Entry entry) {}
 
@@ -43,18 +45,14 @@ public final class DeletionQueue {
   private final Bucket bucket;
 
   /** Layers and roll-ups are few and large, so they go before the many segments. */
-  private final Queue<Entry> layers = new ArrayDeque<>();
+  private final Deque<Entry> layers = new ArrayDeque<>();
 
   private final Deque<Entry> segments = new ArrayDeque<>();
   private final Queue<Repeat> repeats = new ArrayDeque<>();
   private int inFlightBatchCount;
   private long throttleNanos;
   private int batchSize = Bucket.DELETE_BATCH_SIZE;
-  private int arrivalCount;
-  private int previousArrivalCount;
-
-  /** The largest backlog of the current throttling episode. */
-  private int peakBacklogSize;
+  
 
   private boolean batchScheduled;
   private boolean retainingLayers;
@@ -67,13 +65,7 @@ public final class DeletionQueue {
   }
 
   public void startTimers() {
-    scope.repeat(
-        PERIOD,
-        () -> {
-          previousArrivalCount = arrivalCount;
-          arrivalCount = 0;
-          enqueueDueRepeats();
-        });
+    scope.repeat(PERIOD, this::enqueueDueRepeats);
   }
 
   /** Postpones or resumes the deletion of layers and roll-ups, which a backup may be reading. */
@@ -94,7 +86,7 @@ public final class DeletionQueue {
 
   /** For the filter of {@link #setLayerFilter}. */
   public void enqueueUnreferenced(String key) {
-    enqueueEntry(layers, new Entry(key, new CompletableFuture<>()));
+    enqueueEntry(new Entry(key, layers, new CompletableFuture<>()));
   }
 
   /** Completes once {@code keys} are deleted, and no delayed write can create one of them again. */
@@ -102,8 +94,7 @@ public final class DeletionQueue {
     return Futures.runAll(
         keys,
         key -> {
-          var entry = new Entry(key, new CompletableFuture<>());
-          enqueueEntry(segments, entry);
+          var entry = new Entry(key, segments, new CompletableFuture<>()); enqueueEntry(entry);
           return entry.erased();
         });
   }
@@ -120,9 +111,15 @@ public final class DeletionQueue {
     inFlightBatchCount++;
     scope.spawn(
         bucket
-            .deleteKeys(batch.stream().map(Entry::key).toList())
-            .thenRun(() -> {
+            .deleteUnlessThrottled(batch.stream().map(Entry::key).toList())
+            .thenAccept(deleted -> {
               inFlightBatchCount--;
+              if (!deleted) {
+                throttleNanos = scope.readNanos();
+                batch.reversed().forEach(entry -> entry.queue().addFirst(entry));
+                scheduleBatch();
+                return;
+              }
               for (Entry entry : batch) {
                 if (unsettled.contains(entry)) {
                   repeats.add(new Repeat(new DualClockTimer(scope, clock), entry));
@@ -141,9 +138,7 @@ public final class DeletionQueue {
     }
   }
 
-  private void enqueueEntry(Queue<Entry> queue, Entry entry) {
-    queue.add(entry);
-    arrivalCount++;
+  private void enqueueEntry(Entry entry) { entry.queue().add(entry);
     scheduleBatch();
   }
 
@@ -163,7 +158,7 @@ public final class DeletionQueue {
   }
 
   private Duration computeInterval() {
-    if (bucket.isThrottled()) {
+    if (bucket.isFleetThrottled()) {
       throttleNanos = scope.readNanos();
     }
     // The period shrinks slowly, so that the backlog of a throttling episode causes no further one.
@@ -172,33 +167,18 @@ public final class DeletionQueue {
             PERIOD, THROTTLED_PERIOD.minusNanos((scope.readNanos() - throttleNanos) / 2));
     double keysPerSecond = getBacklogSize() * 1e3 / period.toMillis();
     if (scope.hasElapsed(throttleNanos, THROTTLED_PERIOD)) {
-      peakBacklogSize = 0;
+      batchSize = Bucket.DELETE_BATCH_SIZE;
     } else {
-      if (peakBacklogSize == 0) {
-        // Throttling has just begun. Reset the arrival counts, which reflect a write rate that the
-        // store no longer permits.
-        arrivalCount = 0;
-        previousArrivalCount = 0;
-      }
-      peakBacklogSize = Math.max(peakBacklogSize, getBacklogSize());
-      keysPerSecond =
-          Math.min(
-              keysPerSecond,
-              (double) previousArrivalCount / PERIOD.toSeconds()
-                  + (double) peakBacklogSize / CATCH_UP_PERIOD.toSeconds());
+      keysPerSecond = Math.min(keysPerSecond, THROTTLED_KEYS_PER_PUT * bucket.getSender().getPutRate());
+      // Each key counts against the store's write rate, so a full batch could block all other writes
+      // for a large part of a second.
+      batchSize =
+          Math.clamp(
+              (long) (keysPerSecond / THROTTLED_BATCHES_PER_SECOND),
+              MIN_BATCH_SIZE,
+              Bucket.DELETE_BATCH_SIZE);
     }
-    // Shrink batches under throttling. Each key counts against the store's write rate, so a full
-    // batch could block all other writes for a large part of a second.
-    batchSize =
-        peakBacklogSize == 0
-            ? Bucket.DELETE_BATCH_SIZE
-            : Math.clamp(
-                (long) (keysPerSecond / THROTTLED_BATCHES_PER_SECOND),
-                MIN_BATCH_SIZE,
-                Bucket.DELETE_BATCH_SIZE);
-    return Comparators.min(
-        PERIOD.multipliedBy(batchSize).dividedBy(Bucket.DELETE_BATCH_SIZE),
-        Duration.ofNanos((long) (batchSize * 1e9 / keysPerSecond)));
+    return Duration.ofNanos((long) Math.min(PERIOD.toNanos(), batchSize * 1e9 / keysPerSecond));
   }
 
   private int getBacklogSize() {

@@ -1,5 +1,7 @@
 package io.cellfleet.core.storage.bucket;
 
+import io.cellfleet.core.base.async.DecayingRate;
+
 import io.cellfleet.core.base.async.Counters;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.time.ClockReading;
@@ -46,7 +48,9 @@ public final class RequestSender {
   private final ThrottleClassifier throttles;
   private final UnsettledCreates unsettledCreates;
   private final ExistingKeys existingKeys = new ExistingKeys();
-  private long lastWarningNanos;
+  private final DecayingRate putRate = new DecayingRate(Duration.ofSeconds(1));
+
+private long lastWarningNanos;
 
   RequestSender(TaskScope scope, ObjectStore store, StoreClock clock, Counters counters) {
     this.scope = scope;
@@ -70,6 +74,11 @@ public final class RequestSender {
 
   boolean isWriteThrottled() {
     return writes.isThrottled();
+  }
+
+  /** Returns how many PUTs per second have recently succeeded. */
+  double getPutRate() {
+    return putRate.getRate(scope.readNanos());
   }
 
   boolean isReadThrottled() {
@@ -209,6 +218,7 @@ public final class RequestSender {
             unsettledCreates.finishAttempt(create.key(), response.result());
           }
           existingKeys.recordResult(request, response.result());
+if (response.result() instanceof StoreResult.Stored) { putRate.addEvents(1, scope.readNanos()); }
           switch (response.result()) {
             case StoreResult.Throttled _ -> recordThrottle(request, failureCount);
             case StoreResult.Indeterminate(String reason) ->
