@@ -77,7 +77,7 @@ public final class CellSubsystem {
     OwnedShards shards = ownership.shards;
     ExpiryHorizon horizon = shardState.horizon;
     MemoryBudget memory = shardState.memory;
-    var responseGate = new ResponseGate(scope, log.commitLog, log.barrier);
+    var responseGate = new ResponseGate(scope, log.commitLog, log.barrier, ownership.shards);
     var access =
         new CellAccess(
             scope,

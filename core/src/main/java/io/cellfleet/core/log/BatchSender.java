@@ -64,7 +64,6 @@ final class BatchSender {
   /** The send times of each log's unanswered calls, oldest first. No queue is empty. */
   private final Map<LogDescriptor, Queue<Long>> unansweredCalls = new HashMap<>();
 
-  
   private CommitTiming latestTiming = CommitTiming.NONE;
 
   BatchSender(
@@ -100,8 +99,8 @@ final class BatchSender {
   }
 
   /**
-   * Returns the delay after which a call is overdue. A throttled writer's latency varies too much to
-   * show a stall, and a second log would halve the first one's share of the store.
+   * Returns the delay after which a call is overdue. A throttled writer's latency varies too much
+   * to show a stall, and a second log would halve the first one's share of the store.
    */
   Duration getHedgeDelay() {
     return scaleDelay(bucket.isFleetThrottled() ? WRITER_TIMEOUT : hedgeDelay.getDelay());
@@ -133,7 +132,8 @@ final class BatchSender {
     List<LogDescriptor> logs = selector.getLogs();
     int count = 1;
     while (count < logs.size()
-        && isOverdue(logs.get(count - 1), count == 1 ? getHedgeDelay() : scaleDelay(WRITER_TIMEOUT))) {
+        && isOverdue(
+            logs.get(count - 1), count == 1 ? getHedgeDelay() : scaleDelay(WRITER_TIMEOUT))) {
       count++;
     }
     return logs.subList(0, count);
@@ -210,7 +210,9 @@ final class BatchSender {
             unansweredCalls.remove(log);
           }
           response.ifPresent(answer -> {
-            if (answer.getThrottled()) { bucket.recordWriterThrottle(); }
+            if (answer.getThrottled()) {
+              bucket.recordWriterThrottle();
+            }
             latestTiming =
                 new CommitTiming(
                     sendNanos - firstSendNanos, scope.readNanos() - sendNanos, answer.getTiming());

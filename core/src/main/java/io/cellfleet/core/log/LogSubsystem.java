@@ -48,7 +48,9 @@ public final class LogSubsystem {
     Membership membership = cluster.membership;
     archiver = new RecordArchiver(scope, storage, this::awaitCommit);
     rollUps =
-        new RollUpWriter(scope, bucket,
+        new RollUpWriter(
+            scope,
+            bucket,
             storage.layers,
             lease,
             new RecordObjects(scope, bucket, storage.deletions, context.incarnation()),

@@ -1,7 +1,6 @@
 package io.cellfleet.core.log;
 
 import io.cellfleet.core.base.async.DecayingRate;
-
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
@@ -53,8 +52,8 @@ final class RequestPacer {
 
   private final DecayingRate demand = new DecayingRate(DEMAND_PERIOD);
 
-private long sampleCount;
-  
+  private long sampleCount;
+
   private boolean repeatsHelp = true;
 
   /** While {@code throttled} returns true, a lone arrival gets only one request. */
@@ -65,7 +64,8 @@ private long sampleCount;
   }
 
   /** Counts {@code count} records or barriers that wait for a request. */
-  void addDemand(int count, long nowNanos) { demand.addEvents(count, nowNanos);
+  void addDemand(int count, long nowNanos) {
+    demand.addEvents(count, nowNanos);
   }
 
   void recordLatency(long latencyNanos) {
@@ -86,7 +86,7 @@ private long sampleCount;
   }
 
   Duration computeInterval(long nowNanos) {
-    
+
     // The price falls with the square root of the demand, not linearly, so that a lightly loaded
     // fleet is still fast.
     double minIntervalPrice = price / Math.sqrt(1 + demand.getRate(nowNanos)) / getMinMillis();

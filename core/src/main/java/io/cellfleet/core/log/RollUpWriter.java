@@ -1,7 +1,5 @@
 package io.cellfleet.core.log;
 
-import io.cellfleet.core.storage.bucket.Bucket;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
@@ -11,6 +9,7 @@ import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.RollUp;
+import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.layer.LogRecords;
@@ -36,8 +35,8 @@ public final class RollUpWriter {
   private static final Duration INTERVAL = Duration.ofSeconds(2);
 
   /**
-   * Caps the roll-up interval in a large or throttled fleet. If a log's writer fails together with its clients,
-   * each client's recovery must read that log back to the client's last roll-up.
+   * Caps the roll-up interval in a large or throttled fleet. If a log's writer fails together with
+   * its clients, each client's recovery must read that log back to the client's last roll-up.
    */
   private static final Duration MAX_INTERVAL = Duration.ofSeconds(4);
 
@@ -45,7 +44,7 @@ public final class RollUpWriter {
 
   private final TaskScope scope;
   private final Bucket bucket;
-private final LayerStore layers;
+  private final LayerStore layers;
   private final LeaseKeeper lease;
   private final Membership membership;
   private final RecordObjects objects;
@@ -70,14 +69,16 @@ private final LayerStore layers;
   private boolean awaitsRenewal;
 
   RollUpWriter(
-      TaskScope scope, Bucket bucket, LayerStore layers,
+      TaskScope scope,
+      Bucket bucket,
+      LayerStore layers,
       LeaseKeeper lease,
       RecordObjects objects,
       Membership membership,
       LongSupplier firstUncheckpointedSequence) {
     this.scope = scope;
     this.bucket = bucket;
-this.layers = layers;
+    this.layers = layers;
     this.lease = lease;
     this.membership = membership;
     this.objects = objects;
@@ -86,7 +87,10 @@ this.layers = layers;
 
   public void startTimers() {
     scope.repeatSequentially(
-        () -> Comparators.min(bucket.stretchInterval(membership.scaleInterval(INTERVAL)), MAX_INTERVAL), this::startRollUp);
+        () ->
+            Comparators.min(
+                bucket.stretchInterval(membership.scaleInterval(INTERVAL)), MAX_INTERVAL),
+        this::startRollUp);
     objects.startTimers(membership);
   }
 

@@ -1,8 +1,5 @@
 package io.cellfleet.core.log;
 
-import io.cellfleet.core.storage.bucket.Frames;
-import java.time.Duration;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.base.async.CoalescingTask;
@@ -11,8 +8,10 @@ import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.storage.bucket.Bucket;
+import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.segment.LogKeys;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +28,7 @@ import java.util.function.Predicate;
  */
 final class SealChecker {
   private static final int MAX_IN_FLIGHT = 128;
-private static final int MAX_THROTTLED_IN_FLIGHT = 4;
+  private static final int MAX_THROTTLED_IN_FLIGHT = 4;
 
   /** Failed GETs are repeated at this interval, while a segment may also confirm their barriers. */
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(25);
@@ -45,7 +44,7 @@ private static final int MAX_THROTTLED_IN_FLIGHT = 4;
   private final LogWriter writer;
   private final RequestPacer pacer;
   private final CoalescingTask checkTask;
-private final CoalescingTask retryTask;
+  private final CoalescingTask retryTask;
   private final Deque<BarrierGroup> groups = new ArrayDeque<>();
 
   private long startedCount;
@@ -61,11 +60,12 @@ private final CoalescingTask retryTask;
     this.pacer = pacer;
     this.checkTask =
         new CoalescingTask(scope, () -> pacer.computeInterval(scope.readNanos()), this::checkIfDue);
-this.retryTask = new CoalescingTask(scope, RETRY_INTERVAL, this::retryIfIdle);
+    this.retryTask = new CoalescingTask(scope, RETRY_INTERVAL, this::retryIfIdle);
   }
 
   /**
-   * Completes with true if no sealing was complete at this call, or with false if the log stops first.
+   * Completes with true if no sealing was complete at this call, or with false if the log stops
+   * first.
    */
   CompletableFuture<Boolean> confirmBarrier() {
     if (writer.isStopped()) {
@@ -116,7 +116,9 @@ this.retryTask = new CoalescingTask(scope, RETRY_INTERVAL, this::retryIfIdle);
     counters.increment(Counters.Event.BARRIER_READS);
     long startNanos = scope.readNanos();
     // Only the header, which keeps the response small if the writer fills the slot meanwhile.
-    var request = new StoreRequest.GetRange(LogKeys.getSlotKey(writer.getDescriptor(), slot), 0, Frames.HEADER_BYTES);
+    var request =
+        new StoreRequest.GetRange(
+            LogKeys.getSlotKey(writer.getDescriptor(), slot), 0, Frames.HEADER_BYTES);
     return bucket
         .getSender()
         .attemptRead(request, /* failureCount= */ 0, Priority.BARRIER)
@@ -128,7 +130,12 @@ this.retryTask = new CoalescingTask(scope, RETRY_INTERVAL, this::retryIfIdle);
           } else if (result instanceof StoreResult.Found && slot > writer.getLatestSlot()) {
             writer.handleSeal();
           }
-          if (!groups.isEmpty()) { checkTask.requestRun(); if (inFlightCount == 0) { retryTask.requestRun(); } }
+          if (!groups.isEmpty()) {
+            checkTask.requestRun();
+            if (inFlightCount == 0) {
+              retryTask.requestRun();
+            }
+          }
         });
   }
 

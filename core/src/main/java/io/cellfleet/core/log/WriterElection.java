@@ -1,6 +1,8 @@
 package io.cellfleet.core.log;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.cluster.membership.CapacityWeight;
@@ -9,8 +11,11 @@ import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.cluster.membership.StatusExchange;
 import io.cellfleet.core.proto.Lease;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * Computes which nodes write the shared logs, and how often they may be called and may write.
@@ -79,25 +84,53 @@ final class WriterElection {
    */
   List<String> electWriters(List<Lease> candidates, long ownBytesPerSecond) {
     updateLogCount(ownBytesPerSecond);
-    List<String> writers =
+    Comparator<Lease> byWeight = CapacityWeight.compareForRoles(this::computeWeight);
+    List<Lease> writers =
+        selectAcrossZones(
+            candidates,
+            Math.max(2, logCount),
+            byWeight,
+            Comparator.comparing(Lease::getIncarnation));
+    if (logCount > 1) {
+      int clientHash = membership.getOwnIncarnation().hashCode();
+      Comparator<Lease> byScore =
+          Comparator.comparingLong(
+              writer -> Membership.computeScore(clientHash, writer.getIncarnation()));
+      writers = selectAcrossZones(writers, 2, (_, _) -> 0, byScore.reversed());
+    }
+    return writers.stream().map(Lease::getIncarnation).toList();
+  }
+
+  /**
+   * Selects up to {@code count} of {@code candidates}, best first. Among those that are equal by
+   * {@code quality}, each comes from a zone with the fewest so far, so that the loss of a zone
+   * leaves a standby. {@code tieBreaker} decides the rest.
+   */
+  static List<Lease> selectAcrossZones(
+      List<Lease> candidates, int count, Comparator<Lease> quality, Comparator<Lease> tieBreaker) {
+    // No zone can supply more than its best count candidates.
+    List<Lease> remaining =
         candidates.stream()
             .collect(
-                Comparators.least(
-                    Math.max(2, logCount),
-                    CapacityWeight.compareForRoles(this::computeWeight)
-                        .thenComparing(Lease::getIncarnation)))
+                Collectors.groupingBy(
+                    Lease::getZone, Comparators.least(count, quality.thenComparing(tieBreaker))))
+            .values()
             .stream()
-            .map(Lease::getIncarnation)
-            .toList();
-    return logCount == 1
-        ? writers
-        : writers.stream()
-            .collect(
-                Comparators.greatest(
-                    2,
-                    Comparator.comparingLong(writer ->
-                        Membership.computeScore(
-                            membership.getOwnIncarnation().hashCode(), writer))));
+            .flatMap(List::stream)
+            .collect(Collectors.toCollection(ArrayList::new));
+    Multiset<String> zones = HashMultiset.create();
+    Comparator<Lease> order =
+        quality
+            .thenComparingInt(candidate -> zones.count(candidate.getZone()))
+            .thenComparing(tieBreaker);
+    List<Lease> selected = new ArrayList<>();
+    while (selected.size() < count && !remaining.isEmpty()) {
+      Lease best = Collections.min(remaining, order);
+      remaining.remove(best);
+      zones.add(best.getZone());
+      selected.add(best);
+    }
+    return selected;
   }
 
   private void updateLogCount(long ownBytesPerSecond) {

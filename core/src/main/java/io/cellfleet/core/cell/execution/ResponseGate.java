@@ -9,12 +9,14 @@ import io.cellfleet.core.log.CommitLog;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ForwardResponse;
 import io.cellfleet.core.proto.RequestStages;
+import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.ResidentCell;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.lease.OwnershipCheck;
 import io.cellfleet.core.storage.state.CellId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -29,13 +31,16 @@ public final class ResponseGate {
   private final CallbackBatcher commits;
   private final CallbackBatcher confirmations;
   private final CommitLog commitLog;
+  private final OwnedShards shards;
   private final OwnershipCheck ownershipCheck;
   private final List<Consumer<CellId>> commitListeners = new ArrayList<>();
 
-  public ResponseGate(TaskScope scope, CommitLog commitLog, OwnershipCheck ownershipCheck) {
+  public ResponseGate(
+      TaskScope scope, CommitLog commitLog, OwnershipCheck ownershipCheck, OwnedShards shards) {
     this.commits = new CallbackBatcher(scope);
     this.confirmations = new CallbackBatcher(scope);
     this.commitLog = commitLog;
+    this.shards = shards;
     this.ownershipCheck = ownershipCheck;
   }
 
@@ -48,7 +53,7 @@ public final class ResponseGate {
   void releaseWrite(
       Invocation invocation, long sequence, ResidentCell cell, ForwardResponse.Builder answer) {
     commits.runAfter(
-        commitLog.awaitCommit(sequence),
+        awaitDurability(invocation, sequence),
         () -> {
           cell.advanceCommittedState(sequence);
           for (Consumer<CellId> listener : commitListeners) {
@@ -98,8 +103,16 @@ public final class ResponseGate {
             : ownershipCheck.confirmOwnership(),
         () ->
             commits.runAfter(
-                commitLog.awaitCommit(observedSequence),
+                awaitDurability(invocation, observedSequence),
                 () -> sendResponse(invocation, answer, invocation.timer().finishAttempt())));
+  }
+
+  private CompletableFuture<Void> awaitDurability(Invocation invocation, long sequence) {
+    CompletableFuture<Void> commit = commitLog.awaitCommit(sequence);
+    return shards
+        .findPendingMark(invocation.attempt().getCellHash())
+        .map(mark -> CompletableFuture.allOf(commit, mark))
+        .orElse(commit);
   }
 
   private static void sendResponse(

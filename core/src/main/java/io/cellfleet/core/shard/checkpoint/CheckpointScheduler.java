@@ -1,7 +1,5 @@
 package io.cellfleet.core.shard.checkpoint;
 
-import io.cellfleet.core.storage.bucket.Bucket;
-
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Range;
 import com.google.common.math.IntMath;
@@ -15,6 +13,7 @@ import io.cellfleet.core.proto.BlockHandle;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.Shard;
+import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.layer.Layers;
 import java.math.RoundingMode;
@@ -53,7 +52,7 @@ final class CheckpointScheduler {
   private final TaskScope scope;
   private final Tuning tuning;
   private final Bucket bucket;
-private final OwnedShards shards;
+  private final OwnedShards shards;
   private final CommitLog commitLog;
   private final Checkpointer checkpointer;
   private final ShardSplitter splitter;
@@ -76,7 +75,9 @@ private final OwnedShards shards;
 
   CheckpointScheduler(
       TaskScope scope,
-      NodeConfig config, Bucket bucket, OwnedShards shards,
+      NodeConfig config,
+      Bucket bucket,
+      OwnedShards shards,
       CommitLog commitLog,
       Checkpointer checkpointer,
       ShardSplitter splitter,
@@ -86,7 +87,7 @@ private final OwnedShards shards;
     this.scope = scope;
     this.tuning = config.tuning();
     this.bucket = bucket;
-this.shards = shards;
+    this.shards = shards;
     // Release 60a4fa4 compacts a whole shard in memory.
     this.maxFormat1ShardBytes =
         Math.min(tuning.maxShardBytes(), config.getMaxUncheckpointedBytes() / 2);
@@ -198,10 +199,16 @@ this.shards = shards;
         || checkpointer.isMaintenanceUrgent(shard)
         || commitLog.countBytesFrom(shard.getFirstUncheckpointedSequence()) >= logTargetBytes
         || (scope.hasElapsed(period.startNanos(), period.length())
-            && (scope.hasElapsed(period.startNanos(), Comparators.max(intervalByShards, bucket.stretchInterval(period.length()))) || hasDeadline(shard)));
+            && (scope.hasElapsed(
+                    period.startNanos(),
+                    Comparators.max(intervalByShards, bucket.stretchInterval(period.length())))
+                || hasDeadline(shard)));
   }
 
-  /** The erasure of a deleted cell has a time limit, which does not grow with the shard count or with throttling. */
+  /**
+   * The erasure of a deleted cell has a time limit, which does not grow with the shard count or
+   * with throttling.
+   */
   private boolean hasDeadline(Shard shard) {
     return !shard.listUncheckpointedDeletions().isEmpty();
   }

@@ -49,7 +49,10 @@ public final class CheckpointSubsystem {
         new ShardSplitter(
             layers, shards, commitLog, storage.deletions, horizon, memory, keys, counters);
     var scheduler =
-        new CheckpointScheduler(scope, context.config(), storage.bucket,
+        new CheckpointScheduler(
+            scope,
+            context.config(),
+            storage.bucket,
             shards,
             commitLog,
             checkpointer,

@@ -66,7 +66,10 @@ final class LayerSweeper {
   void startTimers(TaskScope scope, Membership membership) {
     scope.repeatSequentially(
         () ->
-            membership.scaleInterval(bucket.stretchInterval(findUnsweptShard().isPresent() ? FIRST_SWEEP_INTERVAL : SWEEP_INTERVAL))
+            membership
+                .scaleInterval(
+                    bucket.stretchInterval(
+                        findUnsweptShard().isPresent() ? FIRST_SWEEP_INTERVAL : SWEEP_INTERVAL))
                 .dividedBy(1 + shards.getShardCount() / SHARDS_PER_ROUND),
         this::sweepNextShard);
   }

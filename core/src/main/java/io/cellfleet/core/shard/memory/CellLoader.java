@@ -139,7 +139,7 @@ public final class CellLoader {
     return shard.getCache().findFirstUnloadedHash(0).isPresent()
         && shard.getCache().getLoads().isEmpty()
         && !shard.isDamaged()
-        && !shard.isBusy()
+        && (!shard.isBusy() || shards.findPendingMark(shard.getId().getStartHash()).isPresent())
         && memory.getSpareBytes() > countBytes(shard, shard.getId())
         && fitsAllCells();
   }

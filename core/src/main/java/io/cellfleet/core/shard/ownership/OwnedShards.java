@@ -18,6 +18,7 @@ import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,8 @@ public final class OwnedShards {
 
   /** For each logged handoff that is not yet in its record, the first record that a claim needs. */
   private final SortedMultiset<Long> retainedSequences = TreeMultiset.create();
+
+  private final Map<Shard, CompletableFuture<Void>> pendingMarks = new HashMap<>();
 
   private boolean closed;
 
@@ -134,11 +137,39 @@ public final class OwnedShards {
 
   /** Serves a shard whose cells are all still in the bucket. */
   public void activateUnloaded(Versioned<OwnershipRecord> record) {
-    ShardId id = ShardId.of(record.value());
-    activateShard(
-        record,
-        new CellCache(
-            id, record.value().getLayersCount() == 0 ? List.of() : List.of(id.getHashRange())));
+    activateShard(record, createEmptyCache(record.value()));
+  }
+
+  /**
+   * Like {@link #activateUnloaded}, for a claim whose record gets its version mark when {@code
+   * marked} completes. Until then the shard is busy, and {@link #findPendingMark} holds its
+   * responses.
+   */
+  public CompletableFuture<Void> activateBeforeMark(
+      Versioned<OwnershipRecord> record, CompletableFuture<?> marked) {
+    Shard shard = createShard(record, createEmptyCache(record.value())).orElse(null);
+    if (shard == null) {
+      return completedFuture(null);
+    }
+    CompletableFuture<Void> pendingMark = shard.runExclusively(() -> Futures.discardResult(marked));
+    pendingMarks.put(shard, pendingMark);
+    addShard(shard);
+    return pendingMark.thenRun(() -> pendingMarks.remove(shard));
+  }
+
+  /**
+   * Returns what must complete before a response reveals a cell with {@code hash}, if anything.
+   * Without the mark, putting back the earlier record would silently discard this owner's writes.
+   */
+  public Optional<CompletableFuture<Void>> findPendingMark(long hash) {
+    return pendingMarks.isEmpty()
+        ? Optional.empty()
+        : Optional.ofNullable(pendingMarks.get(findShard(hash)));
+  }
+
+  private static CellCache createEmptyCache(OwnershipRecord record) {
+    ShardId id = ShardId.of(record);
+    return new CellCache(id, record.getLayersCount() == 0 ? List.of() : List.of(id.getHashRange()));
   }
 
   /**

@@ -214,6 +214,24 @@ public final class ShardClaimer {
         : failedFuture(failure);
   }
 
+  /** Loads cells and runs requests while the mark is being written, which saves a round trip. */
+  private CompletableFuture<CasResult<OwnershipRecord>> writeClaim(
+      Versioned<OwnershipRecord> record, OwnershipRecord.Builder claim) {
+    OwnershipStore.Replacement write = store.startReplacement(record, claim, Priority.OWNERSHIP);
+    return write
+        .written()
+        .thenCompose(result -> {
+          if (result instanceof CasResult.Applied<OwnershipRecord>
+              && claim.getOwner().equals(membership.getOwnIncarnation())) {
+            CompletableFuture<Void> activation =
+                shards.activateBeforeMark(result.current(), write.marked());
+            statuses.announceClaim(OwnershipStore.toRoute(result.current().value()));
+            return activation.thenCompose(_ -> write.marked());
+          }
+          return write.marked();
+        });
+  }
+
   private CompletableFuture<Void> claimShard(Versioned<OwnershipRecord> record, Layer recovered) {
     if (!acceptingShards.getAsBoolean()) {
       return completedFuture(null);
@@ -228,7 +246,7 @@ public final class ShardClaimer {
     return buildClaim(record.value(), recovered)
         .thenApply(
             transfer -> transfer.setFormatVersion(ownLease.getPublishedLease().getFormatVersion()))
-        .thenCompose(transfer -> store.replaceRecord(record, transfer, Priority.OWNERSHIP))
+        .thenCompose(transfer -> writeClaim(record, transfer))
         .exceptionallyCompose(failure -> detectConflict(record, failure))
         .thenCompose(result -> {
           OwnershipRecord current = result.current().value();
@@ -244,6 +262,7 @@ public final class ShardClaimer {
                     .findEndedLease(record.value().getOwner())
                     .map(Lease::getNodeId)
                     .orElse(""));
+            return completedFuture(null);
           }
           return actOnRecord(result.current());
         })

@@ -1,15 +1,16 @@
 package io.cellfleet.core.storage.bucket;
 
 import io.cellfleet.core.base.async.DecayingRate;
-
 import io.cellfleet.core.base.async.TaskScope;
 import java.time.Duration;
 
 /**
  * A token bucket that discovers this node's share of the store's request rate.
  *
- * <p>There is no limit until the store throttles. Each throttling episode cuts the rate by the share of requests that were throttled. A log's writer, which sends many, thus yields little, and a node that sends few yields much. The rate then grows slowly at first, since the limit is
- * near, and ever faster while no further episode occurs.
+ * <p>There is no limit until the store throttles. Each throttling episode cuts the rate by the
+ * share of requests that were throttled. A log's writer, which sends many, thus yields little, and
+ * a node that sends few yields much. The rate then grows slowly at first, since the limit is near,
+ * and ever faster while no further episode occurs.
  */
 final class AdaptiveRateLimit {
   private static final double MIN_DECREASE_FACTOR = 0.5;
@@ -53,7 +54,7 @@ final class AdaptiveRateLimit {
   void takeToken() {
     tokens = Math.max(0, tokens - 1);
     sendRate.addEvents(1, refillNanos);
-episodeSendRate.addEvents(1, refillNanos);
+    episodeSendRate.addEvents(1, refillNanos);
   }
 
   void recordThrottle() {
@@ -61,8 +62,10 @@ episodeSendRate.addEvents(1, refillNanos);
     episodeThrottleRate.addEvents(1, nowNanos);
     if (scope.hasElapsed(decreaseNanos, EPISODE)) {
       refillTokens();
-      double currentRate = Math.min(isLimited() ? getRate() : Double.MAX_VALUE, sendRate.getRate(nowNanos));
-      double throttledShare = episodeThrottleRate.getRate(nowNanos) / (1 + episodeSendRate.getRate(nowNanos));
+      double currentRate =
+          Math.min(isLimited() ? getRate() : Double.MAX_VALUE, sendRate.getRate(nowNanos));
+      double throttledShare =
+          episodeThrottleRate.getRate(nowNanos) / (1 + episodeSendRate.getRate(nowNanos));
       double factor = Math.max(MIN_DECREASE_FACTOR, MAX_DECREASE_FACTOR - throttledShare);
       decreasedRate = Math.max(MIN_RATE, factor * currentRate);
       decreaseNanos = scope.readNanos();
@@ -78,7 +81,7 @@ episodeSendRate.addEvents(1, refillNanos);
     long nowNanos = scope.readNanos();
     double seconds = Math.max(0, nowNanos - refillNanos) / 1e9;
     refillNanos = nowNanos;
-    
+
     tokens =
         isLimited()
             ? Math.min(tokens + seconds * getRate(), MIN_BURST + BURST_SECONDS * getRate())

@@ -42,7 +42,7 @@ public final class Bucket {
   private final RequestSender sender;
   private final RangeReader ranges;
 
-private long writerThrottleNanos;
+  private long writerThrottleNanos;
 
   public Bucket(TaskScope scope, ObjectStore store, StoreClock clock, Counters counters) {
     this.scope = scope;
@@ -75,7 +75,9 @@ private long writerThrottleNanos;
     writerThrottleNanos = scope.readNanos();
   }
 
-  /** Returns whether the store has recently throttled a write of this node or of its log's writer. */
+  /**
+   * Returns whether the store has recently throttled a write of this node or of its log's writer.
+   */
   public boolean isFleetThrottled() {
     return isThrottled() || !scope.hasElapsed(writerThrottleNanos, WRITER_THROTTLE_TTL);
   }
@@ -259,7 +261,9 @@ private long writerThrottleNanos;
             .sendWithRetries(
                 new StoreRequest.Delete(keys),
                 Priority.DELETION,
-                result -> RequestSender.isIndefinite(result) && !(result instanceof StoreResult.Throttled))
+                result ->
+                    RequestSender.isIndefinite(result)
+                        && !(result instanceof StoreResult.Throttled))
             .thenApply(StoreResult.Deleted.class::isInstance);
   }
 

@@ -19,7 +19,8 @@ import java.util.function.Consumer;
  *
  * <p>Deletes share the store's write rate with commits, so they never come in bursts. The queue
  * spreads its backlog evenly over a period, which makes its rate follow the rate at which keys
- * arrive. While the store throttles, that period is longer, and deletes get only a share of the writes that this node still achieves.
+ * arrive. While the store throttles, that period is longer, and deletes get only a share of the
+ * writes that this node still achieves.
  */
 public final class DeletionQueue {
   private static final Duration PERIOD = Duration.ofSeconds(5);
@@ -31,9 +32,13 @@ public final class DeletionQueue {
    */
   private static final double THROTTLED_KEYS_PER_PUT = 0.6;
 
+  /** A backlog is still deleted within this time, unless the deletes are throttled too. */
+  private static final Duration CATCH_UP_PERIOD = Duration.ofMinutes(3);
+
   private static final int MAX_BATCHES_IN_FLIGHT = 8;
   private static final int THROTTLED_BATCHES_PER_SECOND = 10;
   private static final int MIN_BATCH_SIZE = 5;
+  private static final int MIN_KEYS_PER_SECOND = 5;
 
   /** {@code erased} completes once no write can create {@code key} again. */
   private record Entry(String key, Deque<Entry> queue, CompletableFuture<Void> erased) {}
@@ -51,8 +56,12 @@ public final class DeletionQueue {
   private final Queue<Repeat> repeats = new ArrayDeque<>();
   private int inFlightBatchCount;
   private long throttleNanos;
+  private long throttledBatchNanos;
+
+  /** The largest backlog of the current throttling episode. */
+  private int peakBacklogSize;
+
   private int batchSize = Bucket.DELETE_BATCH_SIZE;
-  
 
   private boolean batchScheduled;
   private boolean retainingLayers;
@@ -94,7 +103,8 @@ public final class DeletionQueue {
     return Futures.runAll(
         keys,
         key -> {
-          var entry = new Entry(key, segments, new CompletableFuture<>()); enqueueEntry(entry);
+          var entry = new Entry(key, segments, new CompletableFuture<>());
+          enqueueEntry(entry);
           return entry.erased();
         });
   }
@@ -116,6 +126,7 @@ public final class DeletionQueue {
               inFlightBatchCount--;
               if (!deleted) {
                 throttleNanos = scope.readNanos();
+                throttledBatchNanos = throttleNanos;
                 batch.reversed().forEach(entry -> entry.queue().addFirst(entry));
                 scheduleBatch();
                 return;
@@ -138,7 +149,8 @@ public final class DeletionQueue {
     }
   }
 
-  private void enqueueEntry(Entry entry) { entry.queue().add(entry);
+  private void enqueueEntry(Entry entry) {
+    entry.queue().add(entry);
     scheduleBatch();
   }
 
@@ -165,12 +177,23 @@ public final class DeletionQueue {
     Duration period =
         Comparators.max(
             PERIOD, THROTTLED_PERIOD.minusNanos((scope.readNanos() - throttleNanos) / 2));
-    double keysPerSecond = getBacklogSize() * 1e3 / period.toMillis();
+    double keysPerSecond =
+        Math.max(MIN_KEYS_PER_SECOND, getBacklogSize() * 1e3 / period.toMillis());
     if (scope.hasElapsed(throttleNanos, THROTTLED_PERIOD)) {
       batchSize = Bucket.DELETE_BATCH_SIZE;
+      peakBacklogSize = 0;
     } else {
-      keysPerSecond = Math.min(keysPerSecond, THROTTLED_KEYS_PER_PUT * bucket.getSender().getPutRate());
-      // Each key counts against the store's write rate, so a full batch could block all other writes
+      peakBacklogSize = Math.max(peakBacklogSize, getBacklogSize());
+      double catchUpRate =
+          scope.hasElapsed(throttledBatchNanos, THROTTLED_PERIOD)
+              ? (double) peakBacklogSize / CATCH_UP_PERIOD.toSeconds()
+              : 0;
+      keysPerSecond =
+          Math.min(
+              keysPerSecond,
+              catchUpRate + THROTTLED_KEYS_PER_PUT * bucket.getSender().getPutRate());
+      // Each key counts against the store's write rate, so a full batch could block all other
+      // writes
       // for a large part of a second.
       batchSize =
           Math.clamp(

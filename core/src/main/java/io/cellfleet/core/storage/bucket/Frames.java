@@ -22,6 +22,7 @@ import java.util.zip.CRC32C;
  */
 public final class Frames {
   public static final int HEADER_BYTES = 8;
+
   /**
    * Precedes the frame of an indexed block that has a reference. It is part of format 1, whose
    * readers expect it.
@@ -29,7 +30,6 @@ public final class Frames {
   public static final ByteString REFERENCE_MARKER = ByteString.copyFromUtf8("REFS");
 
   private static final int MAGIC = 0x434c4600;
-  
 
   private Frames() {}
 

@@ -1,8 +1,7 @@
 package io.cellfleet.core.storage.bucket;
 
-import io.cellfleet.core.base.async.DecayingRate;
-
 import io.cellfleet.core.base.async.Counters;
+import io.cellfleet.core.base.async.DecayingRate;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.time.ClockReading;
 import io.cellfleet.core.base.time.StoreClock;
@@ -50,7 +49,7 @@ public final class RequestSender {
   private final ExistingKeys existingKeys = new ExistingKeys();
   private final DecayingRate putRate = new DecayingRate(Duration.ofSeconds(1));
 
-private long lastWarningNanos;
+  private long lastWarningNanos;
 
   RequestSender(TaskScope scope, ObjectStore store, StoreClock clock, Counters counters) {
     this.scope = scope;
@@ -218,7 +217,9 @@ private long lastWarningNanos;
             unsettledCreates.finishAttempt(create.key(), response.result());
           }
           existingKeys.recordResult(request, response.result());
-if (response.result() instanceof StoreResult.Stored) { putRate.addEvents(1, scope.readNanos()); }
+          if (response.result() instanceof StoreResult.Stored) {
+            putRate.addEvents(1, scope.readNanos());
+          }
           switch (response.result()) {
             case StoreResult.Throttled _ -> recordThrottle(request, failureCount);
             case StoreResult.Indeterminate(String reason) ->

@@ -31,6 +31,11 @@ import org.jspecify.annotations.Nullable;
  * missing after that is therefore corruption, and never an empty shard.
  */
 public final class OwnershipStore {
+  /** The result of a write, and the same result once the record that it names has its mark. */
+  public record Replacement(
+      CompletableFuture<CasResult<OwnershipRecord>> written,
+      CompletableFuture<CasResult<OwnershipRecord>> marked) {}
+
   private static final String PREFIX = "shards/";
 
   private final TaskScope scope;
@@ -187,6 +192,12 @@ public final class OwnershipStore {
   /** Completes once the record that the result names has its mark. */
   public CompletableFuture<CasResult<OwnershipRecord>> replaceRecord(
       Versioned<OwnershipRecord> expected, OwnershipRecord.Builder replacement, Priority priority) {
+    return startReplacement(expected, replacement, priority).marked();
+  }
+
+  /** Like {@link #replaceRecord}, for a caller that can use the result before it has its mark. */
+  public Replacement startReplacement(
+      Versioned<OwnershipRecord> expected, OwnershipRecord.Builder replacement, Priority priority) {
     if (replacement.getSplitState() == SplitState.NEW_LEAF) {
       replacement.setSplitState(SplitState.LEAF);
     }
@@ -203,9 +214,11 @@ public final class OwnershipStore {
                         .verifyVersion(key, completedFuture(result.current()), priority)
                         .thenApply(_ -> result)
                     : completedFuture(result));
-    return marks
-        .raiseMark(key, written.thenApply(result -> result.current().value()), priority)
-        .thenCompose(_ -> written);
+    return new Replacement(
+        written,
+        marks
+            .raiseMark(key, written.thenApply(result -> result.current().value()), priority)
+            .thenCompose(_ -> written));
   }
 
   /**
