@@ -39,7 +39,8 @@ public final class BackupCommand implements Runnable {
 
   /** Nodes list these below their prefix, and would take the objects of a copy for their own. */
   private static final Pattern FLEET_DIRECTORY =
-      Pattern.compile("(^|/)(layers|leases|logs|members|probes|records|shards|sweeps)(?=/|$)");
+      Pattern.compile(
+          "(^|/)(history|layers|leases|logs|members|probes|records|shards|sweeps)(?=/|$)");
 
   /** The output of {@code --json}. */
   record BackupResult(

@@ -129,12 +129,16 @@ final class HistoryEndpoint {
   }
 
   private CompletableFuture<FullHttpResponse> readPage(ChangeFeed feed, FeedPosition position) {
+    if (!node.isReady()) {
+      return completedFuture(
+          ReadinessEndpoint.describeNotReady(node.getReport().state()).toResponse());
+    }
     if (readCount == MAX_CONCURRENT_READS) {
       return completedFuture(TOO_MANY_READS.toResponse());
     }
     readCount++;
     // A stopping node must not wait for long polls.
-    return feed.readPage(position, node.isReady() ? MAX_WAIT : Duration.ZERO)
+    return feed.readPage(position, () -> node.isReady() ? MAX_WAIT : Duration.ZERO)
         .thenCompose(page -> scheduler.compute(() -> createJson(HistoryJson.encodePage(page))))
         .whenComplete((_, _) -> readCount--);
   }

@@ -12,6 +12,7 @@ import io.cellfleet.core.storage.bucket.Frames;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Reads the change feed from the bucket alone. A cursor holds all state, so any node or tool can
@@ -29,6 +30,11 @@ public record ChangeFeed(TaskScope scope, Bucket bucket) {
    * {@link HistoryException} or {@link CorruptObjectException}.
    */
   public CompletableFuture<FeedPage> readPage(FeedPosition position, Duration maxWait) {
+    return readPage(position, () -> maxWait);
+  }
+
+  /** Like the other overload, for a caller that may shorten the wait meanwhile. */
+  public CompletableFuture<FeedPage> readPage(FeedPosition position, Supplier<Duration> maxWait) {
     return completedFuture(position)
         .thenApply(ChangeFeed::decodeCursor)
         .thenCompose(decoded ->
@@ -47,7 +53,7 @@ public record ChangeFeed(TaskScope scope, Bucket bucket) {
   }
 
   private static CompletableFuture<FeedPage> readPage(
-      HistoryView view, FeedCursor cursor, Duration maxWait) {
+      HistoryView view, FeedCursor cursor, Supplier<Duration> maxWait) {
     return view.explainMissingObject(
             new PageReader(view, cursor, maxWait).readPage(),
             current -> PageReader.checkCursor(current, cursor))

@@ -68,7 +68,7 @@ record ChunkSelector(HistoryStore store, List<StreamPosition> streams) {
         Maps.uniqueIndex(streams, StreamPosition::getIncarnation);
     return store
         .bucket()
-        .listPage(request, HistoryStore.METADATA_PRIORITY)
+        .listPage(request, HistoryStore.PRIORITY)
         .thenCompose(page -> {
           page.keys().stream()
               .flatMap(key -> store.keys().parseChunkKey(key).stream())
@@ -117,7 +117,7 @@ record ChunkSelector(HistoryStore store, List<StreamPosition> streams) {
         ? Optional.empty()
         : Optional.of(
             new CorruptObjectException(
-                "%s*-%s-%012x"
+                "%s*-%s-%012x-*"
                     .formatted(store.keys().getChunkPrefix(), stream.getIncarnation(), index),
                 "is missing"));
   }

@@ -44,11 +44,17 @@ final class HeadWriter {
   private final SnapshotScheduler snapshots;
   private int failedRoundCount;
   private long reportNanos;
+  private long watermark;
 
   HeadWriter(TaskScope scope, StorageSubsystem storage) {
     this.scope = scope;
     this.storage = storage;
     this.snapshots = new SnapshotScheduler(storage.ownershipRecords);
+  }
+
+  /** Returns the watermark of the head that this node has last read, or 0. */
+  long getWatermark() {
+    return watermark;
   }
 
   /** History must be on in {@code settings}. */
@@ -66,13 +72,14 @@ final class HeadWriter {
 
   private CompletableFuture<Void> advanceHead(
       HistoryStore store, FleetSettings settings, HistoryHead head, @Nullable String etag) {
+    watermark = head.getWatermark();
     // The copies must be complete before the leases are read, so that this round names their
     // writers.
     Optional<SnapshotInfo> copied = snapshots.pollCopy(store, head);
     return new StreamReader(store, storage.leases, storage.layers)
         .readStreams(head)
         .thenCompose(streams -> {
-          OptionalLong watermark =
+          OptionalLong lowest =
               streams.stream()
                   .filter(stream -> !stream.getEnded())
                   .mapToLong(stream -> stream.getProgress().getWatermark())
@@ -80,10 +87,10 @@ final class HeadWriter {
           CompletableFuture<RestoreRecord> restore =
               new RestoreRecordStore(storage.bucket).readRecord();
           // Without a live stream, this node has been fenced.
-          return watermark.isEmpty()
+          return lowest.isEmpty()
               ? completedFuture(null)
               : new ChunkSelector(store, streams)
-                  .selectChunks(watermark.getAsLong())
+                  .selectChunks(lowest.getAsLong())
                   .thenCompose(selection -> {
                     HistoryHead.Builder next = addSelection(head, streams, selection);
                     SnapshotScheduler.advanceSnapshots(

@@ -39,7 +39,7 @@ record HistoryCollector(TaskScope scope, Bucket bucket) {
                     .thenApply(current -> {
                       String prefix =
                           new HistoryKeys(HistorySettings.getHistoryId(current)).getPrefix();
-                      return key -> !key.startsWith(prefix);
+                      return key -> HistoryKeys.isHistoryKey(key) && !key.startsWith(prefix);
                     }))
         .thenCompose(_ -> settings.readSettings())
         .thenApply(HistorySettings::getHistoryId)

@@ -20,6 +20,7 @@ import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.core.storage.keyfile.KeyFileStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellChanges;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -29,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 
 /**
  * Determines the state of every shard at a past time: a snapshot, and its later changes from the
@@ -42,7 +42,8 @@ import java.util.stream.LongStream;
  * <p>Not thread-safe. The event loop owns each instance, which reads one cut.
  */
 public final class HistoryCutReader {
-  private static final int MAX_CONCURRENT_MANIFESTS = 8;
+  private static final int READ_AHEAD_MANIFEST_COUNT = 128;
+  private static final long READ_AHEAD_BYTES = 32 << 20;
   private static final long MIN_MERGE_BYTES = 256 << 10;
 
   /** Exceeds the time for which a fleet that starts on the cut would keep a reply. */
@@ -60,11 +61,13 @@ public final class HistoryCutReader {
   private final SnapshotInfo snapshot;
   private final SnapshotCoverage coverage;
   private final long endEpoch;
+  private final ReadAhead readAhead;
   private final Map<ShardId, LaterChanges> changesByShard = new HashMap<>();
 
   private HistoryCutReader(
       HistoryView view, SnapshotInfo snapshot, SnapshotCoverage coverage, long endEpoch) {
     this.view = view;
+    this.readAhead = new ReadAhead(view.store(), READ_AHEAD_MANIFEST_COUNT, READ_AHEAD_BYTES);
     this.snapshot = snapshot;
     this.coverage = coverage;
     this.endEpoch = endEpoch;
@@ -116,44 +119,46 @@ public final class HistoryCutReader {
   }
 
   private CompletableFuture<List<OwnershipRecord>> readShards() {
-    return addManifests(snapshot.getStartManifest() + 1)
-        .thenCompose(_ ->
-            Futures.mapAll(
-                coverage.listShards(),
-                shard -> view.store().readShard(snapshot, shard).thenApply(this::addLaterChanges)));
+    var added = new CompletableFuture<Void>();
+    addManifests(snapshot.getStartManifest() + 1, added);
+    return added.thenCompose(_ ->
+        Futures.mapAll(
+            coverage.listShards(),
+            shard -> view.store().readShard(snapshot, shard).thenApply(this::addLaterChanges)));
   }
 
-  /** The cut ends with the first manifest, from the snapshot's end on, that reaches its time. */
-  private CompletableFuture<Void> addManifests(long firstNumber) {
-    long endNumber =
-        Math.min(firstNumber + MAX_CONCURRENT_MANIFESTS, view.getLatestManifestNumber() + 1);
-    if (firstNumber >= endNumber) {
-      return completedFuture(null);
+  /**
+   * Adds the manifests from {@code number} on, and then completes {@code added}. The cut ends with
+   * the first one, from the snapshot's end on, that reaches its time.
+   */
+  private void addManifests(long number, CompletableFuture<Void> added) {
+    if (number > view.getLatestManifestNumber()) {
+      added.complete(null);
+      return;
     }
-    return Futures.mapAll(
-            LongStream.range(firstNumber, endNumber).boxed().toList(),
-            number -> view.store().readManifest(view.head(), number))
-        .thenCompose(manifests -> {
-          CompletableFuture<Void> added = completedFuture(null);
-          for (HistoryManifest manifest : manifests) {
-            added = added.thenCompose(_ -> addChunks(manifest));
-            if (manifest.getNumber() >= snapshot.getEndManifest()
-                && manifest.getWatermark() + 1 >= endEpoch) {
-              return added;
-            }
-          }
-          return added.thenCompose(_ -> addManifests(endNumber));
-        });
+    var _ =
+        readAhead
+            .readManifest(view.head(), number)
+            .thenCompose(manifest -> addChunks(manifest).thenApply(_ -> manifest.getWatermark()))
+            .whenComplete((watermark, failure) -> {
+              if (failure != null) {
+                added.completeExceptionally(failure);
+              } else if (number >= snapshot.getEndManifest() && watermark + 1 >= endEpoch) {
+                added.complete(null);
+              } else {
+                // A new task keeps the stack from growing with the number of manifests.
+                view.store().scope().schedule(Duration.ZERO, () -> addManifests(number + 1, added));
+              }
+            });
   }
 
   private CompletableFuture<Void> addChunks(HistoryManifest manifest) {
     CompletableFuture<Void> added = completedFuture(null);
-    for (List<ChunkId> chunks :
-        Multimaps.asMap(Multimaps.index(manifest.getChunksList(), ChunkId::getEpoch)).values()) {
+    for (List<ChunkId> chunks : Multimaps.asMap(ReadAhead.groupByEpoch(manifest)).values()) {
       if (chunks.getFirst().getEpoch() < endEpoch) {
         added =
             added
-                .thenCompose(_ -> Futures.flatMapAll(chunks, view.store()::readChunk))
+                .thenCompose(_ -> Futures.flatMapAll(chunks, readAhead::readChunk))
                 .thenAccept(this::addRecords);
       }
     }

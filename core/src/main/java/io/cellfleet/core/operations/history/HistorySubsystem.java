@@ -14,6 +14,7 @@ import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.history.HistoryKeys;
 import io.cellfleet.core.storage.history.HistorySettings;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,7 @@ public final class HistorySubsystem {
   private final StorageSubsystem storage;
   private final Membership membership;
   private final Lifecycle lifecycle;
+  private final HeadWriter writer;
   private boolean started;
 
   private HistorySubsystem(
@@ -36,12 +38,29 @@ public final class HistorySubsystem {
     this.scope = context.scope();
     this.lifecycle = context.lifecycle();
     this.storage = storage;
+    this.writer = new HeadWriter(scope, storage);
     this.membership = cluster.membership;
   }
 
   public static void register(
       IncarnationContext context, StorageSubsystem storage, ClusterSubsystem cluster) {
-    storage.settings.addListener(new HistorySubsystem(context, storage, cluster)::startIfUsed);
+    var subsystem = new HistorySubsystem(context, storage, cluster);
+    storage.settings.addListener(subsystem::startIfUsed);
+    context.registry().addGauge("history_lag_seconds", subsystem::getLagSeconds);
+  }
+
+  /** Returns 0 unless this node writes the head of a history that has begun. */
+  private long getLagSeconds() {
+    return writer.getWatermark() == 0 || findSettingsIfWriter().isEmpty()
+        ? 0
+        : Math.max(0, storage.bucket.getEarliestSeconds() - writer.getWatermark() - 1);
+  }
+
+  private Optional<FleetSettings> findSettingsIfWriter() {
+    return storage
+        .settings
+        .findSettings()
+        .filter(current -> HistorySettings.getHistoryId(current) != 0 && isElected());
   }
 
   /** A fleet that has never had history gets no timers. */
@@ -50,16 +69,9 @@ public final class HistorySubsystem {
       return;
     }
     started = true;
-    var writer = new HeadWriter(scope, storage);
     scope.repeatSequentially(
         ROUND_INTERVAL,
-        () ->
-            storage
-                .settings
-                .findSettings()
-                .filter(current -> HistorySettings.getHistoryId(current) != 0 && isElected())
-                .map(writer::runRound)
-                .orElseGet(() -> completedFuture(null)));
+        () -> findSettingsIfWriter().map(writer::runRound).orElseGet(() -> completedFuture(null)));
     scope.repeatSequentially(
         COLLECTION_INTERVAL, () -> isElected() ? deleteExpiredObjects() : completedFuture(null));
   }

@@ -2,10 +2,7 @@ package io.cellfleet.core.operations.history;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
 import io.cellfleet.core.base.async.TaskScope;
-import io.cellfleet.core.proto.ChunkId;
 import io.cellfleet.core.proto.HistoryHead;
 import io.cellfleet.core.proto.SnapshotInfo;
 import io.cellfleet.core.storage.bucket.Bucket;
@@ -87,13 +84,6 @@ record HistoryView(HistoryStore store, HistoryHead head) {
 
   long getLatestManifestNumber() {
     return head.getLatestManifest().getNumber();
-  }
-
-  /** Returns the chunks of the manifest with {@code number}, by ascending epoch. */
-  CompletableFuture<ListMultimap<Long, ChunkId>> readChunkIds(long number) {
-    return store
-        .readManifest(head, number)
-        .thenApply(manifest -> Multimaps.index(manifest.getChunksList(), ChunkId::getEpoch));
   }
 
   CompletableFuture<SnapshotCoverage> readCoverage(SnapshotInfo snapshot) {

@@ -21,7 +21,7 @@ import java.util.stream.LongStream;
  * <p>Not thread-safe. The event loop owns each instance.
  */
 public final class LaterChangeScanner {
-  private static final int MAX_CONCURRENT_MANIFESTS = 4;
+  private static final int MAX_CONCURRENT_MANIFESTS = 16;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   /** Bounds the wait for the history to reach the present. */
@@ -84,10 +84,11 @@ public final class LaterChangeScanner {
 
   private CompletableFuture<Void> scanManifest(
       HistoryView view, long number, Consumer<CellChange> handler) {
-    return view.readChunkIds(number)
-        .thenCompose(chunks ->
+    return view.store()
+        .readManifest(view.head(), number)
+        .thenCompose(manifest ->
             Futures.runAll(
-                chunks.values().stream()
+                manifest.getChunksList().stream()
                     .filter(chunk -> chunk.getEpoch() >= cutTime.getEpochSecond())
                     .toList(),
                 chunk ->

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,25 +41,28 @@ import org.jspecify.annotations.Nullable;
 final class PageReader {
   private static final long MAX_PAGE_BYTES = 4 << 20;
   private static final long SNAPSHOT_RANGE_BYTES = 2 << 20;
-  private static final int MAX_CONCURRENT_CHUNKS = 16;
+  private static final int READ_AHEAD_MANIFEST_COUNT = 32;
+  private static final long MAX_CHUNK_BYTES = 8 << 20;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   /** A page that has changes ends after this time, even if it is not full. */
   private static final Duration MAX_FILL_TIME = Duration.ofSeconds(1);
 
   private final TaskScope scope;
-  private final Duration maxWait;
+  private final Supplier<Duration> maxWait;
   private final long startNanos;
   private final List<FeedChange> changes = new ArrayList<>();
+  private final ReadAhead readAhead;
   private HistoryView view;
   private FeedCursor cursor;
   private long pageBytes;
   private boolean truncated;
   private @Nullable CompletableFuture<SnapshotCoverage> coverage;
 
-  PageReader(HistoryView view, FeedCursor cursor, Duration maxWait) {
+  PageReader(HistoryView view, FeedCursor cursor, Supplier<Duration> maxWait) {
     this.scope = view.store().scope();
     this.view = view;
+    this.readAhead = new ReadAhead(view.store(), READ_AHEAD_MANIFEST_COUNT, MAX_CHUNK_BYTES);
     this.cursor = cursor;
     this.maxWait = maxWait;
     this.startNanos = scope.readNanos();
@@ -101,7 +105,7 @@ final class PageReader {
     if (!hasCaughtUp()) {
       return readEpoch().thenCompose(_ -> continuePage());
     }
-    if (!changes.isEmpty() || scope.hasElapsed(startNanos, maxWait)) {
+    if (!changes.isEmpty() || scope.hasElapsed(startNanos, maxWait.get())) {
       return completedFuture(buildPage());
     }
     return scope
@@ -118,7 +122,8 @@ final class PageReader {
   }
 
   private CompletableFuture<FeedPage> continuePage() {
-    Duration timeout = changes.isEmpty() ? Comparators.max(maxWait, MAX_FILL_TIME) : MAX_FILL_TIME;
+    Duration timeout =
+        changes.isEmpty() ? Comparators.max(maxWait.get(), MAX_FILL_TIME) : MAX_FILL_TIME;
     return truncated || pageBytes >= MAX_PAGE_BYTES / 2 || scope.hasElapsed(startNanos, timeout)
         ? completedFuture(buildPage())
         : readPage();
@@ -197,7 +202,9 @@ final class PageReader {
         cursor.getSnapshotEpoch() == 0
             ? completedFuture(_ -> false)
             : readCoverage().thenApply(shards -> shards::containsRecord);
-    return view.readChunkIds(cursor.getManifestNumber())
+    return readAhead
+        .readManifest(view.head(), cursor.getManifestNumber())
+        .thenApply(ReadAhead::groupByEpoch)
         .thenCompose(chunks -> {
           List<Long> epochs =
               chunks.keySet().stream().filter(epoch -> epoch >= cursor.getEpoch()).toList();
@@ -212,7 +219,7 @@ final class PageReader {
   private CompletableFuture<EpochSelection> selectChanges(
       List<ChunkId> chunks, Predicate<LogRecord> isInSnapshot) {
     var selection = new EpochSelection(MAX_PAGE_BYTES - pageBytes);
-    var readLimiter = new WeightedSemaphore(MAX_CONCURRENT_CHUNKS);
+    var readLimiter = new WeightedSemaphore(MAX_CHUNK_BYTES);
     var selectionLock = new WeightedSemaphore(1);
     Function<List<LogRecord>, CompletableFuture<EpochSelection>> addChunk =
         records ->
@@ -221,7 +228,8 @@ final class PageReader {
     return Futures.runAll(
             chunks,
             chunk ->
-                readLimiter.submit(1, () -> view.store().readChunk(chunk).thenCompose(addChunk)))
+                readLimiter.submit(
+                    chunk.getChangeBytes(), () -> readAhead.readChunk(chunk).thenCompose(addChunk)))
         .thenApply(_ -> selection);
   }
 

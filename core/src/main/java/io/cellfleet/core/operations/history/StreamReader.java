@@ -58,7 +58,7 @@ record StreamReader(HistoryStore store, LeaseStore leases, LayerStore layers) {
       List<StreamPosition> known, boolean begun) {
     Set<String> incarnations = Set.copyOf(Lists.transform(known, StreamPosition::getIncarnation));
     return leases
-        .listIncarnations(HistoryStore.METADATA_PRIORITY)
+        .listIncarnations(HistoryStore.PRIORITY)
         .thenCompose(members ->
             Futures.flatMapAll(
                     members.stream().filter(member -> !incarnations.contains(member)).toList(),
@@ -150,9 +150,7 @@ record StreamReader(HistoryStore store, LeaseStore leases, LayerStore layers) {
   }
 
   private CompletableFuture<Lease> readLease(String incarnation) {
-    return leases
-        .readLease(incarnation, HistoryStore.METADATA_PRIORITY)
-        .thenApply(Versioned::value);
+    return leases.readLease(incarnation, HistoryStore.PRIORITY).thenApply(Versioned::value);
   }
 
   private static StalledException createGapException(Lease lease) {

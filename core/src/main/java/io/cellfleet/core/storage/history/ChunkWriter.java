@@ -42,7 +42,9 @@ public record ChunkWriter(HistoryStore store, LayerStore layers, String incarnat
         .scope()
         .compute(() -> partitionRecords(progress.getChunkCount(), records))
         .thenCompose(chunks ->
-            Futures.runAll(chunks, chunk -> limiter.submit(chunk.bytes(), () -> writeChunk(chunk)))
+            Futures.runAll(
+                    chunks,
+                    chunk -> limiter.submit(chunk.id().getChangeBytes(), () -> writeChunk(chunk)))
                 .thenApply(_ ->
                     progress.toBuilder()
                         .setChunkCount(progress.getChunkCount() + chunks.size())
@@ -50,7 +52,7 @@ public record ChunkWriter(HistoryStore store, LayerStore layers, String incarnat
                         .build()));
   }
 
-  private record Chunk(ChunkId id, List<LogRecord> records, long bytes) {}
+  private record Chunk(ChunkId id, List<LogRecord> records) {}
 
   private List<Chunk> partitionRecords(long firstIndex, List<LogRecord> records) {
     List<Chunk> chunks = new ArrayList<>();
@@ -63,8 +65,9 @@ public record ChunkWriter(HistoryStore store, LayerStore layers, String incarnat
                     .setEpoch(epoch)
                     .setIncarnation(incarnation)
                     .setIndex(firstIndex + chunks.size())
+                    .setChangeBytes(Math.toIntExact(LogRecords.sumChangeBytes(batch)))
                     .build();
-            chunks.add(new Chunk(id, batch, LogRecords.sumChangeBytes(batch)));
+            chunks.add(new Chunk(id, batch));
           }
         });
     return chunks;

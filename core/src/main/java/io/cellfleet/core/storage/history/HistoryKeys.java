@@ -15,7 +15,14 @@ public record HistoryKeys(long historyId) {
   private static final HexFormat HEX = HexFormat.of();
   private static final int NUMBER_DIGITS = 12;
   private static final Pattern CHUNK_NAME =
-      Pattern.compile("([0-9a-f]{12})-([0-9a-f]{16})-([0-9a-f]{12})");
+      Pattern.compile("([0-9a-f]{12})-([0-9a-f]{16})-([0-9a-f]{12})-([0-9a-f]{8})");
+  private static final Pattern ANY_KEY =
+      Pattern.compile(PREFIX + "[0-9a-f]{16}/(head|(chunks|manifests|snapshots)/[0-9a-f]{12}.*)");
+
+  /** Returns false for an object under {@link #PREFIX} that no node has written. */
+  public static boolean isHistoryKey(String key) {
+    return ANY_KEY.matcher(key).matches();
+  }
 
   public String getPrefix() {
     return PREFIX + HEX.toHexDigits(historyId) + "/";
@@ -47,7 +54,9 @@ public record HistoryKeys(long historyId) {
         + "-"
         + chunk.getIncarnation()
         + "-"
-        + formatNumber(chunk.getIndex());
+        + formatNumber(chunk.getIndex())
+        + "-"
+        + HEX.toHexDigits(chunk.getChangeBytes());
   }
 
   /** {@code key} has the prefix of {@link #getChunkPrefix}. */
@@ -59,6 +68,7 @@ public record HistoryKeys(long historyId) {
                 .setEpoch(HexFormat.fromHexDigitsToLong(matcher.group(1)))
                 .setIncarnation(matcher.group(2))
                 .setIndex(HexFormat.fromHexDigitsToLong(matcher.group(3)))
+                .setChangeBytes(HexFormat.fromHexDigits(matcher.group(4)))
                 .build())
         : Optional.empty();
   }

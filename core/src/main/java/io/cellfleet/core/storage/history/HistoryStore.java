@@ -28,17 +28,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the objects of one history. Large ones are encoded off the event loop. */
 public record HistoryStore(TaskScope scope, Bucket bucket, HistoryKeys keys) {
-  /** For the small requests that the feed's delay depends on. */
-  public static final Priority METADATA_PRIORITY = Priority.DISCOVERY;
-
-  private static final Priority DATA_PRIORITY = Priority.CHECKPOINT;
+  /** For all reads, and for the small writes that the feed's delay depends on. */
+  public static final Priority PRIORITY = Priority.DISCOVERY;
 
   public HistoryStore(TaskScope scope, Bucket bucket, long historyId) {
     this(scope, bucket, new HistoryKeys(historyId));
   }
 
   public CompletableFuture<Optional<Versioned<HistoryHead>>> findHead() {
-    return bucket.find(keys.getHeadKey(), HistoryHead.parser(), METADATA_PRIORITY);
+    return bucket.find(keys.getHeadKey(), HistoryHead.parser(), PRIORITY);
   }
 
   /** Returns an empty head if the history has not begun, and fails if its head has been lost. */
@@ -51,11 +49,11 @@ public record HistoryStore(TaskScope scope, Bucket bucket, HistoryKeys keys) {
   private CompletableFuture<HistoryHead> confirmMissingHead() {
     return Futures.mapAll(
             List.of(keys.getManifestPrefix(), keys.getSnapshotPrefix()),
-            prefix -> bucket.containsPrefix(prefix, METADATA_PRIORITY))
+            prefix -> bucket.containsPrefix(prefix, PRIORITY))
         .thenCompose(found ->
             found.contains(true)
                 ? bucket
-                    .read(keys.getHeadKey(), HistoryHead.parser(), METADATA_PRIORITY)
+                    .read(keys.getHeadKey(), HistoryHead.parser(), PRIORITY)
                     .thenApply(Versioned::value)
                 : completedFuture(HistoryHead.getDefaultInstance()));
   }
@@ -68,14 +66,14 @@ public record HistoryStore(TaskScope scope, Bucket bucket, HistoryKeys keys) {
         expectedEtag,
         head.setWriteId(scope.getRandom().nextLong()).build(),
         HistoryHead.parser(),
-        METADATA_PRIORITY);
+        PRIORITY);
   }
 
   /** Stores the latest manifest of a head, before a later head replaces it. Idempotent. */
   public CompletableFuture<Void> writeManifest(HistoryManifest manifest) {
     String key = keys.getManifestKey(manifest.getNumber());
     return bucket
-        .compareAndSet(key, null, manifest, HistoryManifest.parser(), METADATA_PRIORITY)
+        .compareAndSet(key, null, manifest, HistoryManifest.parser(), PRIORITY)
         .thenAccept(result -> {
           if (result instanceof CasResult.Conflict<HistoryManifest>) {
             throw new CorruptObjectException(
@@ -108,12 +106,12 @@ public record HistoryStore(TaskScope scope, Bucket bucket, HistoryKeys keys) {
   public CompletableFuture<Void> writeObject(String key, MessageLite message) {
     return scope
         .compute(() -> Frames.encode(key, message))
-        .thenCompose(frame -> bucket.createUnique(key, frame, DATA_PRIORITY));
+        .thenCompose(frame -> bucket.createUnique(key, frame, Priority.CHECKPOINT));
   }
 
   <T> CompletableFuture<T> readObject(String key, Parser<T> parser) {
     return bucket
-        .readBytes(key, DATA_PRIORITY)
+        .readBytes(key, PRIORITY)
         .thenCompose(frame -> scope.compute(() -> Frames.decode(key, frame, parser)));
   }
 }

@@ -118,7 +118,7 @@ class ChangeFeedTest {
         request -> {
           StoreResult result = environment.store.applyRequest(request);
           listKeys("/chunks/").stream()
-              .filter(key -> key.endsWith("-000000000000"))
+              .filter(key -> key.contains("-000000000000-"))
               .forEach(environment.store.objects::remove);
           return result;
         };
@@ -165,9 +165,10 @@ class ChangeFeedTest {
     position = new FeedPosition.Snapshot("", "");
     assertThat(readChanges()).hasSize(1);
 
+    environment.store.putObject("history/notes.txt", ByteString.EMPTY);
     setRetention(Duration.ZERO);
     fleet.runSeconds(120);
-    assertThat(listKeys(HistoryKeys.PREFIX)).isEmpty();
+    assertThat(listKeys(HistoryKeys.PREFIX)).containsExactly("history/notes.txt");
   }
 
   @Test
