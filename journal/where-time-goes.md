@@ -73,3 +73,11 @@ So the deploy is 2.6 times its limit, and the write p99.9 is 4.3 times its own.
   `overloaded`. Ownership was still changing 60 s after it. Neither happened in the deploy. I have no such count for 60a4fa4.
 - Nodes reduced their capacity weight as slow 19 times, which moved 333 shards.
 - After SIGKILL to all 60 nodes, without load, all were ready again after 18 s.
+
+## After paired commits and logged handoffs
+
+### The question
+
+On one machine, `tenth` now meets its latency targets, but its one writer uploads 7 MB/s and serves 6 clients. `rumbold`'s must upload
+about 70 MB/s, send 750 GETs a second, and answer a barrier and a batch separately for 60 clients. The first table showed that writer's
+store stage 40% above the simulation, and 32 cores cannot run the fleet without distorting it. Does one writer carry that load, and should it own shards?
