@@ -29,6 +29,7 @@ class SimulationTest {
     "MESSAGING, 20",
     "SUBSCRIPTIONS, 8",
     "RESTORE, 12",
+    "HISTORY, 6",
     "CHECKOUT, 12"
   })
   void keepsEveryInvariant(Mode mode, int seedCount) {
