@@ -201,7 +201,8 @@ public final class DeletionQueue {
               MIN_BATCH_SIZE,
               Bucket.DELETE_BATCH_SIZE);
     }
-    return Duration.ofNanos((long) Math.min(PERIOD.toNanos(), batchSize * 1e9 / keysPerSecond));
+    return Duration.ofNanos(
+        (long) Math.min((double) PERIOD.toNanos(), batchSize * 1e9 / keysPerSecond));
   }
 
   private int getBacklogSize() {
