@@ -79,8 +79,9 @@ public final class OrphanScanner implements RouteRepair {
   private static final Duration PEER_JOIN_TIMEOUT = Duration.ofSeconds(4);
 
   /**
-   * While more recoveries than this are pending, a record of unknown owner probably names one of
-   * those incarnations, and would have to be read again after its recovery.
+   * While more recoveries are pending than this, and than a tenth of the peers, a record of unknown
+   * owner probably names one of those incarnations, and would have to be read again after its
+   * recovery.
    */
   private static final int MAX_PENDING_RECOVERIES = 8;
 
@@ -216,7 +217,8 @@ public final class OrphanScanner implements RouteRepair {
     }
     awaitsRecoveries =
         !scope.hasElapsed(startNanos, RECOVERY_TIMEOUT)
-            && detector.countPendingRecoveries() > MAX_PENDING_RECOVERIES;
+            && detector.countPendingRecoveries()
+                > Math.max(MAX_PENDING_RECOVERIES, membership.getMembers().size() / 10);
     resolveDueOrphans(/* requested= */ true);
     resolveDueOrphans(/* requested= */ false);
   }

@@ -1,10 +1,12 @@
 package io.cellfleet.core.cluster.membership;
 
 import static io.cellfleet.core.testing.TestFleet.buildCommand;
+import static io.cellfleet.core.testing.TestFleet.buildQuery;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
@@ -74,6 +76,25 @@ class BrokenLinkTest {
 
     assertCommandIsAppliedWithinOneSecond(1);
     assertCommandIsAppliedWithinOneSecond(2);
+  }
+
+  @Test
+  void reportsUnknownOutcomeIfRelaysLoseEveryResponse() {
+    breakLink(
+        entry, owner, () -> environment.loop.compute(() -> new PeerResult.NotSent("no route")));
+    for (TestNode relay : nodes.subList(2, nodes.size())) {
+      relay.transport =
+          (address, request) ->
+              fleet
+                  .deliverCall(address, request)
+                  .thenApply(result ->
+                      request.hasForward() ? new PeerResult.Indeterminate("reset") : result);
+    }
+
+    CellResponse response = entry.sendRequest(buildCommand(id));
+
+    assertThat(response.getError().getKind()).isEqualTo(ErrorKind.OUTCOME_UNKNOWN);
+    assertThat(owner.sendRequest(buildQuery(id)).getReply().getVersion()).isEqualTo(1);
   }
 
   @Test

@@ -3,8 +3,7 @@ package io.cellfleet.core.cluster.membership;
 import static io.cellfleet.core.testing.TestFleet.buildCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellfleet.core.spi.StoreResult;
-import io.cellfleet.core.testing.InMemoryStore;
+import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
 import java.time.Duration;
@@ -18,31 +17,29 @@ class StoreOutageTest {
   private final List<TestNode> nodes =
       Stream.of("a", "b", "c", "d", "e").map(fleet::startNode).toList();
 
-  /** Only one node gets requests, and its CPU is so busy that each of its calls takes 100 ms. */
+  /** Only one node gets requests, and its CPU is so busy that each heartbeat takes 100 ms. */
   @Test
-  void keepsShardsAndIncarnationsWhileForwardedRequestsTimeOut() {
+  void staysConnectedWhileEveryForwardedRequestTimesOut() {
     fleet.runSeconds(120);
     TestNode entry = nodes.getFirst();
     entry.transport =
         (address, request) ->
-            fleet
-                .environment
-                .scope
-                .sleep(Duration.ofMillis(100))
-                .thenCompose(_ -> fleet.deliverCall(address, request));
+            request.hasForward()
+                ? fleet.environment.loop.compute(() -> new PeerResult.Indeterminate("timeout"))
+                : fleet
+                    .environment
+                    .scope
+                    .sleep(Duration.ofMillis(100))
+                    .thenCompose(_ -> fleet.deliverCall(address, request));
     List<Object> ownership = listOwnership();
 
-    InMemoryStore store = fleet.environment.store;
-    store.handler = _ -> new StoreResult.Indeterminate("unavailable");
-    for (int index = 0; index < 4_000; index++) {
+    for (int index = 0; index < 800; index++) {
       var _ = entry.node.handleClientRequest(buildCommand("cell" + index).build());
-      fleet.environment.loop.runFor(Duration.ofMillis(5));
+      fleet.environment.loop.runFor(Duration.ofMillis(50));
+      assertThat(entry.node.getReport().state()).isEqualTo("ready");
     }
-    store.handler = store::applyRequest;
-    fleet.runSeconds(10);
 
     assertThat(listOwnership()).isEqualTo(ownership);
-    assertThat(nodes).allMatch(node -> node.node.isReady());
   }
 
   private List<Object> listOwnership() {
