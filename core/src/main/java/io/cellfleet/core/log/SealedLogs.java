@@ -113,6 +113,11 @@ public final class SealedLogs {
   }
 
   public LogSealer createSealer(LogDescriptor log) {
-    return new LogSealer(bucket, leases, log, Priority.RECOVERY, readLimiter);
+    return new LogSealer(
+        bucket,
+        leases,
+        log,
+        log.getNumber() > 0 ? Priority.SHARED_LOG_RECOVERY : Priority.RECOVERY,
+        readLimiter);
   }
 }

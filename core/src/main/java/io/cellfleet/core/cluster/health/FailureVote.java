@@ -40,7 +40,8 @@ public final class FailureVote {
     this.membership = membership;
     this.observer = observer;
     membership.addFenceListener(member -> {
-      if (member.isProven()) {
+      // The fence of a process that is gone cannot be wrong.
+      if (member.isProven() && !member.isGone()) {
         fenceNanos.put(member.getLease().getNodeId(), scope.readNanos());
       }
     });

@@ -5,19 +5,21 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.cellfleet.core.base.async.CoalescingTask;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.async.WeightedSemaphore;
 import io.cellfleet.core.proto.LeaseList;
 import io.cellfleet.core.proto.LeaseQuery;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.Priority;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Learns the leases of a fleet that this node joins, and those of the nodes that join later.
@@ -46,6 +48,9 @@ public final class FleetDiscovery {
    */
   private static final Duration FIRST_ANSWER_TIMEOUT = Duration.ofMillis(400);
 
+  /** Leaves part of {@link Priority#OWNERSHIP} to the small queries, for which a call waits. */
+  private static final int MAX_BULK_READ_COUNT = 48;
+
   private static final Duration LOOKUP_INTERVAL = Duration.ofMillis(50);
 
   private final TaskScope scope;
@@ -54,6 +59,8 @@ public final class FleetDiscovery {
   private final PeerClient peers;
   private final StatusExchange statuses;
   private final CoalescingTask lookupTask;
+  private final WeightedSemaphore bulkLimiter = new WeightedSemaphore(MAX_BULK_READ_COUNT);
+  private final Map<String, CompletableFuture<Void>> bulkReads = new HashMap<>();
 
   /** The unknown callers for the next query of the directory, whose end completes the future. */
   private Set<String> pendingCallers = new LinkedHashSet<>();
@@ -96,10 +103,23 @@ public final class FleetDiscovery {
         ? completedFuture(findLeases(query).build())
         : scope
             .limitWait(
-                Futures.runAll(unknown, this::readForPeer).thenApply(_ -> true),
+                Futures.runAll(
+                        unknown,
+                        unknown.size() > MAX_BULK_READ_COUNT ? this::readInBulk : this::readForPeer)
+                    .thenApply(_ -> true),
                 READ_TIMEOUT,
                 false)
             .thenApply(complete -> findLeases(query).setIncomplete(!complete).build());
+  }
+
+  private CompletableFuture<Void> readInBulk(String incarnation) {
+    CompletableFuture<Void> read = bulkReads.get(incarnation);
+    if (read == null) {
+      read = bulkLimiter.submit(1, () -> readForPeer(incarnation));
+      bulkReads.put(incarnation, read);
+      scope.spawn(read.thenRun(() -> bulkReads.keySet().remove(incarnation)));
+    }
+    return read;
   }
 
   private CompletableFuture<Void> readForPeer(String incarnation) {
@@ -139,7 +159,7 @@ public final class FleetDiscovery {
     List<String> first = unknown.subList(0, readCount);
     List<String> remaining = unknown.subList(readCount, unknown.size());
     return Futures.runAll(first, membership::discoverIncarnation)
-        .thenCompose(_ -> contactCandidates(first))
+        .thenCompose(_ -> findDirectory().isPresent() ? completedFuture(null) : contactCandidates())
         .thenCompose(_ -> queryDirectory(this::findDirectory, remaining))
         .thenCompose(_ ->
             runRound(
@@ -148,16 +168,14 @@ public final class FleetDiscovery {
   }
 
   /**
-   * Proves this node to the members among the sorted {@code incarnations}. Completes when the
-   * lowest one that runs has answered, or soon after any has, since a lost machine stays silent.
+   * Proves this node to the members that may be running. Completes when the lowest one that runs
+   * has answered, or soon after any has, since a lost machine stays silent.
    */
-  private CompletableFuture<Void> contactCandidates(List<String> incarnations) {
+  private CompletableFuture<Void> contactCandidates() {
     var contacted = new CompletableFuture<Void>();
     CompletableFuture<Void> lowerExchanges = completedFuture(null);
     List<Member> candidates =
-        incarnations.stream()
-            .flatMap(incarnation -> Stream.ofNullable(membership.findMember(incarnation)))
-            .toList();
+        membership.streamByIncarnation().filter(member -> !member.isGone()).toList();
     for (Member member : candidates) {
       CompletableFuture<Void> exchange = statuses.exchangeWith(member);
       scope.spawn(

@@ -41,6 +41,9 @@ final class LinkMonitor {
   /** Most peers that fail are fenced within this time, and then need no relay. */
   private static final Duration RELAY_SEARCH_INTERVAL = Duration.ofSeconds(1);
 
+  /** If more links than this have failed, refused connections mean crashes and not a firewall. */
+  private static final int MAX_REFUSING_LINK_COUNT = 16;
+
   private static final int RELAY_CANDIDATE_COUNT = 8;
   private static final int RELAY_ATTEMPT_COUNT = 2;
 
@@ -169,6 +172,7 @@ final class LinkMonitor {
     if (member.isResponsive()) {
       repair.searchNanos = 0;
     } else if (!member.foreign
+        && !(member.isGone() && repairs.size() > MAX_REFUSING_LINK_COUNT)
         && scope.hasElapsed(repair.searchNanos, membership.scaleInterval(RELAY_SEARCH_INTERVAL))) {
       repair.searchNanos = scope.readNanos();
       selectRelays(member).forEach(relay -> tryRelay(member, relay));

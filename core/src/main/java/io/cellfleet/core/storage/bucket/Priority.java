@@ -12,6 +12,10 @@ public enum Priority {
    */
   OWNERSHIP(false, 64),
 
+  /**
+   * Sealing and reading a shared log. One node does that, and all of its clients' recoveries wait.
+   */
+  SHARED_LOG_RECOVERY(false, 192),
   /** The bulk of a recovery. */
   RECOVERY(true, 192),
   /** The leases of peers that are not yet known. */
