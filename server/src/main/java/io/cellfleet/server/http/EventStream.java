@@ -101,7 +101,10 @@ final class EventStream {
   /** Closes the connection without waiting for a slow reader, which must not delay the stop. */
   void endForStop() {
     endStream(ConnectionProblems.NODE_STOPPING);
-    channel.close();
+    if (channel.isOpen()) {
+      // Bypasses a TLS handler, which would wait until it has sent its close_notify.
+      channel.pipeline().firstContext().close();
+    }
   }
 
   private void endIfUnauthorized() {

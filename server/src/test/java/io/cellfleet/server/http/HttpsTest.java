@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.server.eventloop.ConnectionLimits;
 import io.cellfleet.server.testing.RawHttpClient;
 import io.cellfleet.server.testing.TestCertificates;
@@ -65,6 +67,20 @@ final class HttpsTest extends HttpServerFixture {
       assertThat(client.sendRequest(COMMAND, "{}").readResponse().body()).isEqualTo("{}");
       assertThat(client.sendRequest(COMMAND, body, "Connection: close").readResponse().body())
           .isEqualTo(body);
+      assertThat(client.isClosedByServer()).isTrue();
+    }
+  }
+
+  @Test
+  void sendsEventsAndEndsStreamWhenStopping() throws Exception {
+    node.firstResult = CellReply.newBuilder().setBody(ByteString.copyFromUtf8("{}")).build();
+    try (RawHttpClient client = openTlsConnection(original)) {
+      client
+          .sendRequest("GET /v1/cells/cart/c1/get", "", "Accept: text/event-stream")
+          .readResponse();
+      assertThat(client.readEvent()).isEqualTo("id: 0\ndata: {}");
+      stopServer().get();
+      assertThat(client.readEvent()).contains("node_stopping");
       assertThat(client.isClosedByServer()).isTrue();
     }
   }

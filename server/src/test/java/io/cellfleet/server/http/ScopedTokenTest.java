@@ -26,6 +26,7 @@ import io.cellfleet.core.cell.execution.CellErrors;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.ClusterVersionStatus;
 import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.server.eventloop.ConnectionLimits;
 import io.cellfleet.server.testing.RawHttpClient;
 import io.cellfleet.server.testing.RawHttpClient.Response;
 import io.cellfleet.server.testing.TestConfigs;
@@ -33,6 +34,7 @@ import io.cellfleet.server.token.TokenVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -289,6 +291,27 @@ final class ScopedTokenTest extends EventStreamFixture {
     first.close();
     awaitSubscriberCount(31);
     assertThat(fetchWithToken(QUERY, token).status()).isEqualTo(200);
+  }
+
+  @Test
+  void replacesNoIdleConnectionOfApiTokenAtConnectionLimit() throws IOException {
+    Duration timeout = Duration.ofMinutes(5);
+    var connections = new ConnectionLimits(() -> 100, () -> 2);
+    startServer(
+        new HttpLimits(1 << 20, 10, 1 << 20, timeout, timeout, timeout, timeout, connections),
+        new BearerToken("eyApiToken"),
+        new BrowserApi.Settings(verifier, CorsPolicy.NONE, 100));
+    // The two I/O loops take connections in turn.
+    List<RawHttpClient> apiClients = List.of(openConnection(), openConnection());
+    for (RawHttpClient client : apiClients) {
+      client.sendRequest(QUERY, "", API_TOKEN).readResponse();
+    }
+
+    assertProblem(fetchWithToken(QUERY, token), 429, "overloaded");
+
+    for (RawHttpClient client : apiClients) {
+      assertThat(client.sendRequest(QUERY, "", API_TOKEN).readResponse().status()).isEqualTo(200);
+    }
   }
 
   @Test
