@@ -95,10 +95,8 @@ class VirtualThreadTaskExecutorTest {
 
   private TaskResult runAttempt(String method) {
     TaskExecutor.Permit permit = tryAcquirePermit(method).orElseThrow();
-    return CompletableFuture.supplyAsync(
-            () -> permit.runAttempt("id", StoredTask.getDefaultInstance(), Duration.ofMillis(1)),
-            loop)
-        .thenCompose(result -> result)
+    return CompletableFuture.completedFuture(StoredTask.getDefaultInstance())
+        .thenComposeAsync(task -> permit.runAttempt("id", task, Duration.ofMillis(1)), loop)
         .join();
   }
 }

@@ -183,24 +183,22 @@ public final class Simulation {
     if (mode == Scenario.Mode.SUBSCRIPTIONS) {
       clients.startSubscriptions();
     }
-    if (mode == Scenario.Mode.MESSAGING) {
-      runMessagingPhases();
-    } else if (mode == Scenario.Mode.HISTORY) {
-      runHistoryPhases();
-    } else if (mode == Scenario.Mode.RESTORE) {
-      runRestorePhases();
-    } else if (mode == Scenario.Mode.CHECKOUT) {
-      runCheckoutPhases();
-    } else {
-      // In a long run, replies expire while the faults go on.
-      long endNanos =
-          world.random().drawChoice(Choice.LONG_RUN, 0.15)
-              ? world.queue().getNowNanos() + 6 * Nanos.MINUTE
-              : 0;
-      do {
-        runActions();
-      } while (world.queue().getNowNanos() < endNanos);
-      checkConvergence();
+    switch (mode) {
+      case MESSAGING -> runMessagingPhases();
+      case HISTORY -> runHistoryPhases();
+      case RESTORE -> runRestorePhases();
+      case CHECKOUT -> runCheckoutPhases();
+      default -> {
+        // In a long run, replies expire while the faults go on.
+        long endNanos =
+            world.random().drawChoice(Choice.LONG_RUN, 0.15)
+                ? world.queue().getNowNanos() + 6 * Nanos.MINUTE
+                : 0;
+        do {
+          runActions();
+        } while (world.queue().getNowNanos() < endNanos);
+        checkConvergence();
+      }
     }
     checkDurability();
   }
