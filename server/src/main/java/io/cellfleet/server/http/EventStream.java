@@ -35,7 +35,7 @@ final class EventStream {
   private final Channel channel;
   private final Executor ioExecutor;
   private final EventStreamRoute route;
-  private final EventStreams.LoopStreams loopStreams;
+  private final LoopStreams loopStreams;
   private final UnaryOperator<FullHttpResponse> responseFilter;
   private final RequestLabels labels;
   private final long startNanos;
@@ -43,6 +43,7 @@ final class EventStream {
 
   private @Nullable SharedEvent waitingEvent;
   private boolean hasSentHead;
+  private boolean isQueued;
   private boolean isWriting;
   private boolean hasEnded;
   private long lastWriteNanos = System.nanoTime();
@@ -114,16 +115,17 @@ final class EventStream {
   }
 
   private void sendResult(CellReply result) {
-    endIfUnauthorized();
-    if (hasEnded) {
-      return;
+    if (!hasEnded) {
+      replaceWaitingEvent(loopStreams.encodeResult(result, channel.alloc()));
+      queueIfWritable();
     }
-    if (!hasSentHead) {
-      hasSentHead = true;
-      channel.write(encodeResponse(EventEncoder.createHead()));
+  }
+
+  private void queueIfWritable() {
+    if (waitingEvent != null && !isWriting && !isQueued) {
+      isQueued = true;
+      loopStreams.queueWrite(this);
     }
-    replaceWaitingEvent(loopStreams.encodeResult(result, channel.alloc()));
-    writeWaitingEvent();
   }
 
   private void replaceWaitingEvent(@Nullable SharedEvent event) {
@@ -133,9 +135,16 @@ final class EventStream {
     waitingEvent = event;
   }
 
-  private void writeWaitingEvent() {
+  /** Called once for each {@link LoopStreams#queueWrite}. */
+  void writeWaitingEvent() {
+    isQueued = false;
+    endIfUnauthorized();
     SharedEvent event = waitingEvent;
     if (event != null && !isWriting) {
+      if (!hasSentHead) {
+        hasSentHead = true;
+        channel.write(encodeResponse(EventEncoder.createHead()));
+      }
       waitingEvent = null;
       writeEvent(event.createView(), event::release);
     }
@@ -153,7 +162,7 @@ final class EventStream {
       completionListener.run();
       isWriting = false;
       if (write.isSuccess()) {
-        writeWaitingEvent();
+        queueIfWritable();
       } else {
         channel.close();
       }

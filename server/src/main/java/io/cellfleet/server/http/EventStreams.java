@@ -1,25 +1,19 @@
 package io.cellfleet.server.http;
 
 import io.cellfleet.core.Node;
-import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.spi.memory.MemoryPlan;
 import io.cellfleet.core.spi.memory.MemoryPool;
 import io.cellfleet.core.spi.memory.MemoryShare;
 import io.cellfleet.server.eventloop.NodeEventLoop;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The event streams of a listener: their limits, their timers, and their end when the node stops.
@@ -33,7 +27,6 @@ public final class EventStreams {
   /** The heap that a stream's connection and subscription occupy. */
   static final int STREAM_BYTES = 2 << 10;
 
-  private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(1);
   private static final Duration STOP_PERIOD_PER_STREAM = Duration.ofMillis(1);
   private static final Duration MAX_STOP_PERIOD = Duration.ofSeconds(10);
 
@@ -98,40 +91,6 @@ public final class EventStreams {
   }
 
   LoopStreams getLoopStreams(EventLoop ioLoop) {
-    return streamsByLoop.computeIfAbsent(
-        ioLoop,
-        _ -> {
-          var created = new LoopStreams();
-          NodeEventLoop.scheduleRepeating(ioLoop, SWEEP_INTERVAL, created::sweepStreams);
-          return created;
-        });
-  }
-
-  /** The streams of one I/O loop, which owns the instance. */
-  final class LoopStreams {
-    final Set<EventStream> streams = new LinkedHashSet<>();
-
-    /** The core passes a result to all subscribers of its query in succession. */
-    private @Nullable SharedEvent latestEvent;
-
-    /** Returns a reference that the caller must release. */
-    @SuppressWarnings("ReferenceEquality") // Comparing the bodies would cost as much as encoding.
-    SharedEvent encodeResult(CellReply result, ByteBufAllocator allocator) {
-      SharedEvent event = latestEvent;
-      if (event == null || event.result != result) {
-        if (event != null) {
-          event.release();
-        }
-        event = new SharedEvent(result, allocator, memory);
-        latestEvent = event;
-      }
-      event.retain();
-      return event;
-    }
-
-    private void sweepStreams() {
-      long nowNanos = System.nanoTime();
-      List.copyOf(streams).forEach(stream -> stream.checkTimeouts(nowNanos));
-    }
+    return streamsByLoop.computeIfAbsent(ioLoop, _ -> new LoopStreams(ioLoop, memory));
   }
 }
