@@ -25,7 +25,10 @@ replaced by something with fewer rules. The rejected options were reasoned about
 
 A handoff that is not logged, and a release, put uncommitted changes into the ownership record. With history on they first wait for that commit. That is the only change to the protocol's timing.
 
-`spec/history.pml` has 235,510 states, and each of its ten variants fails. It was written before the code, and found nothing wrong in the design.
+`spec/history.pml` has 235,510 states, and each of its ten variants fails. It found nothing wrong in the design.
+
+The simulator detects seven of ten removed rules within three seeds. The other three need a crash or a stop within a second of a slow PUT, and 16 seeds found one of them once.
+`ChangeFeedTest` forces those orders instead, and each of the three tests fails without its rule.
 
 ## What went wrong
 

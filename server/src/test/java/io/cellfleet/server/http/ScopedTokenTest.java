@@ -125,6 +125,7 @@ final class ScopedTokenTest extends EventStreamFixture {
         "GET /v1/ping",
         "GET /v1/routes",
         "GET /v1/openapi.json",
+        "GET /v1/changes?start=snapshot",
         "GET /v1/status"
       })
   void refusesEverythingOutsideItsGrants(String target) throws IOException {

@@ -38,6 +38,9 @@ final class ScaleOptions {
       description = "Start with the retired leases and seals of this many daily deploys.")
   int historyDays;
 
+  @Option(names = "--retain-changes", description = "Turn the history of the change feed on.")
+  boolean retainsChanges;
+
   @Option(
       names = "--shard-depth",
       description = "Start with 2^DEPTH released shards, which saves the time of their splits.",

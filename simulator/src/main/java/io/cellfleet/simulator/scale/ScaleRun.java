@@ -47,6 +47,9 @@ final class ScaleRun {
             options.storePercent, controller, random.split(), () -> measurements, ownership);
     store.addRetiredIncarnations(options.historyDays * options.nodeCount);
     store.addReleasedShards(options.shardDepth);
+    if (options.retainsChanges) {
+      store.enableHistory();
+    }
     fleet = new MeteredFleet(options, system, random.split(), store, () -> measurements);
     load = new CounterLoad(options, controller, random.split(), fleet, () -> measurements);
   }

@@ -1,6 +1,7 @@
 package io.cellfleet.simulator.scale;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.FleetSettings;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.OwnershipRecord;
@@ -10,8 +11,10 @@ import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.storage.bucket.Frames;
+import io.cellfleet.core.storage.history.HistorySettings;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
+import io.cellfleet.core.storage.settings.SettingsStore;
 import io.cellfleet.simulator.environment.Bucket;
 import io.cellfleet.simulator.environment.Nanos;
 import java.util.HexFormat;
@@ -92,6 +95,16 @@ final class ThrottledStore {
       bucket.applyRequest(new StoreRequest.Create(key, body));
       ownership.observeWrite(key, body);
     }
+  }
+
+  void enableHistory() {
+    FleetSettings settings =
+        FleetSettings.newBuilder()
+            .setHistoryId(1)
+            .setHistoryRetentionSeconds(HistorySettings.MIN_RETENTION.toSeconds())
+            .build();
+    bucket.applyRequest(
+        new StoreRequest.Create(SettingsStore.KEY, Frames.encode(SettingsStore.KEY, settings)));
   }
 
   /** Called on the thread of {@code client}, on which {@code callback} runs too. */

@@ -100,6 +100,43 @@ class ChangeFeedTest {
   }
 
   @Test
+  void retiresOnlyAfterLastChunkIsWritten() {
+    TestNode node = startWithHistory(Duration.ofHours(6));
+    delayCreates(node, "/chunks/", Duration.ofSeconds(10));
+    writeCell(node, "cell", 1);
+    node.stop();
+
+    assertThat(readVersionsAfterNextWrite()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void recoversCheckpointedChangeThatIsInNoChunk() {
+    TestNode node = startWithHistory(Duration.ofHours(6));
+    delayCreates(node, "/chunks/", Duration.ofHours(1));
+    writeCell(node, "cell", 1);
+    fleet.runSeconds(60);
+    node.kill();
+
+    assertThat(readVersionsAfterNextWrite()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void releasesNoChangeThatCrashKeepsOutOfLog() {
+    TestNode node = startWithHistory(Duration.ofHours(6));
+    writeCell(node, "cell", 1);
+    node.delayStoreRequests(
+        Duration.ofHours(1),
+        request -> request.toString().contains("logs/") || request.toString().contains("marks/"));
+    var _ = node.node.handleClientRequest(buildWrite("cell", 2).build());
+    environment.loop.runFor(Duration.ofMillis(100));
+    var _ = node.node.drain();
+    fleet.runSeconds(5);
+    node.kill();
+
+    assertThat(readVersionsAfterNextWrite()).containsExactly(1L, 2L);
+  }
+
+  @Test
   void reportsMissingChunkAndContinuesAfterItsRepair() {
     writeCell(startWithHistory(Duration.ofHours(6)), "cell", 1);
     fleet.runSeconds(5);
@@ -199,6 +236,21 @@ class ChangeFeedTest {
     assertThatThrownBy(() -> readCut(before.plusSeconds(10)))
         .hasStackTraceContaining("A restore was running");
     assertThat(readCut(before.plusSeconds(25))).isNotEmpty();
+  }
+
+  private static void delayCreates(TestNode node, String keyPart, Duration delay) {
+    node.delayStoreRequests(
+        delay,
+        request -> request instanceof StoreRequest.Create create && create.key().contains(keyPart));
+  }
+
+  /** Writes the only cell again on a new node, and returns the cell's versions in the feed. */
+  private List<Long> readVersionsAfterNextWrite() {
+    TestNode successor = fleet.startNode("successor");
+    fleet.runSeconds(10);
+    writeCell(successor, "cell", 1);
+    fleet.runSeconds(10);
+    return readChanges().stream().map(FeedChange::version).toList();
   }
 
   private void putRestoreRecord(RestoreRecord.Builder record) {
