@@ -2,8 +2,12 @@ package io.cellfleet.cli;
 
 import io.cellfleet.cli.logging.Logging;
 import io.cellfleet.server.eventloop.FatalErrors;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
@@ -64,8 +68,10 @@ public final class Termination {
 
   /** Runs {@code command}, flushes the log and exits with the code that it returned. */
   public static void runAndExit(IntSupplier command) {
+    Thread stdinMonitor =
+        Thread.ofPlatform().daemon().name("stdin-monitor").unstarted(Termination::haltAtStdinEof);
     if ("1".equals(System.getenv(EXIT_ON_STDIN_EOF))) {
-      Thread.ofPlatform().daemon().name("stdin-monitor").start(Termination::haltAtStdinEof);
+      stdinMonitor.start();
     }
     int exitCode = ExitCode.SOFTWARE;
     try {
@@ -73,6 +79,8 @@ public final class Termination {
     } catch (RuntimeException | Error failure) {
       LoggerFactory.getLogger(Termination.class).error("Internal error", failure);
     } finally {
+      // An exiting JVM waits 300 ms for a thread that is in a system call.
+      stdinMonitor.interrupt();
       Logging.stopLogging();
       EXIT_CODE.complete(exitCode);
     }
@@ -81,7 +89,10 @@ public final class Termination {
 
   private static void haltAtStdinEof() {
     try {
-      System.in.transferTo(OutputStream.nullOutputStream());
+      Channels.newInputStream(new FileInputStream(FileDescriptor.in).getChannel())
+          .transferTo(OutputStream.nullOutputStream());
+    } catch (ClosedByInterruptException _) {
+      return;
     } catch (IOException _) {
       // A broken pipe is equivalent to its end.
     }

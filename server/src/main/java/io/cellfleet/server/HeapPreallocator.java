@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +29,7 @@ public final class HeapPreallocator {
   /** Leaves room for the garbage of a transfer, and for that between two collections. */
   private static final double HEAP_BYTES_PER_STATE_BYTE = 2.5;
 
-  /** Small, because a joining node must answer heartbeats. */
+  /** Small, because every thread that needs a safepoint waits for the array being committed. */
   private static final int ARRAY_BYTES = 8 << 20;
 
   /** Each thread can exceed the target by one array. */
@@ -40,9 +41,8 @@ public final class HeapPreallocator {
 
   /** Grows the heap by the amount that every node needs. */
   public static CompletableFuture<Void> preallocateHeap() {
-    return runInBackground(() -> {
-      var _ = new byte[ProcessMemory.INITIAL_HEAP_BYTES];
-    });
+    return allocateWhile(bytes -> bytes < ProcessMemory.INITIAL_HEAP_BYTES, /* threadCount= */ 1)
+        .thenRun(() -> {});
   }
 
   /**
@@ -57,28 +57,38 @@ public final class HeapPreallocator {
     if (runtime.totalMemory() >= targetBytes) {
       return CompletableFuture.completedFuture(null);
     }
+    int threadCount = Math.clamp(runtime.availableProcessors() / 2, 1, MAX_THREAD_COUNT);
+    return allocateWhile(
+            _ -> runtime.totalMemory() < targetBytes && !cancellation.isDone(), threadCount)
+        .thenAccept(grownBytes ->
+            LOG.info("Grew the heap by {} MiB for the cells of a peer", grownBytes >> 20));
+  }
+
+  /**
+   * Allocates while {@code condition} holds for the bytes so far. Frees them, and returns their
+   * number.
+   */
+  private static CompletableFuture<Long> allocateWhile(LongPredicate condition, int threadCount) {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     // A collection would otherwise free the arrays, and the next ones would reuse their memory.
     Queue<byte[]> retainedArrays = new ConcurrentLinkedQueue<>();
     Runnable allocation =
         () -> {
-          while (runtime.totalMemory() < targetBytes
-              && !cancellation.isDone()
+          while (condition.test((long) retainedArrays.size() * ARRAY_BYTES)
               && System.nanoTime() - deadlineNanos < 0) {
             retainedArrays.add(new byte[ARRAY_BYTES]);
           }
         };
     return CompletableFuture.allOf(
             Stream.generate(() -> runInBackground(allocation))
-                .limit(Math.clamp(runtime.availableProcessors() / 2, 1, MAX_THREAD_COUNT))
+                .limit(threadCount)
                 .toArray(CompletableFuture<?>[]::new))
         .thenCompose(_ -> {
-          LOG.info(
-              "Grew the heap by {} MiB for the cells of a peer",
-              retainedArrays.size() * (ARRAY_BYTES >> 20));
+          long grownBytes = (long) retainedArrays.size() * ARRAY_BYTES;
           retainedArrays.clear();
           // Some arrays are in the old generation, which is collected rarely.
-          return runInBackground(ManagementFactory.getMemoryMXBean()::gc);
+          return runInBackground(ManagementFactory.getMemoryMXBean()::gc)
+              .thenApply(_ -> grownBytes);
         });
   }
 

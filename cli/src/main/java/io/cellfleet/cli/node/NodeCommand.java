@@ -10,6 +10,7 @@ import io.cellfleet.server.NodeServer;
 import io.cellfleet.server.ServerConfig;
 import io.cellfleet.server.http.ApiCertificate;
 import io.cellfleet.server.http.BrowserApi;
+import io.cellfleet.server.peer.PeerServer;
 import io.cellfleet.server.trace.TracerFactory;
 import io.cellfleet.server.warmup.WarmUp;
 import io.cellfleet.store.FaultSettings;
@@ -110,6 +111,7 @@ final class NodeCommand implements Callable<Integer> {
 
   /** Runs the node until {@code signal}, and calls {@code joinHandler} when joining has ended. */
   public void runNode(CompletableFuture<Void> signal, Runnable joinHandler) throws IOException {
+    PeerServer.prepareTls();
     CompletableFuture<Void> heapPreallocated = HeapPreallocator.preallocateHeap();
     // First, so that it overlaps with the loading of the application.
     try (WarmUp warmUp = startWarmUp()) {
@@ -118,13 +120,14 @@ final class NodeCommand implements Callable<Integer> {
               .getCompletion()
               .copy()
               .completeOnTimeout(null, warmUpDuration.toMillis(), TimeUnit.MILLISECONDS);
-      FleetNodeFactory factory = createNodeFactory().withWarmUpCondition(warmedUp::isDone);
+      FleetNodeFactory factory =
+          createNodeFactory()
+              .withWarmUpCondition(() -> warmedUp.isDone() && heapPreallocated.isDone());
       warmUp.preloadClasses(factory.application());
       try (ApiCertificate certificate = listeners.loadCertificate();
           BrowserApi.Settings browsers = browserOptions.loadSettings();
           NodeServer server =
               NodeServer.bind(listeners.createServerConfig(certificate, browsers), factory)) {
-        heapPreallocated.join();
         if (!signal.isDone()) {
           logJoin(server);
           CompletableFuture.anyOf(server.startNode(), signal).join();

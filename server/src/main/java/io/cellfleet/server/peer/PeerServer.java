@@ -8,11 +8,19 @@ import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.cellfleet.server.eventloop.PauseDetector;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
 /** Accepts connections from peers for as long as the event loop runs. */
 public final class PeerServer {
   private PeerServer() {}
+
+  /** Starts the slow part of the first {@link #listen}, which reports any failure of it. */
+  public static void prepareTls() {
+    var _ =
+        CompletableFuture.runAsync(
+            PeerTls::getInstance, Thread.ofPlatform().name("peer-tls").daemon()::start);
+  }
 
   /**
    * Binds {@code address} and returns the bound address. Not for the event loop.

@@ -55,7 +55,10 @@ final class PeerTls {
       KeyPair keys = generator.generateKeyPair();
       X509Certificate certificate = createCertificate(keys);
       localCertificate = ByteString.copyFrom(certificate.getEncoded());
-      targetContext = buildContext(SslContextBuilder.forServer(keys.getPrivate(), certificate));
+      // Netty puts the key into a store in memory, which as PKCS12 spends 80 ms on encrypting it.
+      targetContext =
+          buildContext(
+              SslContextBuilder.forServer(keys.getPrivate(), certificate).keyStoreType("JKS"));
       callerContext =
           buildContext(
               SslContextBuilder.forClient()
