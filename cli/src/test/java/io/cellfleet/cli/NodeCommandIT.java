@@ -63,19 +63,19 @@ class NodeCommandIT {
   }
 
   @Test
-  void sigtermEndsWarmUpBeforeAnyStoreRequest() throws Exception {
+  void acquiresLeaseDuringWarmUpAndRetiresItAtSigterm() throws Exception {
     startNode("--warm-up=1h");
-    waitUntil(() -> fetchAdminRoute("/v1/node").statusCode() == 200);
+    waitUntil(() ->
+        !JsonMapper.shared()
+            .readTree(fetchAdminRoute("/v1/node").body())
+            .path("incarnation")
+            .asString("")
+            .isEmpty());
     assertThat(fetchAdminRoute("/readyz").statusCode()).isEqualTo(503);
 
     node.destroy();
 
-    assertThat(waitForExit(0)).isEmpty();
-    var statistics =
-        JsonMapper.shared()
-            .readTree(fetchUrl(store.getEndpoint().resolve("/_control/stats")).body());
-    assertThat(statistics.required("writeCount").asLong()).isZero();
-    assertThat(statistics.required("readCount").asLong()).isZero();
+    assertThat(waitForExit(0)).contains("it has retired").doesNotContain("ERROR");
   }
 
   @Test
