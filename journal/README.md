@@ -21,6 +21,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Pause detection](pause-detection.md)
 - [A cell's state in memory](cell-state.md)
 - [One layer format for key files, large shards, paged cells and snapshots](layer-format.md)
+- [Cell files: large shards, background merges and purges by cell](cell-files.md)
 
 ## Ownership and failover
 

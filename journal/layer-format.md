@@ -1,6 +1,7 @@
 # One layer format for key files, large shards, paged cells and snapshots
 
-**Status.** The container, and key files in it, are built. The rest is a decision that later work follows.
+**Status.** The container, and key files in it, are built. So are [cell files](cell-files.md), which keep the container, but are listed in `layers`
+and are never shared, so they need no collector of their own.
 
 ## Problem
 
@@ -33,7 +34,7 @@ needs 18 bits per entry, and passes 1 in 65,536 absent hashes.
 | Kind | Sort key | Block | Filter hash | Listed in |
 | --- | --- | --- | --- | --- |
 | Key file, `keys/<expiry date>-<id>` | 31 bits of the cell's hash, then a 96-bit digest | `KeyBlock` | The digest | `OwnershipRecord.keys` |
-| Cell file, `layers/...` (not built) | The cell's hash, type and id, then the page's first data key | `RecordBlock` | The cell's hash | A new `OwnershipRecord.cell_runs`, newer than all format 1 `layers` |
+| Cell file, `layers/...` | The cell's hash, type and id, then the page's first data key | `RecordBlock` | The cell's hash | A new `OwnershipRecord.cell_runs`, newer than all format 1 `layers` |
 
 **Splits** write no file. Each child lists the files that overlap its range, marked `shared`, and ignores entries outside the range.
 
