@@ -12,6 +12,9 @@ failures follow, as they were written at the time; a note at the top says what a
 - [What the fixes of format 2 cost](format-2-cost.md)
 - [Large runs on one machine](one-machine-runs.md)
 - [Two suspicions about backups and restores](leads-backup-restore.md)
+- [A commit in one round trip](paired-commits.md)
+- [A handoff in one commit](logged-handoff.md)
+- [Commits on a throttled store](throttled-store.md)
 - [Reads without a clock](read-barrier.md)
 - [Confirming reads without the bucket](witness-reads.md), replaced by [read-barrier.md](read-barrier.md)
 - [Replies without a write](replies-without-writes.md)

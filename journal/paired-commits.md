@@ -1,0 +1,62 @@
+# A commit in one round trip
+
+**Decision.** A mark holds the batches that no segment has confirmed, so its PUT overlaps the segment's. A batch commits once a segment and a mark
+cover it. The log's writer confirms reads by GETs of an empty slot. Each kind of PUT starts every 2.7 ms, and a GET every 1.35 ms.
+
+## Problem
+
+Marks made a deleted segment detectable, and doubled the commit: `tenth`'s deploy had a write p50 / p99 / p99.9 of 120 / 195 / 284 ms, against a
+p50 of 50 without them. On 60 machines, 94% of a write was those two round trips ([where-time-goes.md](where-time-goes.md)).
+[The bug's entry](bugs/damage/deleted-log-tail.md) argued that a mark must follow its segment, since a mark that merely announces a slot cannot
+tell a deletion from a crash. That is true only of a mark without data. With the data, the two cases need not be told apart.
+
+## Options
+
+Latencies are p50 / p99 / p99.9 in ms, from a Monte Carlo model of the store alone: 20-150 ms, uniform and independent.
+
+| Option | PUTs; with deletes, per second | Commit | Verdict |
+| --- | --- | --- | --- |
+| A segment, then its mark | 570; 1,070 | 102 / 167 / 185 | Before finalization only |
+| No marks | 500; 1,000 | 38 / 66 / 75 | Loses writes silently if the newest segments are deleted |
+| **A segment and a mark at once** | 667; 1,000 | 50 / 79 / 89 | Chosen, at 741 PUTs |
+| The same, twice as dense | 1,333; 2,000 | About 41 / 63 / 71 | Twice the price. `--commit-interval` offers it |
+| A ring of overwritten keys, in which any two copies commit | 687; 707 | 45 / 68 / 76 | Putting back several keys under one prefix loses writes, which is harmless today |
+| A ring with one copy in each of two prefixes | 687; 707 | 50 / 79 / 89 | Not built yet. It saves the deletes, and no latency |
+
+## Details that the first sketch lacked
+
+- **A mark has a byte budget:** 512 KiB, less while 7.5 MiB are in flight, and none on a congested store. A recovery reads all 48 marks, so
+  unbounded ones could have been 200 MB. With a budget of 0, the same code is the previous protocol, which an unfinalized fleet needs.
+- **A budget lets a new mark cover less than the one that it replaces,** after which a batch could commit with only its segment. So each mark covers at
+  least what is already marked, and a new set replaces the old one only once it covers as much. The model has both mistakes as variants.
+- **A trailing mark** names the slot 50 ms after the last record. Without it, a quiet log's newest segments could be deleted unnoticed for half a minute.
+  The recovery would restore their batches but seal too low, and a paused writer could then pass the seals. With it, that window is as short as before.
+- **Marks now hold cells' bytes,** so one that has held batches for 30 s is overwritten, and a stopped log deletes its marks.
+- **A lone write gets three segments and three marks,** 11 ms apart, if recent latencies predict a gain of 10%. One of each has a calculated p50 of 112 ms,
+  and three of each a simulated 78 ms. Four writes a second then cost $15 a day in all.
+- **The pacer priced milliseconds,** so on a store of 4-10 ms it chose its longest interval. It now prices the logarithm of the latency.
+- A timer run that starts no request no longer uses up the interval, which had delayed a quiet log's next write by up to 11 ms.
+
+## Reads
+
+A barrier used to travel in a segment, so fewer segments would have made reads slower. A complete sealing covers every slot that the writer may start
+next. A GET that finds one of them empty therefore proves as much as a conditional PUT, for a twelfth of the price. It also works on an idle log, so a
+node rarely reads its own lease. A barrier now has its own call to the writer, because it is answered sooner than the records beside it.
+
+**Wrong guess.** The GET first read one byte, to keep a hit small. `tenth` then billed 885 writes a second, 100 more than the simulator. I suspected the
+standby log. In fact the S3 client verifies a body without a frame header by a listing, which is billed as a write. The GET now reads the header.
+
+## Measurements
+
+| Run | Write p50 / p99 / p99.9 | Read | Billed writes/s |
+| --- | --- | --- | --- |
+| `simulator/scale`, six nodes at 3,000 requests/s: steady; a deploy with the previous handoff | 53 / 83 / 93; 53 / 82 / 207 | | 756 |
+| `tenth` on 8 busy cores, one run: the same | 56 / 88 / 100; 70 / 159 / 277 | 39 / 65 / 81 | 821 |
+| `tenth` on 32 cores, steady, three runs at 9cc34c21 | 52-54 / 81-83 / 91-94 | 36 / 54-55 / 60-64 | 853-876, with the listings |
+
+So this change alone halves the median, and leaves the deploy's tail to [the handoff](logged-handoff.md).
+
+## Found on the way
+
+The simulator's seeds changed, and one showed an older bug. A claim read a record, waited 3 s for its mark, and merged it with records that the owner
+had logged after a later checkpoint. The gap ended the claimer's incarnation before its conditional write could fail. It now reads the record again.
