@@ -261,6 +261,7 @@ public final class FailureDetector {
     // The poll of a peer that is gone only serves to start a recovery.
     boolean deferred =
         pollCount >= MAX_CONCURRENT_POLLS
+            || isRecoveredByPeer(watch)
             || (suspect != null && suspect.isGone() && recovery.isSaturated());
     CompletableFuture<Void> poll = due && !deferred ? pollLease(watch) : completedFuture(null);
     scope.spawn(
@@ -271,6 +272,18 @@ public final class FailureDetector {
                         ? POLL_INTERVAL
                         : membership.scaleInterval(POLL_INTERVAL)),
                 () -> pollIfDue(watch))));
+  }
+
+  /**
+   * The fencer announces the end of its recovery, so polls are needed only in case that it fails.
+   */
+  private boolean isRecoveredByPeer(Watch watch) {
+    return watches.size() > MAX_FULL_RATE_WATCHES
+        && !scope.hasElapsed(watch.pollNanos, RECOVERY_DELAY_PER_RANK)
+        && membership
+            .findEndedLease(watch.incarnation)
+            .filter(lease -> !hasFencerEnded(lease))
+            .isPresent();
   }
 
   private CompletableFuture<Void> pollLease(Watch watch) {

@@ -26,6 +26,7 @@ class ReadinessProbeTest {
     String id = fleet.findCellOwnedBy("victim", victim);
     String incarnation = victim.getIncarnation();
     assertThat(confirmReadiness()).isTrue();
+    awaitRenewal();
     victim.store = (_, _, _) -> new CompletableFuture<>();
     if (!canCallPeers) {
       victim.transport = (_, _) -> new CompletableFuture<>();
@@ -51,6 +52,7 @@ class ReadinessProbeTest {
     fleet.runSeconds(120);
     String id = fleet.findCellOwnedBy("victim", victim);
     List<TestNode> minority = List.of(victim, neighbor);
+    awaitRenewal();
     minority.forEach(node -> node.store = (_, _, _) -> new CompletableFuture<>());
     limitCallsToGroup(minority);
     limitCallsToGroup(majority);
@@ -73,6 +75,13 @@ class ReadinessProbeTest {
     victim.transport = (_, _) -> new CompletableFuture<>();
 
     assertThat(confirmReadiness()).isTrue();
+  }
+
+  /** The takeover and the check take 2 s, and must end within the 3 s of the victim's lease. */
+  private void awaitRenewal() {
+    String version = victim.node.getLeaseVersion();
+    fleet.environment.loop.awaitResult(
+        fleet.environment.scope.waitUntil(() -> !victim.node.getLeaseVersion().equals(version)));
   }
 
   private boolean confirmReadiness() {
