@@ -20,8 +20,9 @@ import java.util.function.LongConsumer;
  * clients only while the {@link OverloadShedder} permits. Heartbeats, log appends, timers and the
  * requests in progress therefore come first, and all excess load shows as delay in this queue. A
  * request whose delay exceeds the limit is refused. As in CoDel, the limit absorbs a burst, and is
- * lower for a standing queue, which adds latency but no throughput. While a queue stands, {@link
- * #isFull} predicts that refusal, so that an I/O loop can make it instead.
+ * lower for a standing queue, which adds latency but no throughput. While a queue stands or the
+ * loops lag, {@link #isFull} bounds its length, so that an I/O loop can refuse instead, even if the
+ * event loop gets no CPU time.
  *
  * <p>Tenants take turns, so the delay and the refusals fall on those with the most requests.
  *
@@ -83,17 +84,10 @@ public final class AdmissionQueue {
   /** A backlog of fewer tenants does not exclude the retries of the others. */
   private static final int MIN_GENERAL_OVERLOAD_TENANTS = 8;
 
-  private record Entry(Request request, Source source, int tenantHash, long submitNanos) {}
+  /** With fewer requests per tenant on average, no tenant is the cause of a backlog. */
+  private static final int MIN_SKEWED_REQUESTS_PER_TENANT = 8;
 
-  /**
-   * Which clients' requests would wait too long in a standing queue.
-   *
-   * @param length the queue's length from which they would
-   * @param isAffected tests a tenant's hash
-   */
-  private record Forecast(int length, IntPredicate isAffected) {
-    static final Forecast NONE = new Forecast(Integer.MAX_VALUE, _ -> false);
-  }
+  private record Entry(Request request, Source source, int tenantHash, long submitNanos) {}
 
   private final Scheduler scheduler;
   private final Clock clock;
@@ -111,7 +105,13 @@ public final class AdmissionQueue {
   private long sliceEndNanos;
   private long windowStartNanos;
   private int windowStartedCount;
-  private volatile Forecast forecast = Forecast.NONE;
+  private boolean hasClassifiedTenants;
+
+  /** The length from which a client's request would wait too long in a standing queue. */
+  private volatile int fullLength = Integer.MAX_VALUE;
+
+  /** Tests whether a full queue refuses a tenant. */
+  private volatile IntPredicate refusesTenant = _ -> true;
 
   /** Tests whether a tenant's retry would delay requests that the latest slice has left waiting. */
   private volatile IntPredicate refusesRetry = _ -> false;
@@ -144,10 +144,10 @@ public final class AdmissionQueue {
    *     attempts leave, so the backlog of an overload does not prolong that overload
    */
   public boolean isFull(int tenantHash, boolean isRetry) {
-    Forecast latest = forecast;
     return shedsLoad
         && ((isRetry && refusesRetry.test(tenantHash))
-            || (length.get() >= latest.length() && latest.isAffected().test(tenantHash)));
+            || (length.get() >= Math.min(fullLength, shedder.getQueueLimit())
+                && refusesTenant.test(tenantHash)));
   }
 
   public void submitRequest(Source source, int tenantHash, Request request) {
@@ -177,7 +177,8 @@ public final class AdmissionQueue {
     if (first != null) {
       long delayNanos = nowNanos - first.submitNanos();
       delayObserver.accept(delayNanos);
-      updateForecast(nowNanos);
+      updateFullLength(nowNanos);
+      classifyTenants();
       long waitNanos = Math.min(delayNanos, nowNanos - sliceEndNanos);
       isSliceExhausted =
           processEntries(Math.clamp(waitNanos / WAIT_PER_SLICE, MIN_SLICE_NANOS, MAX_SLICE_NANOS));
@@ -194,7 +195,9 @@ public final class AdmissionQueue {
     if (hasBacklog) {
       schedulePermitPoll();
     } else {
-      forecast = Forecast.NONE;
+      fullLength = Integer.MAX_VALUE;
+      refusesTenant = _ -> true;
+      hasClassifiedTenants = false;
     }
     sliceScheduled.set(false);
     if (!submitted.isEmpty()) {
@@ -265,20 +268,29 @@ public final class AdmissionQueue {
   }
 
   /** Converts the limit of the delay to a length, at the rate of the latest window. */
-  private void updateForecast(long nowNanos) {
+  private void updateFullLength(long nowNanos) {
     long windowNanos = nowNanos - windowStartNanos;
     if (windowNanos < MAX_STANDING_DELAY.toNanos()) {
       return;
     }
     if (isStanding(nowNanos)) {
       long startedCount = windowStartedCount * TARGET_STANDING_DELAY.toNanos() / windowNanos;
-      int fullLength = (int) Math.max(MIN_OVERLOAD_LENGTH, startedCount);
-      // Half of the length, because the queue shrinks as soon as the forecast refuses requests.
-      int minSize = fullLength / 2;
-      forecast = new Forecast(fullLength, selectTenants(minSize, /* minCountForAll= */ minSize));
+      fullLength = (int) Math.max(MIN_OVERLOAD_LENGTH, startedCount);
     }
+    hasClassifiedTenants = false;
     windowStartNanos = nowNanos;
     windowStartedCount = 0;
+  }
+
+  /** Decides, once per window with a long queue, whether a few tenants have filled that queue. */
+  private void classifyTenants() {
+    int size = clientEntries.getSize() + peerEntries.getSize();
+    if (!hasClassifiedTenants && size >= MIN_OVERLOAD_LENGTH / 2) {
+      hasClassifiedTenants = true;
+      refusesTenant =
+          selectTenants(
+              /* minSize= */ size / 4, /* minCountForAll= */ size / MIN_SKEWED_REQUESTS_PER_TENANT);
+    }
   }
 
   /**

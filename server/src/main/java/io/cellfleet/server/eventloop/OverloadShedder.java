@@ -73,6 +73,11 @@ public final class OverloadShedder {
         && currentWindow.pendingCount.get() + previousWindow.pendingCount.get() >= limit;
   }
 
+  /** Returns how many requests may wait. Each holds a connection, which costs CPU time to open. */
+  int getQueueLimit() {
+    return overloaded ? limit : Integer.MAX_VALUE;
+  }
+
   /** Counts a request as in progress, whatever the limit is. */
   public Permit acquirePermit() {
     Window window = currentWindow;

@@ -196,9 +196,24 @@ final class AdmissionQueueTest {
     assertThat(refusals).isEmpty();
   }
 
+  @Test
+  void boundsQueueWhileTimersAreLateAndEventLoopGetsNoCpuTime() {
+    checksFullness = true;
+    reportLateTimers();
+
+    IntStream.range(0, 10_000).forEach(_ -> submitRequest(Source.CLIENT));
+
+    assertThat(earlyRefusalCount).isEqualTo(10_000 - MIN_LIMIT);
+  }
+
   /** The stalls have lasted 240 ms, in which half of the capacity is 1,200 requests. */
   @Test
   void servesBurstAfterTwoConsecutiveStalls() {
+    checksFullness = true;
+    offerLoad(5, 0, 500);
+    permits.forEach(Permit::release);
+    permits.clear();
+    startDelaysNanos.clear();
     reportLateTimers();
     IntStream.range(0, 1_200).forEach(_ -> submitRequest(Source.CLIENT));
 
