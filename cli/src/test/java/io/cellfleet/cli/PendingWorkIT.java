@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.net.UrlEscapers;
 import com.sun.net.httpserver.HttpServer;
+import io.cellfleet.client.FleetClient;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -77,9 +78,9 @@ class PendingWorkIT {
     CompletableFuture<String> slowTask = startPayment("slow", "receiver");
     assertThat(startPayment("c", "receiver").join()).contains("called charged");
 
-    discardEntry("message", "The callee is broken");
-    discardEntry("continuation", "The handler is broken");
-    discardEntry("task", "timed out after");
+    discardEntry("a/b c", "message", "The callee is broken");
+    discardEntry("b", "continuation", "The handler is broken");
+    discardEntry("slow", "task", "timed out after");
 
     assertThat(brokenCall.join()).contains("rejection:discarded charged");
     assertThat(brokenHandler.join()).contains("410", "reply_discarded", "\"applied\":true");
@@ -106,6 +107,24 @@ class PendingWorkIT {
     assertThat(startPayment("slow", "receiver").join()).contains("called charged");
     assertThat(Set.copyOf(charges)).hasSize(1);
     assertThat(readEvents("slow")).contains("\"paid;\"");
+    assertThat(readEvents("receiver")).contains("\"call;\"");
+  }
+
+  @Test
+  void returnsDeferredReplyToTypedClientThatRetriesWhilePending() throws IOException {
+    startFleet(1);
+    try (FleetClient client =
+        FleetClient.builder("http://127.0.0.1:" + fleet.getCellPort(0)).build()) {
+      var reply =
+          client
+              .getCell(PayingCell.class, "slow")
+              .callMethodAsync(PayingCell::startPayment, new PayingCell.Text("receiver"));
+      // The first attempt times out after the client has received reply_pending.
+      await().atMost(TIMEOUT).until(() -> charges.size() > 1);
+      providerRepaired.complete(null);
+
+      assertThat(reply.join().value().value()).isEqualTo("called charged");
+    }
     assertThat(readEvents("receiver")).contains("\"call;\"");
   }
 
@@ -143,23 +162,20 @@ class PendingWorkIT {
     fleet.startNodes();
   }
 
-  private void discardEntry(String kind, String expectedError) {
+  private void discardEntry(String id, String kind, String expectedError) {
     JsonNode entry =
         await()
             .atMost(TIMEOUT)
             .until(
                 () ->
                     listEntries().stream()
+                        .filter(found -> found.path("id").asString().equals(id))
                         .filter(found -> found.path("lastError").asString().contains(expectedError))
                         .findFirst(),
                 Optional::isPresent)
             .orElseThrow();
     assertThat(entry.path("kind").asString()).isEqualTo(kind);
-    runSuccessfully(
-        "pending",
-        "discard",
-        "payer/" + entry.path("id").asString(),
-        entry.path("sequence").asString());
+    runSuccessfully("pending", "discard", "payer/" + id, entry.path("sequence").asString());
   }
 
   private List<JsonNode> listEntries() {

@@ -184,6 +184,21 @@ class TasksTest {
   }
 
   @Test
+  void keepsTaskThroughRollbackToVersionWithoutIt() {
+    var upgraded = new TestFleet(WithoutTask.class);
+    upgraded.deployVersion(Mailer.class);
+    TestCell<Mailer> cell = upgraded.getCell(Mailer.class, "id").withIdempotencyKey("key");
+    cell.startCommand(Mailer::submitMail, MAIL);
+
+    upgraded.deployVersion(WithoutTask.class);
+    upgraded.advanceTime(Duration.ofHours(1));
+    upgraded.deployVersion(Mailer.class);
+    upgraded.advanceTime(Duration.ofMinutes(2));
+
+    assertThat(cell.callMethod(Mailer::submitMail, MAIL)).isEqualTo(new Receipt("idtext"));
+  }
+
+  @Test
   void refusesVersionThatCannotFinishPendingTasks() {
     assertThatThrownBy(() -> fleet.deployVersion(WithoutTask.class))
         .hasMessageContaining("mailer.sendMail() was removed");
