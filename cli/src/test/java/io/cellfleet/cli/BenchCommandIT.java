@@ -39,6 +39,7 @@ class BenchCommandIT {
         "--dormant-rate=2",
         "--new-cell-rate=1",
         "--checkout-rate=5",
+        "--subscriptions=20",
         "--scenario=steady:2s,deploy+stutter:2s@1s,kill,pause:8s",
         "--base-port=" + basePort,
         "--output-dir=" + directory);
@@ -48,6 +49,7 @@ class BenchCommandIT {
         .hasSize(5)
         .allSatisfy(promise -> assertThat(promise.required("checkCount").asLong()).isPositive());
     assertThat(report.at("/steps/1/nodes/drains/count").asLong()).isEqualTo(3);
+    assertThat(report.at("/steps/1/requests/eventDelays/count").asLong()).isPositive();
     assertThat(report.at("/steps/2/nodes/movesPerCell").asDouble()).isPositive();
     assertThat(report.at("/steps/3/requests/writes/maxMs").asDouble()).isGreaterThan(3_000);
     assertThat(report.at("/steps/3/requests/networkProbe/count").asLong()).isPositive();

@@ -75,7 +75,7 @@ final class EventStream {
         .addListener(_ -> {
           hasEnded = true;
           replaceWaitingEvent(null);
-          loopStreams.streams.remove(this);
+          loopStreams.removeStream(this);
           reservation.close();
           streams.releaseStream();
           if (!server.loop.getNettyLoop().isShuttingDown()) {

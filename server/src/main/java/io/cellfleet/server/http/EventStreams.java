@@ -22,7 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class EventStreams {
   public static final MemoryShare MEMORY_SHARE =
-      new MemoryShare("event streams", 1.0 / 20, /* minBytes= */ 0);
+      MemoryShare.createOptional("event streams", 1.0 / 20);
 
   /** The heap that a stream's connection and subscription occupy. */
   static final int STREAM_BYTES = 2 << 10;

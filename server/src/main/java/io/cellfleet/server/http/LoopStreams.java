@@ -48,14 +48,26 @@ final class LoopStreams {
   SharedEvent encodeResult(CellReply result, ByteBufAllocator allocator) {
     SharedEvent event = latestEvent;
     if (event == null || event.result != result) {
-      if (event != null) {
-        event.release();
-      }
+      releaseLatestEvent();
       event = new SharedEvent(result, allocator, memory);
       latestEvent = event;
     }
     event.retain();
     return event;
+  }
+
+  void removeStream(EventStream stream) {
+    streams.remove(stream);
+    if (streams.isEmpty()) {
+      releaseLatestEvent();
+    }
+  }
+
+  private void releaseLatestEvent() {
+    if (latestEvent != null) {
+      latestEvent.release();
+      latestEvent = null;
+    }
   }
 
   void queueWrite(EventStream stream) {

@@ -1,6 +1,7 @@
 package io.cellfleet.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellReply;
@@ -166,8 +167,7 @@ final class EventStreamTest extends EventStreamFixture {
     assertThat(stopServer()).succeedsWithin(Duration.ofMinutes(1));
 
     awaitSubscriberCount(0);
-    // The I/O loop keeps the latest event for further subscribers.
-    assertThat(streams.memory.getReservedBytes()).isLessThan(3L * LARGE_RESULT.length());
+    await().atMost(Duration.ofMinutes(1)).until(() -> streams.memory.getReservedBytes() == 0);
   }
 
   private static void assertRefusal(Response response, String code) {

@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 /** A node's two roles in subscriptions: the entry node of some, and the owner of others' cells. */
 public final class SubscriptionSubsystem {
   private static final MemoryShare MEMORY_SHARE =
-      new MemoryShare("subscriptions", 1.0 / 32, /* minBytes= */ 0);
+      MemoryShare.createOptional("subscriptions", 1.0 / 32);
 
   public final SubscriptionGroups groups;
 
