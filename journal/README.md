@@ -62,6 +62,8 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Alarms and messages in the cell API](alarms-and-messages-api.md)
 - [Exactly-once messages without unbounded receipts](messages.md)
 - [Limits of messages and wakeups](message-limits.md)
+- [Throughput of messages, alarms and restores](message-throughput.md)
+- [Calls, deferred replies and tasks](calls-and-tasks.md)
 
 ## A node under load
 

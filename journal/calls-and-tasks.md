@@ -1,0 +1,55 @@
+# Calls, deferred replies and tasks
+
+**Decision.** A call is a message whose receipt stores the callee's outcome. The caller stores a *continuation*, which collects outcomes and runs a
+handler once. A task is a static method whose attempts are claimed by a commit. Each step starts when its cause is appended, not when it is durable, so
+a checkout takes three commits, and four with a payment.
+
+## The problem
+
+With only messages and alarms, a paid checkout needed a gateway and a worker: 21 HTTP requests, 89 lines of plumbing and 1.6 s. With two workers, the
+manual's recipe called the payment provider twice for every order.
+
+## Choices
+
+| Question | Built | Rejected, on paper |
+| --- | --- | --- |
+| How an outcome returns | In the delivery's response, and in the receipt for a repeat | A reply message: a second outbox, and a second round of receipts |
+| When a gather is acknowledged | Outcome by outcome | Once complete: two gathers can fill each other's receipts, and deadlock |
+| The status of an unfinished reply | 504 with `"applied": true`, which clients already repeat under their key | 202, which many clients take for the result |
+| Where a repeat waits | In `ReplyWaiters` on the owner, for 2 s at a time, outside admission | In `ResponseGate`, which is on every command's path; in the cell's queue, where it would block the handler |
+| A handler's `RejectionException` | A failure, which is retried | A final rejection: it rolls back the compensation, and loses stock |
+| A task's idempotency key | 128 random bits, stored | Cell and sequence number: a restore rewinds the number, so the key could name another charge |
+| An attempt during a handoff | Continues, and its result is routed as a command | Interrupting it: each deploy would repeat effects. Waiting for it: the provider would set the drain's duration |
+| A copy of the bucket | `backup` pauses tasks, and the settings name the bucket that may run them | Only the pause: a copy made with another tool would charge real cards |
+
+## Measurements
+
+`bench --checkout-rate 100` ran once beside 1,000 other requests/s. Three nodes and the local store, at 20-150 ms, shared 8 cores.
+
+| Checkout, p50 / p99 in ms | With a gateway and a worker | Steady | During a deploy |
+| --- | --- | --- | --- |
+| Without a payment | p50 743 | 169 / 213 | 202 / 579 |
+| With a payment | p50 1,589 | 226 / 303 | 272 / 2,065 |
+| Rejected, and compensated | | 319 / 503 | |
+
+The first column comes from an earlier trial with slower commits, so not all of the difference is this design's. Through a deploy, a kill, a pause and a
+full restart, the run placed 9,475 orders with 3,802 requests to the provider. Stock was conserved, each order ended once, and each payment had one key.
+The slowest checkouts took 11 s: an attempt that dies with its node is repeated only after its expiry, 10 s for the example.
+
+Spin checks `calls.pml` and `tasks.pml`, and each of their 15 faulty variants fails. The simulator's `checkout` mode detects all 15 mutations of these
+features. A discard that ignores the receipt needed 38 seeds.
+
+## Failures and wrong guesses
+
+- A task's dates first came from the upper bound of the store's time, so that no attempt could start early. The simulator then set the store's `Date` an hour
+  ahead, and a backoff of one second took that hour. A date now exceeds the lower bound by at most 5 s. A fleet of fewer than three nodes cannot
+  [outvote a wrong `Date`](date-vote.md), so it can still be delayed.
+- A mutation that omits the receipt of a rejection was detected by 1 of 97 seeds. A unit test replaces it.
+- The benchmark charged those 11 s to the deploy, because orders of its last seconds were hit by the next step's kill. A step now waits for its orders.
+- The test of task spans failed intermittently, because the OpenTelemetry SDK's random `service.instance.id` replaced the node's id.
+
+## Limits that remain
+
+- A deploy's health check does not notice a version whose tasks fail.
+- A draining node starts no attempt, so its cells' tasks wait for the handoff.
+- While tasks are paused, each cell with a due task keeps being woken.
