@@ -52,6 +52,7 @@ public final class OverloadShedder {
 
   private final Clock clock;
   private final AtomicInteger finishedCount = new AtomicInteger();
+  private final AtomicInteger loopCount = new AtomicInteger();
   private volatile Window currentWindow = new Window();
   private volatile Window previousWindow = new Window();
   private volatile int limit = MIN_LIMIT;
@@ -73,9 +74,12 @@ public final class OverloadShedder {
         && currentWindow.pendingCount.get() + previousWindow.pendingCount.get() >= limit;
   }
 
-  /** Returns how many requests may wait. Each holds a connection, which costs CPU time to open. */
+  /**
+   * Returns how many requests may wait. I/O loops can read them faster than the event loop refuses
+   * them, and each holds a connection. A single loop cannot, and only loses CPU time to a limit.
+   */
   int getQueueLimit() {
-    return overloaded ? limit : Integer.MAX_VALUE;
+    return overloaded && loopCount.get() > 1 ? limit : Integer.MAX_VALUE;
   }
 
   /** Counts a request as in progress, whatever the limit is. */
@@ -87,6 +91,7 @@ public final class OverloadShedder {
 
   /** Returns the observer for the {@link LagProbe} of one loop. */
   public LongConsumer createLagObserver() {
+    loopCount.incrementAndGet();
     return new LongConsumer() {
       private long previousLagNanos;
 

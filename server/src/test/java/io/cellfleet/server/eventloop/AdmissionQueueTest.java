@@ -228,6 +228,7 @@ final class AdmissionQueueTest {
   }
 
   private void reportLateTimers() {
+    var _ = queue.getShedder().createLagObserver(); // An I/O loop, which is on time.
     LongConsumer lagObserver = queue.getShedder().createLagObserver();
     lagObserver.accept(120 * MILLISECOND);
     lagObserver.accept(120 * MILLISECOND);
