@@ -91,6 +91,8 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Missing members of a result](client-result-members.md)
 - [The fleet id that clients check](client-fleet-id.md)
 - [A fleet id in the tokens](token-fleet-id.md)
+- [Subscriptions](subscriptions.md)
+- [Scoped tokens and CORS](scoped-tokens.md)
 - [TypeScript and Python clients, and one conformance suite](client-packages.md)
 
 ## Operations

@@ -1,0 +1,63 @@
+# Subscriptions
+
+## Problem
+
+A live cart or calendar had to be polled: in a trial shop, 200 idle carts cost 582 queries a second, each with an ownership check. A push channel
+must reveal only durable state, survive the move or failure of the cell's owner, and delay no drain.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| What the owner sends | An invalidation, after which each entry node queries; or the result | The result. Invalidations would reuse the safety of an ordinary read, but cost one evaluation per entry node and a read barrier, about 35 ms. Committed state is safe to reveal without an ownership check, so a push takes about 2 ms. This was reasoned, not measured |
+| How a query is registered | A flag on the routed read, in the same task; or a separate message with the read's version | The separate message. The owner evaluates if its version differs, so the read path needed no change, and identical reads can still be coalesced |
+| Who skips unchanged results | The owner; or the entry node | The entry node. An entry node also learns results from the reads of new subscribers. If the owner saw A at version 9, the entry node B at 12, and the owner A again at 13, the owner's skip would leave the subscribers at B for ever |
+| Bookkeeping of messages | Ignore those commits; or evaluate after every commit | Every commit. A list of harmless commands would be wrong as soon as one of them runs a handler, and evaluations are limited to ten a second anyway |
+| A lost poll response | Acknowledge and repeat updates; or abandon the session | Abandon it, and read every query again. One recovery path then serves lost messages, handoffs, failovers and errors of the query |
+| The interval of confirmations | 2 s; or 1 s | 1 s. Staleness counts from the sending of a poll, so it reaches two intervals in a healthy fleet. With 2 s, a failover that takes 4 s would have come close to the limit of 9 s |
+| The body's framing | Chunks; or the end of the connection | The end of the connection. One encoded buffer then serves every subscriber and HTTP/1.0 proxies, and a client discards an incomplete event anyway |
+| `Accept` with both JSON and events | Subscribe; or query | Query. Generated clients list every type of the OpenAPI document. For the same reason the stream has the result's schema there, so that generated types do not become unions |
+| When a stopping node ends its streams | Over a fixed 10 s; or within its shutdown delay | In the second half of the delay, at 1 ms per stream. The default delay is 2 s, so a fixed period would have delayed the stop or ended most streams at once |
+
+## What went wrong
+
+- **Two deadlines in sequence.** The simulator's first 80 seeds had two in which a new subscriber got neither an event nor an error for 10 s. It had
+  joined a group whose polls were healthy, waited for a read that had already started, and then for its own, each up to 7.5 s. The first wait now counts toward
+  the second read's deadline. After that, 320 seeds passed.
+- **Mutations hidden by later writes.** Missing a write around a registration was found only at the 63rd seed, because the next write to a busy cell
+  repairs it. With writes aimed at idle cells as their subscriptions start, it is found at the 10th.
+- **Fan-out held the event loop.** See below.
+- **Two new memory shares** kept a node with the smallest heap, 128 MiB, from starting. They now exclude the first 56 MiB of working memory.
+- **Six connections.** The first browser test had two tabs and one surviving node. Chromium never opened the seventh stream, and reported no error.
+
+## Measurements
+
+Three nodes, the store and the generator shared 8 cores. The store had 20-150 ms of latency, and the load was 2,500 requests/s, half of them commands. Each figure is
+one run, in ms. "To event" is, for each event, the time since the acknowledgement of the oldest write that is new in it, including any reconnection.
+All events passed the checks of content, order and the bound of 10 s.
+
+| Streams | Step | Write p50 / p99 | To event p50 / p99 |
+| --- | --- | --- | --- |
+| 10,000, half on a cell with 500 writes/s; each result written at once | Steady | 100 / 233 | 101 / 159 |
+| | Deploy | 264 / 1,334 | 90 / 499 |
+| The same; writes in slices of 0.25 ms | Steady | 54 / 88 | 111 / 149 |
+| | Deploy | 65 / 516 | 139 / 823 |
+| 6,000 on 2,700 cells; slices | Steady | 59 / 101 | 2 / 94 |
+| | Deploy | 70 / 569 | 6 / 879 |
+| | SIGKILL of a node | 72 / 2,566 | 6 / 730 |
+| | SIGSTOP of a node for 12 s | 60 / 11,960 | 4 / 12,632 |
+
+The first two runs differ also in a few other commits and in steal, 5.6% against 0.1%. In the first, the slowest writes had spent 85 ms more than the median in
+the forward and 44 ms more on the way to the log: one result meant 1,700 socket writes in a row, on the one loop that also runs the protocol. With slices, events
+give way to commands when CPU time is short, and a stream that falls behind skips results.
+
+The steady p99 is the limit of one evaluation in 100 ms. **The deploy misses the target of 200 ms.** Each of the three stops moved a third to a half of all streams within
+a second, to nodes that were short of CPU time and refused some commands too. In the run with 6,000 streams, a reconnection took 334 ms at the median and 1.9 s at p90, and 2.1 s at the median
+for the 11% that first got a 429. A fleet in which a stop moves a sixtieth of the streams has not been measured. In the pause, only streams on the paused node itself ended.
+
+One node held 10,000 streams. The target of 15,000 could not be tried, because the machine's limit of 20,000 file descriptors allows a node 10,400.
+
+## Open
+
+- The warm-up does not exercise subscriptions, so a new node meets its first streams with cold code.
+- A subscriber of a paused entry node waits until that resumes, or for its client's silence timeout of 20 s or more.
