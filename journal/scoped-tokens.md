@@ -22,7 +22,7 @@ The API token opens every cell, so no browser could call a fleet, and each shop 
 - Netty's epoll transport closes a channel on which reading is switched on again after its input has ended. A client that pipelined requests with new
   tokens and then shut down its output lost its last response.
 - The input that waits for a verification was outside every budget, although its sender may have no valid token. One read of tiny pipelined requests
-  decodes to over a megabyte. It now counts toward the connection's memory. This was found by reading, and has no test.
+  can decode to an estimated megabyte. It now counts toward the connection's memory. This was found by reading, and has no test.
 
 ## Open
 

@@ -28,7 +28,7 @@ must reveal only durable state, survive the move or failure of the cell's owner,
   repairs it. With writes aimed at idle cells as their subscriptions start, it is found at the 10th.
 - **Fan-out held the event loop.** See below.
 - **Two new memory shares** kept a node with the smallest heap, 128 MiB, from starting. They now exclude the first 56 MiB of working memory.
-- **Six connections.** The first browser test had two tabs and one surviving node. Chromium never opened the seventh stream, and reported no error.
+- **Six connections.** The first browser test had two tabs and one surviving node. They needed eight streams, and the page stayed at "Connecting". That matches Chromium's limit of six for each host, and the test passed once it needed no more.
 
 ## Measurements
 
@@ -42,7 +42,7 @@ All events passed the checks of content, order and the bound of 10 s.
 | | Deploy | 264 / 1,334 | 90 / 499 |
 | The same; writes in slices of 0.25 ms | Steady | 54 / 88 | 111 / 149 |
 | | Deploy | 65 / 516 | 139 / 823 |
-| 6,000 on 2,700 cells; slices | Steady | 59 / 101 | 2 / 94 |
+| 6,000 on about 2,700 cells; slices | Steady | 59 / 101 | 2 / 94 |
 | | Deploy | 70 / 569 | 6 / 879 |
 | | SIGKILL of a node | 72 / 2,566 | 6 / 730 |
 | | SIGSTOP of a node for 12 s | 60 / 11,960 | 4 / 12,632 |
@@ -51,7 +51,7 @@ The first two runs differ also in a few other commits and in steal, 5.6% against
 the forward and 44 ms more on the way to the log: one result meant 1,700 socket writes in a row, on the one loop that also runs the protocol. With slices, events
 give way to commands when CPU time is short, and a stream that falls behind skips results.
 
-The steady p99 is the limit of one evaluation in 100 ms. **The deploy misses the target of 200 ms.** Each of the three stops moved a third to a half of all streams within
+The steady p99 is the limit of one evaluation in 100 ms. **The deploy misses the target of 200 ms.** Each of the three stops moved a third to three quarters of all streams within
 a second, to nodes that were short of CPU time and refused some commands too. In the run with 6,000 streams, a reconnection took 334 ms at the median and 1.9 s at p90, and 2.1 s at the median
 for the 11% that first got a 429. A fleet in which a stop moves a sixtieth of the streams has not been measured. In the pause, only streams on the paused node itself ended.
 
