@@ -7,6 +7,7 @@ import io.cellfleet.bench.history.Event;
 import io.cellfleet.bench.history.EventLog;
 import io.cellfleet.bench.history.EventType;
 import io.cellfleet.bench.history.Operation;
+import io.cellfleet.bench.load.RecordingClient;
 import io.cellfleet.bench.report.Latency;
 import io.cellfleet.bench.report.LatencyRecorder;
 import java.util.ArrayList;
@@ -122,7 +123,7 @@ public final class FeedChecker {
 
   /** Returns an entry's name and the member that identifies its value. */
   private static String describeEntry(JsonNode entry) {
-    JsonNode value = entry.path("value");
+    JsonNode value = RecordingClient.digestLongText(entry.path("value"));
     return entry.path(entry.hasNonNull("key") ? "key" : "state").asString()
         + "="
         + (value.isObject() ? value.path(value.has("quantity") ? "quantity" : "note") : value);

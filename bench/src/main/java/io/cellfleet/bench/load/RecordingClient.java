@@ -278,7 +278,7 @@ public final class RecordingClient implements AutoCloseable {
   }
 
   /** Replaces long strings by their hash. The model only copies them, so it works on hashes too. */
-  private static JsonNode digestLongText(JsonNode node) {
+  public static JsonNode digestLongText(JsonNode node) {
     if (node.isString() && node.stringValue().length() > MAX_LITERAL_TEXT_LENGTH) {
       byte[] text = node.stringValue().getBytes(UTF_8);
       return Json.MAPPER.stringNode(text.length + "#" + Hashing.crc32c().hashBytes(text));
