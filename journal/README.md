@@ -33,9 +33,11 @@ failures follow, as they were written at the time; a note at the top says what a
 - [One capacity weight and one placement policy](placement.md)
 - [Slow machines](slow-machines.md)
 - [Takeover in about a second](takeover.md)
+- [One state machine per peer, and relays](liveness.md)
 - [A cold start under load](cold-start.md)
 - [Telling a bucket from its copy](fleet-identity.md)
 - [Fleet size](fleet-size.md)
+- [Starts and crashes of 600 nodes](linear-joins.md)
 
 ## The store
 

@@ -56,7 +56,7 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 | K45 | Slow return to normal after an overload | **Open, reproduced.** Two nodes on one core got twice their 4,586 writes/s for 10 s, with retries. They served 311/s meanwhile, and were normal 80 s later; at 83c3b02, 560/s of 5,417 and 50 s. No answer took over 10 s, and no call exhausted 90 s. The generator shared a core with the store and lagged by up to 2 s, so the figures include its shortage, and do not rank the builds |
 | K46 | 503 for minutes after a jump of the `Date` | **Open**: `KnownFleetIssuesTest.servesCommandSoonAfterStoreDateHasMovedBack` and `givesCellTheTimeSoonAfterJumpOfStoreDate` |
 | K47 | Lasting 503 while two nodes see different dates | **Fixed** before 83c3b02. In virtual time the errors end after 80-90 s: `KnownFleetIssuesTest.givesCellsTheTimeWhileStoreDatesOfNodesStayApart`. Not run on real processes |
-| K48 | A broken link fails the requests that need it | **Open**, with retryable errors: `KnownFleetIssuesTest.servesRequestThatNeedsBrokenLink`. The takeovers of 7-8.5 s break no promise |
+| K48 | A broken link fails the requests that need it | **Fixed**: [relays](liveness.md), `BrokenLinkTest` |
 | K49 | Clients that ignore idle connections lose requests at a stop | **Fixed** before 83c3b02 for pauses of up to 0.5 s, with 0 of 4,604 lost: `NodeServerTest`. A connection that stays idle throughout the stop has to close, and its request has not run |
 | K50 | Deploys fail requests behind some load balancers | **Fixed** for [slow starts](bugs/http/slow-start-refusals.md): `LoadBalancerConfigTest`. The example's deploy failed no request behind nginx, or behind HAProxy with either kind of check. ALB and Docker were not run |
 | K51 | A very late PUT keeps deleted bytes | **Fixed** for layers, which a [sweep](bugs/erasure/late-layer.md) removes: `LayerSweeperTest`. [**Fixed**](erasure-sweeps.md) for segments and roll-ups too: `ErasureTest` |

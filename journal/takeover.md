@@ -1,5 +1,7 @@
 # Takeover in about a second
 
+[liveness.md](liveness.md) adds relays, and a rule for a node that is cut from its peers.
+
 **Decision.** One ring neighbour sends heartbeats, a majority confirms a suspicion, and the takeover needs five serial store
 requests. A standby copy of the roll-ups was built and removed.
 

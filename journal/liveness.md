@@ -1,0 +1,84 @@
+# One state machine per peer, and relays
+
+**Decision.** Only heartbeats and transport errors change a peer's state. All calls go through one other peer while the direct path
+fails. A node that most peers do not answer suspends its writes for 0.5 s and then says so in its lease, which lets a majority fence it
+without a vote.
+
+## Problems
+
+| Fault, on nine nodes | Before | Cause | After |
+| --- | --- | --- | --- |
+| The store is down for 30 s, on busy CPUs | 30 and 80 of about 128 shards released | Any timeout made a peer unreachable, and forwarded requests wait for the store | None moved or fenced, at 94% CPU; normal 4 s after its end |
+| One link drops packets for 30 s | 2.6% of requests refused or slow until it healed | No relay | None of 21,253; the slowest took 545 ms |
+| Three nodes are lost, and then three cut from their peers | Normal after 6.75 s | Votes fence at most a third within 30 s | Normal after 2.75 s |
+
+Each figure is one run of real processes.
+
+## The state machine
+
+`PeerLink` replaced two flags of `Member`, and `PeerProber` with its sets of probed and slow peers. A call that has waited 0.2 s without any
+answer from its peer causes a heartbeat, and a heartbeat that has waited 0.2 s makes the peer suspect. Both count ticks of the node's own
+timer, so its own stall accuses nobody. The ring's heartbeats and the vote remain, because they decide for the fleet and not for one link.
+
+The first test of the outage passed on the old code too: the timeouts came in bursts, between which the peers were reachable again.
+`StoreOutageTest` therefore lets every forwarded request time out at once, which isolates the old node.
+
+## Relays
+
+The relay is in `PeerClient`, not in `Router`, so appends, handoffs, statuses and heartbeats use it too. Otherwise the monitor of a node
+behind a broken link would hold a vote four times a second. The relay passes on the caller's bytes, so the target may be of 60a4fa4.
+
+- A pending call cannot be repeated on the new path, because callers rely on at most one delivery. It ends with an unknown outcome.
+- A paused peer answers on both paths when it resumes. So the switch waits 0.1 s for the direct answer.
+- A proof that times out on a throttled store also causes a switch: 689 among the 360,000 links of a simulated restart. Each ended with
+  the next direct heartbeat.
+
+## A node that is cut from its peers
+
+The limit of a third, and the rule that overloaded observers abstain, exist because a stall looks like a failure. A node that writes
+"most peers do not answer me" to the store while it answers no heartbeat is not stalled, so neither rule is needed for it.
+
+Six simulated nodes, 12 seeds; the time until all 400 cells have acknowledged a write, in ms. A pause takes 1,084 and a SIGKILL 763.
+
+| The cut node | Median | Slowest |
+| --- | --- | --- |
+| Renews every 0.2 s at once | 1,633 | 2,133 |
+| Renews every 0.4 s, after 0.4 s | 1,645 | 2,259 |
+| Suspends all of its writes for 0.5 s first | **1,125** | 1,740 |
+
+The guess that its renewals defeated the fence was only half right. It also falls back to its own log, whose segments defeat the seals.
+The suspension costs a node whose peers have really failed up to 0.5 s.
+
+Two smaller changes: a crash no longer counts towards the limit of a third, after one had left the last of three lost nodes to its lease's
+expiry (4.8 s). And without a second observer, a refused connection and one missed renewal suffice, which takes 1.5-2 s instead of 3-4 s.
+
+## Slowest write
+
+`bench` on nine nodes at 600 requests/s, with every connection through its proxy. One run, in ms.
+
+| Fault | Measured | Target |
+| --- | --- | --- |
+| SIGKILL | 728 | 600 |
+| Pause | 1,061 | 1,000 |
+| Cut from its peers | 1,539 | 1,000 |
+| The log's writer cut from its peers and the store | 1,277 | 1,000 |
+
+All four miss. After SIGKILL the fence starts within milliseconds, so the rest is the serial store requests of the
+[takeover](takeover.md). A silent failure adds about 0.4 s, which was not shortened because stalls of that length occur on healthy nodes.
+A request that entered at the cut node also waits until that learns of its fence.
+
+## Cost
+
+In steady state at 200 simulated nodes, heartbeats rose from 20.0 to 20.5 per node and second, and store requests did not change. The
+tick shares the wakeup of the ring's heartbeat. A call costs a few field updates more; that CPU time was not measured.
+
+## Zones
+
+A drain or a balancing move prefers a target in the source's zone, unless one elsewhere has a share that is lower by a tenth of the mean.
+A stronger preference would cause balancing moves across zones afterwards. A deploy's successor is chosen without regard to zones. The
+saving was not measured.
+
+## Not done
+
+A node that answers its peers but cannot call them is still found only by `IsolationDetector`, after 4-7 s. Its own cells are served
+meanwhile. Treating its answers as failures would let the side that cannot be called fence the other one.
