@@ -89,6 +89,9 @@ and subscriptions. Three nodes, the store and the generator shared eight cores. 
 | GETs per dormant cell in the deploy; MB read | 4.4; 3,248 | 1.8; 235 |
 | First write to a dormant cell in the deploy, p99 and p99.9 | 1,154 and 1,215 ms | 421 and 582 ms |
 
+With the indexes sent in each handoff, a deploy cost 1.05 GETs per dormant cell (4,581 for 4,355), and its drains took 1.4 and 4.0 s. That run had the same
+dormant cells, but only 200 warm requests/s and three cores, so its latencies are not comparable.
+
 The 1.07 depends on the seeded data, in which 5% of the cells have a change in a second run. The full `sale-three`, with 55 GB, was not run.
 
 **Conversion.** Three nodes of 60a4fa4 with 1.1 GB were upgraded one by one and finalized under 116 requests/s. They rewrote the 1.1 GB once, within 100 s,
