@@ -1,5 +1,6 @@
 package io.cellfleet.core.shard.handoff;
 
+import io.cellfleet.core.storage.state.ResidentPages;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Lists;
@@ -145,7 +146,7 @@ public final class HandoffReceiver {
   /** Stages a chunk, and returns whether its reservation still exists. */
   public CompletableFuture<Boolean> handleChunk(HandoffChunk chunk) {
     return scope
-        .compute(() -> CellState.buildStates(chunk.getCellsList()))
+        .compute(() -> ResidentPages.decodeStates(chunk.getCellsList()))
         .thenApply(states -> {
           Reservation reservation = reservations.get(chunk.getHandoffId());
           if (reservation != null) {

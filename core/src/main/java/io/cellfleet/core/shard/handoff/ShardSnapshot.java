@@ -1,5 +1,7 @@
 package io.cellfleet.core.shard.handoff;
 
+import io.cellfleet.core.storage.layer.Batches;
+import io.cellfleet.core.storage.state.ResidentPages;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -63,8 +65,6 @@ record ShardSnapshot(
     long remainingBytes = budgetBytes;
     for (ResidentCell cell : cells) {
       if (cell.getHeapBytes() <= Math.min(remainingBytes, MAX_CELL_BYTES)
-          // The target could not replay a change to a missing page.
-          && cell.getAppliedState().data().isComplete()
           && (cache.isComplete() || UsageProfile.isInUse(cell, nowNanos))) {
         remainingBytes -= cell.getHeapBytes();
         states.put(cell.getId(), cell.getAppliedState());
@@ -86,16 +86,26 @@ record ShardSnapshot(
             .toList());
   }
 
-  HandoffChunk buildChunk(long handoffId, List<CellChange> cells) {
-    HandoffChunk.Builder chunk =
-        HandoffChunk.newBuilder().setHandoffId(handoffId).addAllCells(cells);
-    cells.forEach(cell -> chunk.addIdleSeconds(requireNonNull(idleSeconds.get(CellId.of(cell)))));
-    return chunk.build();
+  /** Encodes the cells in chunks of about {@code chunkBytes}. A cell's pages share a chunk. */
+  List<HandoffChunk> buildChunks(long handoffId, long chunkBytes) {
+    List<List<CellChange>> cells = new ArrayList<>();
+    states.forEach((id, state) -> cells.add(ResidentPages.encodeState(id, state)));
+    return Batches.partitionByBytes(
+            cells,
+            pages -> pages.stream().mapToLong(CellChange::getSerializedSize).sum(),
+            chunkBytes)
+        .stream()
+        .map(batch -> buildChunk(handoffId, batch))
+        .toList();
   }
 
-  List<CellChange> toChanges() {
-    return states.entrySet().stream()
-        .map(entry -> entry.getValue().toChange(entry.getKey()))
-        .toList();
+  private HandoffChunk buildChunk(long handoffId, List<List<CellChange>> cells) {
+    HandoffChunk.Builder chunk = HandoffChunk.newBuilder().setHandoffId(handoffId);
+    for (List<CellChange> pages : cells) {
+      chunk
+          .addAllCells(pages)
+          .addIdleSeconds(requireNonNull(idleSeconds.get(CellId.of(pages.getFirst()))));
+    }
+    return chunk.build();
   }
 }

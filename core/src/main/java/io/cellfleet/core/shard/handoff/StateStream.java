@@ -49,12 +49,7 @@ final class StateStream {
   /** Returns whether the target has staged every cell of {@code snapshot}. */
   CompletableFuture<Boolean> sendSnapshot(ShardSnapshot snapshot) {
     return scope
-        .compute(() ->
-            Batches.partitionByBytes(
-                    snapshot.toChanges(), CellChange::getSerializedSize, CHUNK_BYTES)
-                .stream()
-                .map(cells -> snapshot.buildChunk(handoffId, cells))
-                .toList())
+        .compute(() -> snapshot.buildChunks(handoffId, CHUNK_BYTES))
         .thenCompose(chunks ->
             Futures.runAll(
                 chunks,

@@ -1,5 +1,6 @@
 package io.cellfleet.core.shard.ownership;
 
+import io.cellfleet.core.storage.state.MissingPageError;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -199,7 +200,14 @@ public final class CellCache {
     if (cell == null) {
       wakeups.setWakeup(CellId.of(change), change.getWakeupDateSeconds());
     } else if (cell.getAppliedSequence() == 0 && cell.getAppliedState().mayLackChange(change)) {
-      updateCell(cell, () -> cell.replaceCommittedState(state -> state.applyChange(change)));
+      try {
+        CellState changed = cell.getAppliedState().applyChange(change);
+        updateCell(cell, () -> cell.replaceCommittedState(_ -> changed));
+      } catch (MissingPageError _) {
+        // The source of a handoff has loaded and changed a page after it sent the cell.
+        evictCell(cell);
+        wakeups.setWakeup(cell.getId(), change.getWakeupDateSeconds());
+      }
     }
   }
 

@@ -48,6 +48,11 @@ final class PagedTable extends Table {
     }
   }
 
+  interface RangeVisitor {
+    /** An empty {@code endKey} is no bound. */
+    void visitRange(ByteString startKey, ByteString endKey, ByteString run);
+  }
+
   private final List<KeyRange> ranges;
 
   /** Shared by the versions of one cell. */
@@ -310,6 +315,16 @@ final class PagedTable extends Table {
       runs.add(accessRange(index, ranges.get(index).startKey).toRun());
     }
     return ByteString.copyFrom(runs);
+  }
+
+  /** Visits the resident ranges in key order, without changing their access order. */
+  void visitResidentRanges(RangeVisitor visitor) {
+    for (int index = 0; index < ranges.size(); index++) {
+      KeyRange range = ranges.get(index);
+      if (range.entries != null) {
+        visitor.visitRange(range.startKey, getEndKey(index), range.entries.toRun());
+      }
+    }
   }
 
   BTree getSystemTree() {

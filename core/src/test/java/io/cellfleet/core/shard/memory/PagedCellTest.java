@@ -132,6 +132,40 @@ class PagedCellTest {
     }
   }
 
+  @Test
+  void handoffCarriesTheResidentPages() {
+    assertThat(call("increment", 700)).isEqualTo("1");
+    TestNode successor = fleet.createNode("b", MEMORY_LIMIT_BYTES).start();
+    node.stop();
+    node = successor;
+
+    assertThat(call("increment", 700)).isEqualTo("2");
+    assertThat(node.getCounter("pages_loaded")).isZero();
+    assertThat(call("count", 0)).isEqualTo(Integer.toString(ENTRY_COUNT));
+  }
+
+  @Test
+  void targetSeesWriteToAPageThatTheSourceLoadedAfterItSentTheCell() {
+    assertThat(call("increment", 700)).isEqualTo("1");
+    TestNode source = node;
+    List<CompletableFuture<String>> writes = new ArrayList<>();
+    source.transport =
+        (target, request) -> {
+          if (request.getHandoffChunk().getCellsCount() == 0 || !writes.isEmpty()) {
+            return fleet.deliverCall(target, request);
+          }
+          writes.add(startCall("increment", 300));
+          return writes.getFirst().thenCompose(_ -> fleet.deliverCall(target, request));
+        };
+    TestNode successor = fleet.createNode("b", MEMORY_LIMIT_BYTES).start();
+    source.stop();
+    node = successor;
+
+    assertThat(writes).singleElement().extracting(CompletableFuture::resultNow).isEqualTo("1");
+    assertThat(call("increment", 300)).isEqualTo("2");
+    assertThat(call("increment", 700)).isEqualTo("2");
+  }
+
   private void restartNode() {
     node.stop();
     node = fleet.createNode("a", MEMORY_LIMIT_BYTES).start();
