@@ -48,6 +48,19 @@ The date of a cell's latest idempotency record gives a loaded cell its idle time
 The same deploy had a p99 of 134 ms and no refusal, against a steady 87 ms, and its slowest request took 368 ms. That is one run. Commits had become faster meanwhile,
 so compare the ratios: 1.5, against 24 before.
 
+`bench --workload full-cache` has 600 MB on three nodes with about 50 MB each, and 375 reads/s. One run:
+
+| Step | Write p99 / p99.9, ms | Refusals |
+| --- | --- | --- |
+| Steady | 87 / 97 | 0 |
+| Deploy | 134 / 186 | 0 |
+| SIGKILL of the node with the most cells | 4,330 / 5,685 | 11, and 137 requests to the dead node |
+
+**The crash is still slow.** One survivor claimed 20 shards, about 190 MB. Large loads may have only 8 MiB in flight at that memory limit, so they run nearly one at a time, and single
+loads meanwhile use up the store's reads. Latency was normal after 19 s, which includes the return of the node. In a large fleet each survivor claims at most one shard.
+
+In steady state, nothing is added to a request. A full node's evictor samples up to three times per tick instead of once, if it lags. That cost was not measured.
+
 ## Checkpoints, oldest first
 
 With 683 shards per node, more checkpoints were due than the six slots could write. The largest went first, so a quiet shard never got one, and retained the

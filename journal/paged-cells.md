@@ -21,7 +21,7 @@ refused all commands for 6-20 s. The refusals came from checkpoints that waited 
 | A command that waits for a page | It stays first in its queue | Leaving the queue: alarms and messages would lose their order |
 | Scans | The fifth miss of a call loads all pages, as does a miss with more than 16 waiting commands | Page by page: 20 MiB would take 320 round trips |
 | Eviction | The least recently used half of the ranges, and at last the cell | A mark in each tree node: it would enlarge small cells too |
-| Handoff | A partly resident cell is omitted | Sending it: the target could not replay a change to a missing range |
+| Handoff | It carries the resident ranges. If the target must replay a change to a missing one, it evicts the cell | Omitting such cells, as the first version did: see the results |
 
 Because a write needs its range, a missing range is the same in every version that lacks it. So one load fills the committed state and all uncommitted ones, and they share its tree.
 
@@ -33,9 +33,24 @@ Two races needed a rule:
 A first request to an evicted cell reads its first page, and then one page for each distant key: two or three round trips instead of one large read. A node with room for the cell still loads it whole.
 So is a cell of up to 1 MiB. The first version paged from 128 KiB, which would have given about 0.7% of the cells a second round trip to save a few milliseconds of transfer.
 
+## Results
+
+Each figure is one run on eight cores. In the test of the problem, 120 commands a second add 30 KiB to 48 cells of 10 MiB, on three nodes with 64 MiB each:
+
+| | 60a4fa4 | Now, with the new layers and commits |
+| --- | --- | --- |
+| Small cells: refused; p99 | 729-1,475 of 15,000; 6.6-9.3 s | 0; 112 ms, against 107 ms without those commands |
+| Bytes read per byte written | 41 | 6, including 112 merges |
+| Loads for 3,032 commands to large cells | | 113. Their p99 was 320 ms |
+
+`bench --workload large-cells` had a steady write p99.9 of 106 ms. In a deploy it was 308 ms while handoffs omitted partly resident cells, because each then
+needed two or three reads again.
+
+A cell that is wholly resident pays one small object per call, and one per scan. That was not measured.
+
 ## Checks
 
-The simulator's test cell catches the error and continues with an empty state. Four mutations are detected within 18 seeds: accepting that result, reading a missing range as
+The simulator's test cell catches the error and continues with an empty state. Four mutations are detected within 5 seeds: accepting that result, reading a missing range as
 empty, omitting logged changes from a page, and filling beyond a page's end. That cell scans its whole state before each write, so `PagedCellTest` and
 `PagedTableTest` cover writes to partly resident cells.
 

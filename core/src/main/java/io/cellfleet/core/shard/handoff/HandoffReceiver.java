@@ -1,6 +1,5 @@
 package io.cellfleet.core.shard.handoff;
 
-import io.cellfleet.core.storage.state.ResidentPages;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Lists;
@@ -26,6 +25,7 @@ import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.ResidentPages;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

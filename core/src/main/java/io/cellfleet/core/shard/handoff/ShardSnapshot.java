@@ -1,7 +1,5 @@
 package io.cellfleet.core.shard.handoff;
 
-import io.cellfleet.core.storage.layer.Batches;
-import io.cellfleet.core.storage.state.ResidentPages;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -14,8 +12,10 @@ import io.cellfleet.core.shard.ownership.CellCache;
 import io.cellfleet.core.shard.ownership.ResidentCell;
 import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.spi.PeerTransport;
+import io.cellfleet.core.storage.layer.Batches;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.ResidentPages;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -7,11 +7,9 @@ import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.async.WeightedSemaphore;
 import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.PeerClient;
-import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.HandoffChunk;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.shard.memory.MemoryBudget;
-import io.cellfleet.core.storage.layer.Batches;
 import java.util.concurrent.CompletableFuture;
 
 /**

@@ -1,6 +1,5 @@
 package io.cellfleet.core.shard.ownership;
 
-import io.cellfleet.core.storage.state.MissingPageError;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -10,6 +9,7 @@ import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.core.storage.state.LoadedPage;
+import io.cellfleet.core.storage.state.MissingPageError;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
