@@ -30,12 +30,35 @@ A handoff that is not logged, and a release, put uncommitted changes into the ow
 The simulator detects seven of ten removed rules within three seeds. The other three need a crash or a stop within a second of a slow PUT, and 16 seeds found one of them once.
 `ChangeFeedTest` forces those orders instead, and each of the three tests fails without its rule.
 
+## Measurements
+
+One run each. `simulator/scale` runs in simulated time, at 10 and 20 requests/s per node, so it shows the store's load and no CPU cost.
+
+| | History off | On |
+| --- | --- | --- |
+| Deploy of 60 nodes, 4 at a time: write p99.9 | 124 ms | 122 ms |
+| Its duration | 104.7 s | 107.5 s |
+| Its store writes and reads a second | 1,110 and 769 | 1,188 and 826 |
+| 120 steady nodes: store writes and reads a second | 1,762 and 1,061 | 1,847 and 1,142 |
+
+`bench --check-feed` with 3 nodes at 300 requests/s, on a busy machine, compared 19,076 changes through a deploy, a kill, a pause and a crash of all nodes, with no violation.
+
+| From the acknowledgement to the consumer | p50 | p99 |
+| --- | --- | --- |
+| Steady | 2.9 s | 3.8 s |
+| Deploy | 3.1 s | 4.6 s |
+| Kill | 3.3 s | 4.6 s |
+| Around a pause of 8 s | 3.3 s | 10.8 s |
+
+The last row is probably the consumer, whose request to the paused node has a timeout of 8 s; that was not confirmed. The cost at 30,000 requests/s has not been measured.
+
 ## What went wrong
 
 - Every peer response first carried the epoch. A relay's refusal is recognized by its exact bytes, so with history on it would have counted as an answer. Now only the answers to forwarded requests have it.
 - The reader first took two round trips for each second of history, so a snapshot's hour would have taken about ten minutes to replay. `ReadAhead` needs each chunk's size to bound its memory, which is why the key has it.
 - The collector first deleted everything under `history/` that had another id, which included any object of a user with that prefix.
 - The simulator's first three failures were in its check. A cell that sends its balance to itself has the same content two versions later, so a lagging consumer seemed to have caught up.
+- The first run of `bench --check-feed` reported 1,399 violations. Its history stores a digest of each long text, and the check had compared that with the text.
 
 ## Limits
 
