@@ -75,6 +75,9 @@ failures follow, as they were written at the time; a note at the top says what a
 - [I/O threads around one protocol loop](threads.md)
 - [Three nodes through a deploy](dense-deploy.md)
 - [One admission queue](admission-queue.md)
+- [Queue instead of refusing, and serve retries last](overload-goodput.md)
+- [Tenants share queues and budgets](fair-sharing.md)
+- [One hot cell](hot-cell.md)
 - [Useful work under overload](overload.md), replaced by [admission-queue.md](admission-queue.md)
 - [The 10 s deadline on a node that is out of CPU](response-deadline.md)
 - [The memory of results](result-budget.md)

@@ -70,7 +70,7 @@ So the deploy is 2.6 times its limit, and the write p99.9 is 4.3 times its own.
 ## Also seen
 
 - During the preload of 35 MB/s, nodes left a shared log 10,900 times because its writer had refused a batch, and 783 shards moved as
-  `overloaded`. Ownership was still changing 60 s after it. Neither happened in the deploy. I have no such count for 60a4fa4.
+  `overloaded` ([probably a miscount](hot-cell.md#splits-and-moves)). Ownership was still changing 60 s after it. Neither happened in the deploy. I have no such count for 60a4fa4.
 - Nodes reduced their capacity weight as slow 19 times, which moved 333 shards.
 - After SIGKILL to all 60 nodes, without load, all were ready again after 18 s.
 

@@ -1,0 +1,74 @@
+# Queue instead of refusing, and serve retries last
+
+**Decision.** A request above `OverloadShedder`'s limit waits in [the admission queue](admission-queue.md). While first attempts wait, a node refuses
+requests with `Cell-Retry`. The Java client's backlog yields its connections to new calls.
+
+All figures are from one shared machine with a load average of about 50, and each is one run. Capacity varied by 15% between equal runs.
+
+## The problem
+
+After 10 s at 2.5 times their capacity, nine nodes needed 52 s to become normal. Each node had 1,024 connections, and allowed 512 requests in progress.
+It refused the other connections at once, and their clients sent the next request at once. `RefusalPacer` acts only above 10,000 refusals/s per loop,
+which a node with a third of a core never reaches.
+
+[Earlier work](overload.md) found that most of a refusal's cost is the kernel's, so I tried to send fewer instead of cheaper ones. A client with a
+bounded pool needs no refusal at all: a waiting request holds its connection, which is backpressure.
+
+## Clients without a retry budget or the header
+
+Capacity is that of a closed loop with 333 requests per node. Larger batches can exceed it.
+
+| Build | Nodes; cores | Served while saturated | Normal after, s | Refusals |
+| --- | --- | --- | --- | --- |
+| Before | 3; 1 | About 63% | Over 40 | 575,000 |
+| Waiting in the queue | 3; 1 | About 105% | 26 | 72,000 |
+| The same | 9; 3 | 117% | 16 | 176,000 |
+| Also a limit on the waiting requests, checked at the socket | 3; 1 | About 72% | 36, the end of the run | 182,000 |
+| **That limit only on nodes with I/O loops** | 3; 1 | About 98% | 32 | 106,000 |
+
+Such clients leave a backlog of 15 s of capacity, which needs 30 s at 100%. No node can shorten that, because it cannot tell their retries from new requests.
+
+## The limit that I removed, and needed
+
+The old shedder also bounded the queue, and did so on the I/O loops. Without it, the only early refusals came from a forecast of the event loop.
+`OverloadScenarios` has two nodes with three I/O loops each on one core, an open loop and 18,000 connections, so the event loop is starved.
+
+| Build | Capacity; served, writes/s | Refusal p99, ms | Descriptors of the client |
+| --- | --- | --- | --- |
+| Before | 2,872; 1,835 | 509 | 5,437 |
+| Waiting in the queue | 4,866; 2,130 | 2,127 | 16,273 |
+| Also a forecast during a burst; not kept | 3,096; 550 | 7,871 | 18,945 |
+| **The limit at the socket** | 4,001; 2,818 | **1,071** | 9,938 |
+| The same, beside other tests on those cores | 3,447; 2,176 | **1,719** | 10,048 |
+
+**The scenario allows a p99 of 1,000 ms, so it failed both runs of the kept design**, and passed its one run before, at a lower rate. Twice as many requests now hold a
+connection, and accepting those probably delays the first seconds' refusals. A shorter queue for nodes with I/O loops is the next thing to try. An open loop with unlimited connections still gets far less than 90%: each of its excess requests costs a refusal.
+
+## The Java client
+
+Its pool queued calls for 2 s and then retried them outside the retry budget. So new calls waited behind the backlog, however fast the nodes were.
+A full pool also marked its node as unreachable, and other nodes then forwarded to that node.
+
+| Client, with three nodes on one core | Served in the overload | New calls slower than 1 s, in each second after it, % |
+| --- | --- | --- |
+| With `Cell-Retry` after a 429 | 103% | 100, 100, 100, 100, 100, 100, 99, 100, 95, 69, 69, 33, 0 |
+| Such a call takes only a free connection, and is marked too | 95% | 100, 99, 64, 20, 11, 11, 21, 56, 35, 0 |
+| Also no avoidance of a busy owner; on quiet cores | 110% | 100, 100, 91, 34, 11, 8, 39, 24, 0 |
+
+The price is that the backlog waits: 2,500-16,000 of about 80,000 calls of the overload reached their retry timeout, against 8,400 before. Service is normal after 8 s,
+which **misses the target of 5 s**. The pool's queue takes 2 s to empty, and the retries then keep the nodes saturated. I did not trace the later slow seconds.
+
+Only a retry after an overload is marked. One after a 503 or 504 follows a failover, and may have an outcome to learn. A backlog of fewer than eight
+tenants refuses only their retries, or a noisy tenant would starve every other's. The gain of the header alone was not measured.
+Adaptive throttling in the clients was not built: one noisy cell's refusals would throttle all calls of a shared client.
+
+## A machine that loses CPU time in a deploy
+
+`bench --workload tenth --scenario ...,contend:6:deploy` ran on eight cores, beside six busy threads. The deploy took 110 s. Of 327,000 requests none stayed unanswered, and 1,142
+attempts got 429. Write p50 / p99 / p99.9 were 132 / 933 / 1,637 ms, and no healthy node lost its lease. The collapse that prompted this, with 171,000 refusals and a p99 of 66 s,
+came from a hypervisor's steal, which also stopped the generator. Busy threads are milder, and the earlier build was not run beside them. The run preceded the limit at the socket.
+
+## Tests on a saturated machine
+
+A test of 1,500 connections failed in CI with a 429, because the real loops ran their timers late. Each listener started its own lag probes, which no test could disable.
+The node now starts them, and `ServerConfig.shedsLoad` disables them and the queue's limits. Tests of other subjects set it through `TestConfigs` or the environment.
