@@ -67,6 +67,15 @@ All four miss. After SIGKILL the fence starts within milliseconds, so the rest i
 [takeover](takeover.md). A silent failure adds about 0.4 s, which was not shortened because stalls of that length occur on healthy nodes.
 A request that entered at the cut node also waits until that learns of its fence.
 
+## On starved cores
+
+Two scenarios ran once each, with their store and clients on three cores of a saturated machine, and both failed their deadlines. No answer was wrong.
+
+- `keepsOneOrderThroughBrokenLinks` relayed around all of its cuts and fenced nobody during them. It failed in its final restart of all five
+  nodes, in which the test's proxy used up its 20,000 file descriptors and one healthy node was fenced.
+- `JoinScenarios` fenced the lost peers about 2 s after the join, and had claimed their shards 8 s later. The node then refused the backlog for
+  lack of CPU time, and service returned after 26 s.
+
 ## Cost
 
 In steady state at 200 simulated nodes, heartbeats rose from 20.0 to 20.5 per node and second, and store requests did not change. The
