@@ -84,6 +84,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Peer transport](peer-transport.md)
 - [Peer encryption](peer-encryption.md)
 - [The collector, and running out of memory](garbage-collector.md)
+- [A node's CPU time](cpu-use.md)
 - [Warming up a new node](jvm-warm-up.md)
 - [What a node does in its first seconds](first-seconds.md)
 - [Where the tail of a deploy comes from](tail-latency.md)
@@ -105,6 +106,8 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Deploys behind load balancers](load-balancers.md)
 - [Stopping without losing a request](graceful-stop.md)
 - [Surge deploys](surge.md)
+- [A shorter turn for each node](deploy-duration.md)
+- [A rollout has a record](rollout-record.md)
 - [A cluster version gates the storage format](cluster-version.md)
 - [Comparing versions in the rollout gate](version-comparison.md)
 - [Making a Kubernetes rolling update wait for the gate](rolling-update.md)

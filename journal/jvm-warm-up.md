@@ -4,7 +4,7 @@
 largest gain came from accepting more connections per iteration.
 
 **Since replaced in part.** The warm-up [now lasts 2 s](first-seconds.md), and the listener [accepts its whole
-backlog](response-deadline.md).
+backlog](response-deadline.md). A node now [joins during it](deploy-duration.md).
 
 ## Problem
 

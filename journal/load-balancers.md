@@ -3,7 +3,7 @@
 **Decision.** A stopping node serves until its traffic has ceased, judged by its own recent gaps between requests. It counts new
 connections only if something polls its readiness. A starting node binds its cell port early and holds connections until it can serve.
 
-**Since replaced in part.** A starting node now [refuses connections](bugs/http/slow-start-refusals.md).
+**Since replaced in part.** A starting node now [refuses connections](bugs/http/slow-start-refusals.md), and a stop can [end earlier](deploy-duration.md).
 
 ## Problem
 
